@@ -15,4 +15,4 @@ that member might have the only mark of a newer checkpoint, and an older one is 
 
 **A tester found two more ways.** A directory whose parent could not be entered, or whose entries could not be looked at, passed for empty, so a plain restore took an older checkpoint unasked. Any error but "not found" now fails the listing.
 And while the cluster did not serve, no node counted as active, so `restore --force` was refused only after it had given the survivors up. Every node that is asked now counts.
-`survivors_are_not_given_up_while_the_disk_of_one_cannot_be_read` failed before the first of these fixes. Only the tester's script, which needs root, has shown the second.
+`survivors_are_not_given_up_while_the_disk_of_one_cannot_be_read` failed before the first of these fixes. `a_forced_restore_keeps_the_survivors_if_just_one_node_cannot_list_its_disk`, in `unreadable.rs`, is the case of the second.

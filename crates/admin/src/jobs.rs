@@ -34,6 +34,8 @@ pub(crate) struct Results {
     pub finished: Vec<(SocketAddr, JobResult)>,
     /// The nodes that dropped out or never took part, each with a sentence that says so.
     pub absent: Vec<(SocketAddr, String)>,
+    /// Those of them that answered, but whose job failed or stood still.
+    pub failed: Vec<SocketAddr>,
 }
 
 impl Results {
@@ -188,6 +190,7 @@ pub(crate) fn follow_jobs(
                 return Err(Error::Failed(describe(address, &reason)));
             }
             results.absent.push((address, describe(address, &reason)));
+            results.failed.push(address);
         }
         let can_end =
             are_all_silent && !busy.iter().any(|node| is_active(node.address)) && is_enough(&results);

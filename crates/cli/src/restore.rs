@@ -50,7 +50,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         // It may have had more nodes before.
         let mut directories = ClusterDirectory::new(path).data_directories()?;
         // One that cannot be listed might have a newer checkpoint, which matters only if none is named.
-        directories.retain(|directory| checkpoint.is_none() || std::fs::read_dir(directory).is_ok());
+        directories.retain(|directory| {
+            checkpoint.is_none() || farline_node::confirmed_checkpoints(directory).is_ok()
+        });
         from.extend(directories);
     }
     exit::explain_any_signal(

@@ -168,11 +168,15 @@ impl ClusterDirectory {
         self.path.join(DATA).join(format!("node-{number}"))
     }
 
-    /// The data directories of all the nodes that have been started here.
+    /// The data directories of all the nodes that have been started here, even those that cannot be looked at.
     pub fn data_directories(&self) -> Result<Vec<PathBuf>> {
         let folder = self.path.join(DATA);
+        if !farline_node::is_directory(&folder)? {
+            return Ok(Vec::new());
+        }
         let names = list(&folder).with_context(|| format!("cannot list {}", folder.display()))?;
-        Ok(names.iter().map(|name| folder.join(name)).filter(|path| path.is_dir()).collect())
+        let paths = names.iter().map(|name| folder.join(name));
+        Ok(paths.filter(|path| farline_node::is_directory(path).unwrap_or(true)).collect())
     }
 
     /// The confirmed checkpoints of which any part is here.

@@ -159,7 +159,8 @@ fn take_least_busy<'a>(
 }
 
 /// The folders that `nodes` find. One that does not say is noted in `damage`. An active member may have the only mark of
-/// the newest checkpoint, so it is done without only if the checkpoint `is_named`.
+/// the newest checkpoint, so it is done without only if the checkpoint `is_named`. So is any node that has tried and failed,
+/// since what it could not look at may be in `from`.
 fn list(
     client: &mut Client,
     nodes: &[SocketAddr],
@@ -178,7 +179,8 @@ fn list(
     // Where no map serves, every node that is asked is to found the next.
     let is_active =
         |address| client.description_or_addresses().ok().is_none_or(|it| jobs::is_active(&it.map, address));
-    let missed = results.absent.iter().find(|&&(address, _)| is_active(address)).cloned();
+    let is_needed = |address| results.failed.contains(&address) || is_active(address);
+    let missed = results.absent.iter().find(|&&(address, _)| is_needed(address)).cloned();
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
     for (address, result) in results.finished {
         let JobResult::Listed { folders, directories, .. } = result else {
@@ -189,7 +191,7 @@ fn list(
     }
     match (missed, unseen.first()) {
         (Some((_, reason)), _) if !is_named => Err(Error::Failed(format!(
-            "an active member has not said which checkpoints it has: {reason}\n\
+            "a node has not said which checkpoints it has: {reason}\n\
              to do without it, name one with --checkpoint; the other nodes have found {}",
             names(&confirmed(&found))
         ))),

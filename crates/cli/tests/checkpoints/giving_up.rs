@@ -19,7 +19,7 @@ use crate::lab::Lab;
 use crate::restoring::restart;
 
 /// Kills the nodes that have shard 0, and starts new ones with their disks, at other addresses.
-fn lose_a_shard(lab: &Lab, options: &str) -> Vec<Child> {
+pub fn lose_a_shard(lab: &Lab, options: &str) -> Vec<Child> {
     let map = calm_map(&lab.name());
     let holders = || map.placement(ShardId(0)).serving().iter().map(|member| &map.members[member.index()]);
     holders().for_each(|member| signal(member.pid, Signal::STOP));
@@ -32,7 +32,7 @@ fn lose_a_shard(lab: &Lab, options: &str) -> Vec<Child> {
     holders().map(|member| replace(&member.machine)).collect()
 }
 
-fn end(lab: &Lab, nodes: Vec<Child>) {
+pub fn end(lab: &Lab, nodes: Vec<Child>) {
     lab.cut_power();
     nodes.into_iter().for_each(|mut node| _ = node.wait());
 }

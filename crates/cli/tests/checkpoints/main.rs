@@ -15,3 +15,4 @@ mod restoring;
 mod saving;
 mod trailing;
 mod uncounted;
+mod unreadable;

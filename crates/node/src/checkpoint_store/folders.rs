@@ -10,7 +10,7 @@
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
 use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{Folder, JobResult, StateId};
@@ -89,7 +89,7 @@ impl DataDirectory {
     /// From now on the folder is marked only if it is already.
     pub fn withhold(&self, state: StateId) -> Result<()> {
         let (_lock, folder) = (self.lock(), self.folder(state));
-        if !folder.is_dir() || is_confirmed(&folder) {
+        if !is_directory(&folder)? || folder.join(CONFIRMED).try_exists()? {
             return Ok(());
         }
         // A further name for the records needs no room, and the disk may be full.
@@ -148,7 +148,7 @@ impl DataDirectory {
 
 /// In doubt it has, since only what lacks a file is removed lightly.
 fn has(folder: &Path, file: &str) -> bool {
-    folder.join(file).try_exists().unwrap_or(true)
+    !fs::symlink_metadata(folder.join(file)).is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
 }
 
 fn is_confirmed(folder: &Path) -> bool {
@@ -167,30 +167,40 @@ fn marked_uncounted(folder: &Path) -> Vec<NodeId> {
     mark.lines().skip(1).filter_map(|line| line.parse().ok().map(NodeId)).collect()
 }
 
-/// Fails if it cannot be told whether something is at `path`. That must not pass for absence: it may be the newest checkpoint.
-fn require_visible(path: &Path) -> Result<()> {
+/// Fails if it cannot be told what is at `path`. That must not pass for absence: it may be the newest checkpoint.
+/// So it is with a link that leads nowhere, whose disk may only be unmounted.
+pub fn is_directory(path: &Path) -> Result<bool> {
     match fs::metadata(path) {
-        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(()),
-        found => found.map(drop).with_context(|| format!("cannot look at {}", path.display())),
+        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            match path.components().as_path().ancestors().find(|it| it.is_symlink() && !it.exists()) {
+                Some(link) => Err(anyhow!("the link {} leads nowhere", link.display())),
+                None => Ok(false),
+            }
+        }
+        found => found.map(|found| found.is_dir()).map_err(Into::into),
     }
+    .with_context(|| format!("cannot look at {}", path.display()))
+}
+
+/// Those of `paths` that are directories. It fails if that cannot be told of one.
+fn directories_among(paths: impl IntoIterator<Item = PathBuf>) -> Result<Vec<PathBuf>> {
+    paths
+        .into_iter()
+        .filter_map(|path| is_directory(&path).map(|is| is.then_some(path)).transpose())
+        .collect()
 }
 
 /// The checkpoints' folders in a directory; none if it is missing, or a file.
 fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     let paths: io::Result<Vec<_>> =
         fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let named = |path: PathBuf| Some((path.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse().ok()?, path));
-    match paths {
-        Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            Ok(Vec::new())
-        }
-        paths => {
-            let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
-            let found = Vec::from_iter(paths.into_iter().filter_map(named));
-            found.iter().try_for_each(|(_, path)| require_visible(path))?;
-            Ok(found.into_iter().filter(|(_, path)| path.is_dir()).collect())
-        }
+    if paths.is_err() && !is_directory(directory)? {
+        return Ok(Vec::new());
     }
+    let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
+    let state = |path: &PathBuf| path.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse::<StateId>().ok();
+    let found = directories_among(paths.into_iter().filter(|path| state(path).is_some()))?;
+    Ok(found.into_iter().filter_map(|path| Some((state(&path)?, path))).collect())
 }
 
 /// The checkpoints that are marked as confirmed in a data directory.
@@ -200,7 +210,10 @@ pub fn confirmed_checkpoints(directory: &Path) -> Result<impl Iterator<Item = St
 
 /// Removes every checkpoint from a data directory, and nothing else. It fails if a node is using that.
 pub fn remove_checkpoints(directory: &Path) -> Result<()> {
-    let handle = File::open(directory).ok();
+    let handle = match File::open(directory) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => None,
+        other => Some(other.with_context(|| format!("cannot open {}", directory.display()))?),
+    };
     predecessor::outwait(directory.display(), || handle.iter().try_for_each(|it| Ok(it.try_lock()?)))
         .with_context(|| format!("a node is using {}", directory.display()))?;
     folders(directory)?.into_iter().try_for_each(|(_, folder)| match fs::remove_dir_all(&folder) {
@@ -219,13 +232,11 @@ fn real_path(directory: &Path) -> Result<PathBuf> {
 /// What there is in the node's own directory, and in those of `others` that are on this machine.
 pub fn list(
     own: Option<&DataDirectory>,
-    mut others: Vec<PathBuf>,
+    others: Vec<PathBuf>,
     saving: Option<(JobId, StateId)>,
 ) -> Result<JobResult> {
-    others.retain(|directory| directory.is_dir());
-    let own = own.map(|own| own.place.path());
-    own.iter().try_for_each(|directory| require_visible(directory))?;
-    let own = own.filter(|directory| directory.is_dir());
+    let others = directories_among(others)?;
+    let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let (mut found, mut described) = (Vec::new(), BTreeSet::new());

@@ -8,7 +8,7 @@ mod format;
 mod load;
 mod save;
 
-pub use folders::{confirmed_checkpoints, remove_checkpoints};
+pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
