@@ -28,3 +28,17 @@ or if it holds the lock on this very entry. An entry that is a symbolic link cou
 **Test.** `down_stops_the_nodes_of_the_original_alone_however_it_was_copied` in `crates/cli/tests/local.rs`.
 
 **Cost.** An entry has a second line, which earlier builds ignore. A client that names a copy with the same inode number still reaches the original's nodes.
+
+## A copy whose folders are links
+
+Found by another tester.
+
+**How it showed.** After `mkdir c; ln -s lab/* c/`, with links that lead to `lab`, `farline down` on `c` killed the nodes of `lab`.
+
+**Cause.** The entries were no links, but the list itself was one. So the list had the very device and inode that the entries record.
+
+**Fix.** `up` and `down` refuse a directory whose list of processes is a link, before they stop or remove anything. To take such a list for empty would not do: removing its entries ends their nodes too.
+
+**Test.** `a_directory_of_links_to_a_clusters_folders_is_neither_taken_down_nor_started` in `crates/cli/tests/local.rs`.
+
+**Cost.** `processes` cannot be a link to another disk, as `data` and `logs` can.

@@ -213,6 +213,21 @@ fn down_stops_the_nodes_of_the_original_alone_however_it_was_copied() {
     assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 3 nodes"));
 }
 
+/// As `mkdir copy; ln -s lab/* copy` makes it.
+#[test]
+fn a_directory_of_links_to_a_clusters_folders_is_neither_taken_down_nor_started() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    fs::create_dir(sandbox.path("copy")).unwrap();
+    for entry in fs::read_dir(sandbox.path("lab")).unwrap().map(Result::unwrap) {
+        std::os::unix::fs::symlink(entry.path(), sandbox.path("copy").join(entry.file_name())).unwrap();
+    }
+    fail(&mut sandbox.farline("down --cluster copy"), "is a link");
+    fail(&mut sandbox.farline("up --cluster copy --nodes 3"), "is a link");
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+    assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 3 nodes"));
+}
+
 #[test]
 fn down_removes_no_checkpoint_of_another_clusters_node() {
     let sandbox = Sandbox::new();

@@ -252,6 +252,13 @@ impl ClusterDirectory {
     /// The processes of these entries that are running. Fails if that cannot be told, or they cannot be reached.
     fn running(&self, entries: &[String]) -> Result<Vec<Process>> {
         let (folder, mut running) = (self.path.join(PROCESSES), Vec::new());
+        // Through a link, another cluster's entries would pass every test for being this one's.
+        ensure!(
+            !folder.is_symlink(),
+            "{} is a link, so its nodes may be another cluster's; name the directory that holds the list itself, or \
+             remove the link",
+            folder.display()
+        );
         for process in entries.iter().filter_map(|entry| Process::parse(entry)) {
             match entry::judge(&folder, process)? {
                 Life::Gone => {}
