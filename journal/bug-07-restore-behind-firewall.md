@@ -38,9 +38,8 @@ In the test of the three strangers, the plain restore is now refused sooner, for
 A member now says in the map which boot and network namespace it runs in, and the command looks for its socket only if those are its own. For the same reason a process at a member's loopback address is its successor only if it has the same machine's name, or the same namespace. The test is `nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it`, which failed before.
 That adds a field to each member, so the protocol's version rose. After a reboot, a restore takes `--force` unless the nodes are started at their old addresses.
 
-**What is left.** A further tester found that `--force` did not make that test of a successor, and so skipped `--confirm-ended`. It now does, and the same test shows it.
-But a node on a second machine still passes for a successor if it has the same address, and that is not loopback, or the same `--machine` too. It looks just like a node that was started again after a reboot. `checks/known/restore-beside-a-twin.py` shows it.
-A roll call that the witnesses' lookouts answer would catch every such cluster that is not paused. That has not been tried.
+**That was not enough.** A further tester found that `--force` did not make that test of a successor, and so skipped `--confirm-ended`. It now does, and the same test shows it.
+But a node on a second machine still passed for a successor if it had the same address, and that was not loopback, or the same `--machine` too. See [Twins](#twins).
 
 **Not taken as proof.** The members could have answered a roll call in the configuration store, which both sides of the firewall reach. But one that is paused, or that the firewall cuts off from the store too, gives no answer and still has its records.
 That would again have taken the lack of a sign for proof.
@@ -62,3 +61,20 @@ It still did so 20 s after the link had been mended, since a healthy cluster nev
 **Test.** `a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving`, in the same file. `a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits` pauses all three witnesses, and so now gives the new option.
 
 **Cost.** A node has one more thread, and a healthy cluster reads the store three times a second, whatever its size. The operator has one more statement to make, when all three of those machines are gone.
+
+## Twins
+
+Found by a tester. Nodes on a second machine had the same etcd and secret, and the same ports of an address that both machines have, such as a Docker bridge's. A plain restore there cleared the healthy cluster's map.
+
+**Cause.** An address, or a machine's name, was taken to mean one machine. Only the kernel that gave a member its port can show, by giving it to another process, that the member has let go of it.
+
+**Fix.** A process at a member's address is its successor only if it runs in the same boot and network namespace. A twin looks just like a node that was started again after a reboot, so both take the operator's word,
+`--confirm-ended`, which no longer needs `--force`. Without `--force` it counts only for addresses at which a new node answers. And a member that the command's own machine shows to be running has no successor, whoever answers.
+
+**Tests.** `twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run` and `nodes_at_the_members_addresses_on_another_machine_or_boot_take_the_operators_word`, in `firewalls.rs`. The first is the script from `checks/known`, with the members paused as well.
+
+**Cost.** After a power cut, or when containers have been made anew, a restore takes `--confirm-ended`. So it takes the command, since the C and Python libraries have no such option. A local cluster is not affected. No format changed.
+
+**Not taken.** A roll call that the witnesses' lookouts answer would have spared the operator that word. But a cluster that is paused, or cut off from the store, would not have answered, and would have been lost.
+
+**Assumed.** That two running kernels do not have both the same boot id and the same address, as copies of one running virtual machine can. A member keeps 32 bits of its boot id.

@@ -25,6 +25,11 @@ impl Presence {
         Ok(Presence { _socket: UnixDatagram::bind_addr(&socket_name(node)?)? })
     }
 
+    /// Whether the node with this id is running on this machine, in this network namespace.
+    pub fn is_shown(node: u64) -> bool {
+        knock(node).is_ok()
+    }
+
     /// Stands for this network namespace in this boot, or is 0. A namespace's number is reused only after all its
     /// processes have ended.
     pub fn network() -> u64 {
@@ -39,10 +44,9 @@ impl Presence {
 impl ClusterName {
     /// Whether the node with this id, address and [`Presence::network`] ran on this machine, and no longer does.
     pub fn has_ended_here(&self, node: u64, address: SocketAddr, network: u64) -> bool {
-        let knock = || UnixDatagram::unbound()?.connect_addr(&socket_name(node)?);
         // Machines that were started from one snapshot have the same boot id, so the address must agree too.
         let ran_here = network != 0 && network == Presence::network() && self.is_this_machine(address);
-        ran_here && knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+        ran_here && knock(node).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// Every machine has the loopback addresses. They mean this one only if the store is known by them too.
@@ -55,6 +59,10 @@ impl ClusterName {
         };
         matches!(self, Self::Etcd { endpoints, .. } if endpoints.iter().all(is_loopback))
     }
+}
+
+fn knock(node: u64) -> io::Result<()> {
+    UnixDatagram::unbound()?.connect_addr(&socket_name(node)?)
 }
 
 fn socket_name(node: u64) -> io::Result<net::SocketAddr> {

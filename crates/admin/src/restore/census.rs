@@ -1,9 +1,10 @@
 //! Finds out whether a cluster serves, and if it does not, which of its members may still hold records.
 //!
-//! A member has ended if another process answers at its address, or if its own machine says so (`endings`). Silence
+//! A member has ended if another process has taken its place, or if its own machine says so (`endings`). Silence
 //! proves nothing, since it may be paused or cut off. Nor does a refusal, which may be a firewall's, however many meet it.
 //! That only shows that it is of no use to wait.
 
+use super::Restore;
 use super::bootstrap::{self, BOOTSTRAP_TIMEOUT};
 use super::endings;
 use farline::rpc::{self, Rpc};
@@ -32,8 +33,8 @@ pub enum Finding {
         holders: Vec<SocketAddr>,
         /// Those of them that could serve on beside a new cluster, since no witness of their map can be stopped.
         unstoppable: Vec<SocketAddr>,
-        /// Whether another process answers at some member's address, so that the nodes are coming back.
-        has_successor: bool,
+        /// The members at whose addresses another process answers. If there are any, the nodes are coming back.
+        succeeded: Vec<SocketAddr>,
         /// The nodes that a new cluster could be made of.
         answering: Vec<Member>,
         reason: String,
@@ -44,6 +45,8 @@ pub enum Finding {
 struct Count {
     statuses: BTreeMap<SocketAddr, Status>,
     refused: BTreeSet<SocketAddr>,
+    /// See [`Restore::confirm_ended`].
+    confirm_ended: bool,
 }
 
 /// Through a relay, one node that does not answer would silence the probes of all.
@@ -51,14 +54,15 @@ pub fn open(cluster: &str) -> Result<Client> {
     rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() })
 }
 
-/// `needs_all` says whether the nodes outside `map` must be found even if some member is alive.
-pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, needs_all: bool) -> Result<Finding> {
+pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, restore: &Restore) -> Result<Finding> {
+    // A forced restore needs the nodes outside `map` even if some member is alive.
+    let needs_all = restore.force;
     let (started, mut config_store) = (Instant::now(), client.config_store());
     let (mut outsiders, mut answering, mut changed) = (Vec::new(), Vec::new(), started);
     // A cluster that serves is not kept waiting for the members that trail.
     let mut stall = why_not_serving(client, POLL_INTERVAL)?;
     while let Some(reason) = stall {
-        let count = Count::take(client, map, &outsiders)?;
+        let count = Count::take(client, map, &outsiders, restore.confirm_ended)?;
         let holders = map.members.iter().filter(|member| !count.has_ended(cluster, member));
         let holders: Vec<_> = holders.map(|member| member.address).collect();
         if !count.statuses.keys().eq(&answering) {
@@ -82,10 +86,11 @@ pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, needs_all: bo
                      so nothing was given up ({reason})"
                 )));
             }
-            let has_successor = map.members.iter().any(|member| count.answers_as(member) == Some(false));
+            let succeeded = map.members.iter().filter(|member| count.answers_as(member) == Some(false));
+            let succeeded = succeeded.map(|member| member.address).collect();
             let unstoppable = count.unstoppable(cluster, map);
             let answering = count.statuses.into_values().map(|status| status.member).collect();
-            return Ok(Finding::Stalled { holders, unstoppable, has_successor, answering, reason });
+            return Ok(Finding::Stalled { holders, unstoppable, succeeded, answering, reason });
         }
         stall = why_not_serving(client, SERVICE_TIMEOUT)?;
         if stall.is_some() && (needs_all || !has_survivor) {
@@ -186,7 +191,7 @@ fn why_not_serving(client: &mut Client, wait: Duration) -> Result<Option<String>
 }
 
 impl Count {
-    fn take(client: &mut Client, map: &Map, outsiders: &[SocketAddr]) -> Result<Count> {
+    fn take(client: &mut Client, map: &Map, outsiders: &[SocketAddr], confirm_ended: bool) -> Result<Count> {
         let members = || map.members.iter().map(|member| member.address);
         let refused = std::thread::scope(|scope| {
             let knock = |address| scope.spawn(move || is_refused(address).then_some(address));
@@ -203,7 +208,7 @@ impl Count {
                 _ => {}
             }
         }
-        Ok(Count { statuses, refused })
+        Ok(Count { statuses, refused, confirm_ended })
     }
 
     /// Whether it is the member that answers at its address, if anybody does.
@@ -224,7 +229,9 @@ impl Count {
 
     /// Whether it answers itself, or its successor does.
     fn is_in_place(&self, member: &Member) -> bool {
-        self.statuses.get(&member.address).is_some_and(|it| endings::has_taken_the_place(&it.member, member))
+        self.statuses.get(&member.address).is_some_and(|it| {
+            it.member.id == member.id || endings::has_taken_the_place(&it.member, member, self.confirm_ended)
+        })
     }
 
     fn has_ended(&self, cluster: &ClusterName, member: &Member) -> bool {

@@ -1,14 +1,18 @@
 //! What shows that a member's process has ended.
 //!
-//! Over the network only a successor does. Otherwise only a command on the member's own machine can tell.
+//! Over the network only a successor does, and only if it runs where the member did. Otherwise only a command on the
+//! member's own machine can tell.
 
-use farline_config::ClusterName;
+use farline_config::{ClusterName, Presence};
 use farline_protocol::map::Member;
 
-/// Whether `other`, which answers at the address of `member`, has the very port that that one had. Every machine has
-/// the loopback addresses.
-pub fn has_taken_the_place(other: &Member, member: &Member) -> bool {
-    !member.address.ip().is_loopback() || other.machine == member.machine || other.network == member.network
+/// Whether `other`, which answers at the address of `member`, has the very port that that one had.
+///
+/// Two machines may have the same address and the same name. So a process on another machine, or on the same one after a
+/// reboot, shows nothing unless the operator `has_confirmed` the end.
+pub fn has_taken_the_place(other: &Member, member: &Member, has_confirmed: bool) -> bool {
+    let runs_where_it_ran = member.network != 0 && other.network == member.network;
+    (runs_where_it_ran || has_confirmed) && !Presence::is_shown(member.id.0)
 }
 
 pub fn is_proven(cluster: &ClusterName, member: &Member) -> bool {

@@ -42,7 +42,9 @@ pub struct Restore {
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
     /// States that the members which are out of reach have ended. A forced restore needs that if they hold every replica
-    /// of shard 0. Should it be untrue, clients beside them may go on with the old records.
+    /// of shard 0. A plain one needs it if their machines or containers have been restarted, since the new nodes there look
+    /// like those of other machines with the same addresses. Should it be untrue, the old records are lost, and clients beside
+    /// them may go on with those for a while.
     pub confirm_ended: bool,
 }
 
@@ -169,12 +171,20 @@ fn serving_cluster(
         let mut client = census::open(cluster)?;
         let started = Instant::now();
         let (mut founders, has_survivors) = loop {
-            let Finding::Stalled { holders, unstoppable, has_successor, answering, reason } =
-                census::take(&mut client, &name, map, restore.force)?
+            let Finding::Stalled { holders, unstoppable, succeeded, answering, reason } =
+                census::take(&mut client, &name, map, restore)?
             else {
                 return connect(false, None, others);
             };
             let has_survivors = !holders.is_empty();
+            let lacks_only_a_word = !restore.confirm_ended && holders.iter().all(|it| succeeded.contains(it));
+            if has_survivors && !restore.force && lacks_only_a_word {
+                return Err(Error::Invalid(format!(
+                    "the nodes {holders:?} may still hold records: new ones answer at their addresses, as after a \
+                     reboot, but another machine could have those addresses too; make sure that the old ones have \
+                     ended, and say so (--confirm-ended)"
+                )));
+            }
             if has_survivors && !restore.force {
                 return Err(Error::Invalid(format!(
                     "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
@@ -200,7 +210,7 @@ fn serving_cluster(
                     break (answering, has_survivors);
                 }
                 // Nothing is left to give up.
-                Err(_) if !has_survivors && has_successor => break (answering, false),
+                Err(_) if !has_survivors && !succeeded.is_empty() => break (answering, false),
                 // After a power cut, the nodes that have the checkpoint may still be starting.
                 Err(Error::Failed(_))
                     if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>

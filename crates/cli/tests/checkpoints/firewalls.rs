@@ -56,14 +56,40 @@ impl Scene {
         }
     }
 
+    /// Each has the address and the machine's name of a member.
+    fn start_twins(&mut self) {
+        for (number, member) in map(&self.name).members.iter().enumerate() {
+            let place =
+                format!("--machine {} --data twin-{number} --listen {}", member.machine, member.address);
+            let mut node = self.farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
+            self.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+        }
+    }
+
+    /// Ends the members, and has the store say that they ran on another machine, or before this one was restarted.
+    fn end_members_elsewhere(&mut self) {
+        self.members.iter().copied().for_each(stop);
+        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+        let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
+        let (version, bytes) = store.read().unwrap().unwrap();
+        let mut stored: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        let members = stored["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
+        members.iter_mut().for_each(|member| member["network"] = 7.into());
+        store.swap(Some(version), stored.to_string().as_bytes()).unwrap().unwrap();
+    }
+
     fn raise_firewall(&mut self) {
+        self.change_addresses();
+        self.start_nodes("new");
+    }
+
+    fn change_addresses(&self) {
         let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
         wait_until("the addresses are changed", || {
             let (version, bytes) = store.read().unwrap().unwrap();
             let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
             store.swap(Some(version), changed.as_bytes()).unwrap().is_some()
         });
-        self.start_nodes("new");
     }
 
     fn restore(&self) -> Command {
@@ -107,14 +133,7 @@ fn refusals_do_not_pass_for_the_end_of_a_cluster_in_etcd() {
 fn nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it() {
     let etcd = EtcdServer::start();
     let mut scene = Scene::in_etcd(&etcd);
-    scene.members.iter().copied().for_each(stop);
-    scene.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
-    let mut store = scene.name.parse::<ClusterName>().unwrap().config_store();
-    let (version, bytes) = store.read().unwrap().unwrap();
-    let mut stored: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
-    let members = stored["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
-    members.iter_mut().for_each(|member| member["network"] = 7.into());
-    store.swap(Some(version), stored.to_string().as_bytes()).unwrap().unwrap();
+    scene.end_members_elsewhere();
     scene.start_nodes("new");
     fail(&mut scene.restore(), "may still hold records");
 
@@ -126,6 +145,39 @@ fn nor_does_a_members_absence_from_a_machine_that_only_forwards_to_it() {
     }
     fail(&mut scene.restore(), "may still hold records");
     fail(scene.restore().arg("--force"), "--confirm-ended");
+}
+
+/// In place of a second machine with the same local addresses, the store names the twins' addresses.
+#[test]
+fn twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run() {
+    let mut scene = Scene::in_directory();
+    scene.members.iter().copied().for_each(stop);
+    scene.change_addresses();
+    scene.start_twins();
+    let before = map(&scene.name);
+    fail(&mut scene.restore(), "may still hold records");
+    fail(scene.restore().arg("--force"), "--confirm-ended");
+    assert_eq!(map(&scene.name), before);
+}
+
+/// Twins on a second machine look just like nodes that were started again after a reboot.
+#[test]
+fn nodes_at_the_members_addresses_on_another_machine_or_boot_take_the_operators_word() {
+    let etcd = EtcdServer::start();
+    let mut scene = Scene::in_etcd(&etcd);
+    scene.end_members_elsewhere();
+    scene.start_twins();
+    let before = map(&scene.name);
+    fail(&mut scene.restore(), "--confirm-ended");
+    fail(scene.restore().arg("--force"), "--confirm-ended");
+    assert_eq!(map(&scene.name), before);
+
+    succeed(scene.restore().arg("--confirm-ended"));
+    assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
+    // That statement gives up no table of a cluster that serves.
+    succeed(&mut scene.farline("update t 0.x=43"));
+    fail(scene.restore().arg("--confirm-ended"), "\"t\"");
+    assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=43");
 }
 
 #[test]
