@@ -197,6 +197,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [After Ctrl-C on a checkpoint that waited for a hung disk, no checkpoint could be taken](bug-new-hung-disk-blocks-checkpoints.md)
 - [A pinned snapshot was read wrongly from a member that had begun to take images](bug-new-images-under-an-old-snapshot.md)
 - [A checkpoint with large schemas could not be restored](bug-new-large-schemas-do-not-restore.md)
+- [Many checkpoints with large schemas could not be listed](bug-new-many-checkpoints-do-not-list.md)
 - [Python refused a list of unsigned numbers that held both small and very large ones](bug-new-large-unsigned-numbers-in-a-list.md)
 - [A node that had been away refused the next checkpoint](bug-new-leftover-save-blocks-a-checkpoint.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)

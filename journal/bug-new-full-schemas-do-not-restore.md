@@ -14,5 +14,4 @@ so the checkpoints of earlier builds pass too. The room in a frame for the rest 
 
 **Cost.** None.
 
-**Other limits.** These were read, and not tried. A restore may still be refused for memory, addresses or table ids, which a new or larger cluster has. A node's list describes the tables once for each checkpoint, so eight
-checkpoints with the largest schemas on one node would not fit in a response. A cluster keeps at most four, and the folders of others can be moved away.
+**Other limits.** These were read, and not tried. A restore may still be refused for memory, addresses or table ids, which a new or larger cluster has. A node's list had [a limit of its own](bug-new-many-checkpoints-do-not-list.md).

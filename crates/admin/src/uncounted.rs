@@ -34,7 +34,8 @@ pub(crate) struct Listing {
 pub(crate) fn list(client: &mut Client) -> Result<Listing> {
     let map = client.description().map.clone();
     let members: Vec<_> = map.active().map(|member| &map.members[member.index()]).collect();
-    let lists = members.iter().map(|member| (member.address, Job::List(Vec::new())));
+    let lists =
+        members.iter().map(|member| (member.address, Job::List { others: Vec::new(), described: None }));
     let listed = jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished;
     let mut listing =
         Listing { folders: Vec::new(), saving: Vec::new(), is_complete: listed.len() == map.members.len() };

@@ -75,6 +75,7 @@ const FINGERPRINTS: &[&str] = &[
     "9d820c88efc7c500",
     "539c794c1155b7e7",
     "0ea1c1d2e7f27d57",
+    "030d64f5383e2002",
 ];
 
 #[test]

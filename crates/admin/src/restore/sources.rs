@@ -40,11 +40,22 @@ pub fn find(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
-    let mut folders = list(client, nodes, from, wanted.is_some(), &mut damage, observe)?;
-    let mut confirmed = confirmed(&folders);
-    // The only node with its mark may have gone since, which must not lead to an older one.
-    checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
-    let state = choose(&confirmed, wanted)?;
+    // A list has the tables of one checkpoint, so it may take one list to choose, and another to learn those.
+    let mut described = wanted.or(checked.as_ref().map(|checked| checked.state));
+    let (mut folders, confirmed, state) = loop {
+        let folders = list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
+        let mut confirmed = confirmed(&folders);
+        // The only node with its mark may have gone since, which must not lead to an older one.
+        described
+            .iter()
+            .filter(|_| wanted.is_none())
+            .for_each(|&state| _ = confirmed.entry(state).or_default());
+        checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
+        let state = choose(&confirmed, wanted)?;
+        if described.replace(state) == Some(state) {
+            break (folders, confirmed, state);
+        }
+    };
     // Once the tables have gone, a node that is draining has nothing left to hand over, and ends before it has loaded.
     let owners = folders.iter().filter(|(_, folder)| folder.state == state).map(|&(address, _)| address);
     let draining = census::draining(client, &owners.collect());
@@ -165,6 +176,7 @@ fn list(
     client: &mut Client,
     nodes: &[SocketAddr],
     from: &[PathBuf],
+    described: Option<StateId>,
     is_named: bool,
     damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
@@ -173,7 +185,7 @@ fn list(
     if let Some(path) = from.iter().find(|path| path.to_str().is_none()) {
         return Err(Error::Invalid(format!("{} is not UTF-8", path.display())));
     }
-    let jobs = nodes.iter().map(|&address| (address, Job::List(from.clone())));
+    let jobs = nodes.iter().map(|&address| (address, Job::List { others: from.clone(), described }));
     let (mut found, mut unseen) = (Vec::new(), from.clone());
     let results = jobs::try_jobs(client, "listing", jobs, observe)?;
     // Where no map serves, every node that is asked is to found the next.

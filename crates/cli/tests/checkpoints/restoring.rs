@@ -190,6 +190,29 @@ fn the_largest_schemas_are_restored_from_many_disks() {
     assert_eq!(lab.client().tables().unwrap().len(), 17);
 }
 
+/// Their tables together would not fit in one response.
+#[test]
+fn many_checkpoints_with_the_largest_schemas_keep_none_from_being_restored_or_taken() {
+    let lab = Lab::new(3);
+    let fields = (0..4096).map(|index| format!("f{index:063}"));
+    let schema = fields.fold(farline::Schema::new(), |schema, name| schema.plain(&name, farline::Type::U8));
+    let mut client = lab.client();
+    (0..15).for_each(|index| _ = client.create_table(&format!("t{index}"), &schema, 10).unwrap());
+    let aside = |name: &String| lab.sandbox.path(name);
+    let take_and_put_aside = |_| {
+        let name = lab.full_checkpoint();
+        fs::rename(lab.file(0, &name, ""), aside(&name)).unwrap();
+        name
+    };
+    let names = Vec::from_iter((0..9).map(take_and_put_aside));
+    names.iter().for_each(|name| fs::rename(aside(name), lab.file(0, name, "")).unwrap());
+    assert!(
+        succeed(&mut lab.farline("restore --force")).contains(&format!("restored checkpoint {}", names[8]))
+    );
+    assert_eq!(lab.client().tables().unwrap().len(), 17);
+    succeed(&mut lab.farline("checkpoint"));
+}
+
 /// The cluster that such a restore leaves has no tables. A job that made its own would compute from zeros.
 #[test]
 fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {

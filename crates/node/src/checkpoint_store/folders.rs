@@ -233,13 +233,14 @@ fn real_path(directory: &Path) -> Result<PathBuf> {
 pub fn list(
     own: Option<&DataDirectory>,
     others: Vec<PathBuf>,
+    mut described: Option<StateId>,
     saving: Option<(JobId, StateId)>,
 ) -> Result<JobResult> {
     let others = directories_among(others)?;
     let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
-    let (mut found, mut described) = (Vec::new(), BTreeSet::new());
+    let mut found = Vec::new();
     for directory in directories {
         for (state, path) in folders(&directory)? {
             let manifest = Manifest::read(&path).and_then(|manifest| {
@@ -250,7 +251,7 @@ pub fn list(
             let mut contents =
                 manifest.map(|manifest| manifest.contents).map_err(|error| format!("{error:#}"));
             if let Ok(contents) = &mut contents
-                && !described.insert(state)
+                && described.take_if(|wanted| *wanted == state).is_none()
             {
                 contents.tables.clear();
             }

@@ -114,7 +114,9 @@ impl CheckpointStore {
                     }
                     Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::Withhold(state) => required(data)?.withhold(state)?,
-                    Job::List(others) => return folders::list(data.as_deref(), others, saving),
+                    Job::List { others, described } => {
+                        return folders::list(data.as_deref(), others, described, saving);
+                    }
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,
                 }

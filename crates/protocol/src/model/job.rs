@@ -139,8 +139,13 @@ pub enum Job {
     Discard(StateId),
     /// Never mark this checkpoint, unless that has been done. If no node has, its folders can then go.
     Withhold(StateId),
-    /// Find the checkpoints in the node's data directory and in these.
-    List(Vec<PathBuf>),
+    /// Find the checkpoints in the node's data directory.
+    List {
+        /// Further directories to look in.
+        others: Vec<PathBuf>,
+        /// The checkpoint whose tables are wanted. Those of all might not fit in a response.
+        described: Option<StateId>,
+    },
     /// Compare shards with their checksums.
     Check(Vec<Part>),
     /// Load shards into the cluster.
@@ -265,7 +270,8 @@ enum ContentsOrReason {
 /// What a folder holds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Contents {
-    /// Every table of the checkpoint. In a node's list only the first of its folders has them, since they may be large.
+    /// Every table of the checkpoint. They may be large, so in a node's list only one folder has them, of the checkpoint
+    /// that was asked about.
     pub tables: Vec<TableSpec>,
     /// How many shards the cluster had.
     pub shard_count: u16,
