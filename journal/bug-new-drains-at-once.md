@@ -27,6 +27,16 @@ Found by a tester who attacked this fix.
 **Fix.** If no map has shown the drain, the node has left only once its address refuses connections, which that of a drained node does after 0.3 s. Until then the client waits. If the node joins again it is asked again,
 and at the timeout the command ends with exit status 4. So it does at once if another process has become a member at that address, where it used to wait for 10 s and then say that the drain went on.
 
-**Tests.** Those in `crates/admin/src/drain.rs`. The check in the command's own loop, for a node that joins again after a map has shown its drain, has no test in the repository.
+**Tests.** Those in `crates/admin/src/drain.rs`. The command's own loop has those in `crates/cli/tests/checkpoints/draining.rs`: a drain that cannot go on, and a node that is lost or joins again after a map has shown its drain.
 
 **Cost.** Up to 0.3 s more, if the drain was too quick to be seen. A firewall that refuses the client's connections makes a lost node look like one that has ended.
+
+## Three doubts that were followed up
+
+These were settled by reading the code, except where a test is named.
+
+- **A firewall that rejects.** The refusal is looked at only once the map lacks the node, so the cluster then counts on nothing that it holds. The command also ends with exit status 4 if a shard is short of replicas.
+  So no record is at stake if the operator switches that machine off. What is left is that a node which was lost, and had dropped its wish, can join again after the command has said that it left.
+- **A new process at the address.** It takes connections, so the node is not taken for ended, and once it is a member the command ends with exit status 4. The tests in `draining.rs` show that.
+- **A list of tables as proof that the cluster serves.** The sequencer may give that list while its first cut waits for a replica, so it does not prove that updates are flowing. But it first has the witnesses show that its epoch stands, and a drain needs only a current map.
+  The count of lost records after a salvage is made from that map and from the rescued records, which only a change of map or a dropped table alters. Updates may still wait for that replica when `farline salvage` says that the cluster serves.

@@ -24,7 +24,7 @@ enum Stage {
 }
 
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
-    // Whether a member can be spared must be judged by a map that is known to serve.
+    // Whether a member can be spared must be judged by a map that is known to be current.
     client.tables()?;
     let map = Arc::clone(&client.description().map);
     let Some(node) = map.members.iter().find(|member| member.address == address) else {

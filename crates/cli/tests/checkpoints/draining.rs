@@ -1,0 +1,64 @@
+//! `farline drain` says that a node has left only if it has.
+
+use std::process::{Child, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use farline_protocol::map::Member;
+use rustix::process::Signal;
+
+use crate::common::{calm_map, fail_midway, signal, stop, wait_until};
+use crate::giving_up::end;
+use crate::lab::Lab;
+
+/// Adds a fourth node with no room for all of another's shards, and returns it with a member whose drain cannot end.
+fn cramp(lab: &Lab) -> (Child, Member) {
+    let mut node = lab.farline("node --agent-threads 1 --machine small --memory 1MiB");
+    let node = node.stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has joined", || lab.map().members.len() == 4);
+    (node, calm_map(&lab.name()).members.into_iter().find(|member| member.machine == "local-1").unwrap())
+}
+
+#[test]
+fn a_drain_that_cannot_go_on_is_reported_as_unfinished() {
+    let lab = Lab::new(3);
+    let (small, member) = cramp(&lab);
+    fail_midway(&mut lab.farline(&format!("drain {}", member.address)), "none is moving");
+    end(&lab, vec![small]);
+}
+
+/// The map first loses the node, and then gains its successor. A command that `is_paused` sees only the second.
+fn start_again_during_its_drain(is_paused: bool) {
+    let lab = Lab::new(3);
+    let (small, Member { id, address, pid, .. }) = cramp(&lab);
+    let mut drain = lab.farline(&format!("drain {address}"));
+    let drain = drain.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("it is draining", || lab.map().members.iter().any(|it| it.id == id && it.draining));
+    // By then the command is following the drain, as a rule. If it is not, it must come to the same end.
+    thread::sleep(Duration::from_secs(1));
+    if is_paused {
+        stop(drain.id());
+    }
+    signal(pid, Signal::KILL);
+    let mut again = lab.farline(&format!("node --agent-threads 1 --machine local-1 --listen {address}"));
+    let again = again.args(["--memory", "256MiB"]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has joined again", || {
+        lab.map().members.iter().any(|it| it.address == address && it.id != id)
+    });
+    signal(drain.id(), Signal::CONT);
+
+    let ended = drain.wait_with_output().unwrap();
+    let promises_more = String::from_utf8_lossy(&ended.stderr).contains("goes on draining");
+    assert!(ended.status.code() == Some(4) && !promises_more, "{ended:?}");
+    end(&lab, vec![small, again]);
+}
+
+#[test]
+fn a_drain_does_not_succeed_by_the_loss_of_its_node() {
+    start_again_during_its_drain(false);
+}
+
+#[test]
+fn a_node_that_has_been_started_again_is_not_said_to_go_on_draining() {
+    start_again_during_its_drain(true);
+}
