@@ -20,3 +20,6 @@ replica always counts. And a member that is `behind` or `drained` no longer coun
 returns at that moment needs one more change of map. A calm cluster does nothing more. Speed was not measured.
 
 **What failed.** Counting no follower once any keeper had been lost was simpler. But then the crash of a serving replica had its trailing partner replaced for nothing.
+
+**The review's script no longer reaches its crashes.** It needs a member that is 0.3 s away to keep its shards while it falls behind. Since the fix of [bug 67](bug-67-long-replay.md), that member is found `behind` and replaced,
+and the script says that it could not run. So the evidence for this fix is the three stories, and the simulator's seeds that crash a spare and then two more nodes whenever no shard is short.
