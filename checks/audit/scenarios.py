@@ -663,6 +663,25 @@ def no_new_connections(lab, *rounds):
         sleep(9), lab.heal(), sleep(2), lab.whole(active=False)
 
 
+@scenario("open-no-connections", [3, 4], [0, 1], standard=False)
+def open_no_connections(lab, *rounds):
+    """Two hosts can open no connection to another node for 12 s, though they take them. A client starts on each, and another loses two links."""
+    for number, ranks in enumerate(rounds):
+        order, wait = lab.ranks(), lab.watch()
+        hosts = [order[rank] for rank in ranks]
+        healthy = [host for host in order if host not in hosts]
+        with lab.excused(clients=on(*hosts)):
+            for host in hosts:
+                lab.drop(host, "iif eth0 tcp sport 7400 tcp flags syn")
+            lab.cut(["c0"], healthy[:2])
+            for host in hosts:
+                lab.client(host, f"rec{number}", "record")
+            sleep(12)
+            blamed = [host for host in iter(lambda: wait("this node trails", 0.05), None) if host in healthy]
+            lab.heal()
+        lab.expect("D62", not blamed, f"= these healthy members were set aside: {blamed or 'none'}"), sleep(2), lab.whole(active=False)
+
+
 @scenario("threads-stop", standard=False)
 def threads_stop(lab):
     """Only some threads of a node stop, for 7 s: of a member, and then of the sequencer."""

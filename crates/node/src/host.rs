@@ -191,7 +191,7 @@ impl Host {
                 self.node.config_store_holds(configuration);
             }
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
-            self.node.set_shut(self.agent.shut_neighbours());
+            self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             if self.lookout.calls(self.node.map()) {
                 self.node.read_config_store();

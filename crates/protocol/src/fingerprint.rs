@@ -76,6 +76,7 @@ const FINGERPRINTS: &[&str] = &[
     "539c794c1155b7e7",
     "0ea1c1d2e7f27d57",
     "030d64f5383e2002",
+    "f53b61240141a931",
 ];
 
 #[test]

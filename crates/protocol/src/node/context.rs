@@ -139,7 +139,9 @@ pub struct Shared {
     pub held_versions: BTreeMap<RpcId, MetadataVersion>,
     /// Whether the host is still busy with an [`Effect::Prefault`].
     pub prefaulting: bool,
-    /// Where the host finds that no new link is taken.
+    /// Where the host can open no new link.
+    pub unanswering: Vec<SocketAddr>,
+    /// Where it finds that no new link is taken, though others take one.
     pub shut: Vec<SocketAddr>,
     /// The cluster that the configuration store was last seen to record as in use.
     pub cluster_in_use: Option<u64>,

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 /// A node that is not active has little to do, so it is held to a limit this many times lower.
 const IDLE_STRICTNESS: u32 = 4;
-/// A member is shut when so many machines say so. One alone may have the fault itself.
+/// A member is shut when so many machines say so. The fault may be on the way from one alone.
 const SHUT_TO_MACHINES: usize = 2;
 
 /// What this node makes of another.
@@ -141,7 +141,7 @@ pub struct FailureDetector {
     pub nodes: Vec<Observed>,
     /// Pairs of members that both respond to this node, of which the first cannot reach the second.
     pub broken_links: Vec<(MemberIndex, MemberIndex)>,
-    /// The nodes that say that this one takes no new link from them.
+    /// The nodes that say that they can open no new link to this one.
     pub shut_to: Vec<SocketAddr>,
     probes: Delays,
     rounds: Rounds,
@@ -366,12 +366,14 @@ impl FailureDetector {
     /// Probes cannot show these, since they go by links that are open already.
     fn find_shut_members(&mut self, me: NodeId) {
         let heard = self.nodes.iter().filter(|observed| observed.verdict < Verdict::Silent);
+        let calls_in_vain =
+            |by: &&Observed| by.status.as_ref().is_some_and(|it| it.unanswering.contains(&me));
+        self.shut_to = heard.clone().filter(calls_in_vain).map(|by| by.member.address).collect();
         let findings =
             heard.flat_map(|by| by.status.iter().flat_map(|it| &it.shut).map(|&node| (node, &by.member)));
         let findings: Vec<_> = findings.collect();
         let finders =
             |node| findings.iter().filter(move |finding| finding.0 == node).map(|finding| finding.1);
-        self.shut_to = finders(me).map(|finder| finder.address).collect();
         let are_shut: Vec<_> =
             self.nodes.iter().map(|it| machines(finders(it.member.id)) >= SHUT_TO_MACHINES).collect();
         self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);

@@ -67,6 +67,7 @@ impl Node {
                 effects: VecDeque::new(),
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
+                unanswering: Vec::new(),
                 shut: Vec::new(),
                 cluster_in_use: None,
                 is_for_restore: false,
@@ -106,9 +107,10 @@ impl Node {
         self.shared.prefaulting = prefaulting;
     }
 
-    /// Says at which members' addresses the host keeps failing to open a new link.
-    pub fn set_shut(&mut self, addresses: Vec<SocketAddr>) {
-        self.shared.shut = addresses;
+    /// Says at which members' addresses the host keeps failing to open a new link. Those that are `shut` are to blame
+    /// for it, since the host can open links to others.
+    pub fn set_unanswering(&mut self, addresses: Vec<SocketAddr>, shut: Vec<SocketAddr>) {
+        (self.shared.unanswering, self.shared.shut) = (addresses, shut);
     }
 
     /// The members that say so of this node. The host is to call them, since they cannot call it.

@@ -383,7 +383,9 @@ pub struct Status {
     pub unreachable: Vec<NodeId>,
     /// The members whose addresses refuse its probes.
     pub refusing: Vec<NodeId>,
-    /// The members that take no new link from it.
+    /// The members to which it can open no new link.
+    pub unanswering: Vec<NodeId>,
+    /// Those of them that are to blame, since it can open links to others.
     pub shut: Vec<NodeId>,
     /// The nodes that have asked it to become members.
     pub applicants: Vec<SocketAddr>,

@@ -21,7 +21,7 @@ use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::ferry::Offers;
 use crate::relay::Relay;
-use crate::relay::knocks::Shut;
+use crate::relay::knocks::Findings;
 use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
@@ -68,7 +68,7 @@ struct Shared {
     relay_mailbox: Mailbox<Connection>,
     neighbours: Arc<Mutex<Neighbours>>,
     offers: Offers,
-    shut: Shut,
+    findings: Arc<Mutex<Findings>>,
     call_backs: Waiting,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
@@ -96,7 +96,7 @@ impl Agent {
             relay_mailbox: Mailbox::new()?,
             neighbours: Arc::default(),
             offers: Offers::default(),
-            shut: Shut::default(),
+            findings: Arc::default(),
             call_backs: Waiting::default(),
             counters: Mutex::default(),
             acceptor_mailbox: Mailbox::new()?,
@@ -114,7 +114,7 @@ impl Agent {
         agent.spawn("agent-relay".into(), move || {
             let mut scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
             scouts.local_agent = Some(own_address);
-            Relay::new(scouts, shared.shut.clone(), shared.call_backs.clone())
+            Relay::new(scouts, shared.findings.clone(), shared.call_backs.clone())
                 .run(&shared.relay_mailbox, &shared.counters);
         })?;
         Ok(agent)
@@ -136,8 +136,13 @@ impl Agent {
     }
 
     /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.
+    pub fn unanswering_neighbours(&self) -> Vec<SocketAddr> {
+        lock(&self.shared.findings).unanswering.clone()
+    }
+
+    /// Those of the unanswering that are to blame for it, since another has taken a new link meanwhile.
     pub fn shut_neighbours(&self) -> Vec<SocketAddr> {
-        lock(&self.shared.shut).clone()
+        lock(&self.shared.findings).shut.clone()
     }
 
     /// From now on it calls these members and no others, so that their bridges need open no link to it.

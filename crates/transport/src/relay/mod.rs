@@ -25,11 +25,11 @@ use bridge::Bridge;
 use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
-use knocks::{Knocks, Shut};
+use knocks::{Findings, Knocks};
 use pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 /// A client or uplink with this much unsent is dropped. To stop reading instead would let one paused
@@ -85,13 +85,13 @@ struct Uplink {
 }
 
 impl Relay {
-    pub fn new(scouts: Scouts, shut: Shut, call_backs: Waiting) -> Relay {
+    pub fn new(scouts: Scouts, findings: Arc<Mutex<Findings>>, call_backs: Waiting) -> Relay {
         Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
             uplinks: Uplinks { scouts, call_backs, open: HashMap::default(), failed: Vec::new() },
             bridges: Vec::new(),
-            knocks: Knocks::new(shut),
+            knocks: Knocks::new(findings),
             reserve: Reserve::of_this_process(),
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
@@ -404,7 +404,7 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
         let (mut relay, address) = (
-            Relay::new(Scouts::new(secret, Default::default()), Shut::default(), Waiting::default()),
+            Relay::new(Scouts::new(secret, Default::default()), Arc::default(), Waiting::default()),
             agent.address(),
         );
         assert!(leaves(&mut relay, address, 1));

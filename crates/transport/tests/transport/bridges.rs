@@ -138,18 +138,42 @@ fn a_bridge_finds_that_an_agent_takes_no_new_links_and_reaches_it_when_it_calls_
         let mut client = client(&secret, &nodes);
         eventually("it is found shut", || {
             client.flush().unwrap_err();
-            bridge.node.agent.shut_neighbours() == [shut.address]
+            bridge.node.agent.unanswering_neighbours() == [shut.address]
         });
 
         shut.node.agent.call_back(vec![bridge.address]);
         // These are more than the calls that are made at a time.
         (1..=6).for_each(|word| write_in_the_end(&mut crate::gate::client(&secret, &nodes), word));
         assert_eq!(shut.node.region.load(0), 6);
-        assert_eq!(bridge.node.agent.shut_neighbours(), [shut.address]);
+        assert_eq!(bridge.node.agent.unanswering_neighbours(), [shut.address]);
 
         refuse(false);
-        eventually("it is found open", || bridge.node.agent.shut_neighbours().is_empty());
+        eventually("it is found open", || bridge.node.agent.unanswering_neighbours().is_empty());
     }
+}
+
+#[test]
+fn a_bridge_blames_an_agent_for_taking_no_new_links_only_while_another_takes_them() {
+    let nodes = [(); 3].map(|()| Gated::start(&secret()));
+    let [sought, bridge, other] = &nodes;
+    let refuse = |node: &Gated, refuses| {
+        [&node.gate.refuses, &node.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
+    };
+    let agent = &bridge.node.agent;
+    agent.set_neighbours(vec![(sought.address, true), (other.address, true)]);
+    [sought, other].into_iter().for_each(|node| refuse(node, true));
+    let mut client = client(&secret(), &nodes[..2]);
+    eventually("its knocks are found to fail", || {
+        client.flush().unwrap_err();
+        agent.unanswering_neighbours() == [sought.address]
+    });
+    assert_eq!(agent.shut_neighbours(), [], "for all that it knows, it can open no connection");
+
+    refuse(other, false);
+    eventually("it is found shut", || agent.shut_neighbours() == [sought.address]);
+    refuse(other, true);
+    eventually("the blame is taken back", || agent.shut_neighbours().is_empty());
+    assert_eq!(agent.unanswering_neighbours(), [sought.address]);
 }
 
 #[test]

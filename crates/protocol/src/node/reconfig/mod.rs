@@ -134,7 +134,10 @@ impl Reconfiguration {
     }
 
     pub fn status(&self, shared: &Shared, replica: &Replica) -> Status {
-        let members = replica.map().into_iter().flat_map(|map| &map.members);
+        let members_at = |addresses: &[SocketAddr]| {
+            let members = replica.map().into_iter().flat_map(|map| &map.members);
+            members.filter(|it| addresses.contains(&it.address)).map(|it| it.id).collect()
+        };
         Status {
             member: shared.me.clone(),
             map: replica.map().map(|map| (map.cluster, map.epoch)),
@@ -149,7 +152,8 @@ impl Reconfiguration {
                 .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
                 .collect(),
             refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
-            shut: members.filter(|it| shared.shut.contains(&it.address)).map(|it| it.id).collect(),
+            unanswering: members_at(&shared.unanswering),
+            shut: members_at(&shared.shut),
             applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
             is_prefaulting: shared.prefaulting,
             is_starved: shared.clock.is_starved(),

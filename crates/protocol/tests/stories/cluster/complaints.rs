@@ -108,7 +108,8 @@ fn a_client_whose_links_are_all_slow_has_no_member_set_aside() {
 
 fn find_shut(rig: &mut Rig, finders: &[u16], shut: &[u16]) {
     for &finder in finders {
-        rig.host(finder).node.set_shut(shut.iter().map(|&node| member(node).address).collect());
+        let shut = Vec::from_iter(shut.iter().map(|&node| member(node).address));
+        rig.host(finder).node.set_unanswering(shut.clone(), shut);
     }
 }
 
@@ -141,4 +142,16 @@ fn a_member_that_takes_no_new_links_stays_if_updates_need_it_and_knows_whom_to_c
     rig.add(table);
     assert!(rig.ever_trailed().is_empty());
     assert_eq!(rig.host(3).node.shut_to(), [1, 2].map(|node| member(node).address));
+}
+
+#[test]
+fn two_machines_that_can_open_no_link_have_nobody_set_aside_and_are_called_back() {
+    let mut rig = Rig::new(5);
+    rig.create(4);
+    for finder in [4, 5] {
+        rig.host(finder).node.set_unanswering([1, 2].map(|node| member(node).address).into(), Vec::new());
+    }
+    rig.run(FAILOVER_MS);
+    assert!(rig.ever_trailed().is_empty());
+    assert_eq!(rig.host(1).node.shut_to(), [4, 5].map(|node| member(node).address));
 }
