@@ -46,11 +46,16 @@ A tester found this too. The client kept its thread and its connections to that 
 The kernel now ends a crossing when the machine at either end has not answered for 10 s. That costs a small packet every 5 s on a crossing that is idle.
 The test is `the_kernel_watches_both_machines_of_a_crossing`, which only looks at the sockets' options. The tester's script, which needs root, showed that the thread ends.
 
-## What is left
+## The workers' complaints severed the last replica, though the ferry worked
 
-This is fixed only in part. A further tester found two cases, both with the brief's eight workers on each surviving node's machine. `checks/known/ferry-beside-workers.py` shows them. Neither has been tried.
+A further tester found this and the next, both with the brief's eight workers on each surviving node's machine. `checks/audit/ferry-beside-workers.py` shows them on real processes.
 
-- **The workers' complaints sever the last replica, though the ferry works.** They count as broken links between the nodes (`node/reconfig/severance.rs`), so only two machines stay active. Reads came within 2.3 s, but in 12 runs of 35 an update waited for over 5 s, and in four until its timeout. Letting only a node's own silence sever it should end that.
-- **Links that lose only large packets let every worker's handshake through.** So all their offers claim to reach the node, and crowd out the one that does. An update waited for 6 to 41 s in eight runs of eight.
+**How it showed.** Reads came within 2.3 s, but in 12 runs of 35 an update waited for over 5 s, and in four until its timeout.
 
-That tester also found that the ferry's test no longer reached its refusal to call strangers. `it_calls_no_stranger_though_it_is_told_to` does.
+**Cause.** A node reported its workers' complaints and its own silences as one list. So the complaints counted as links without which no cut can close (`node/reconfig/severance.rs`), and only two machines stayed active.
+
+**Fix.** A node also says which members it misses itself, and only those sever. A complaint still sets a member aside where three machines remain.
+
+**Test.** The story `the_complaints_of_workers_do_not_take_away_the_third_machine` in `severed.rs`.
+
+**Cost.** The protocol's version has gone up. In a cluster of three, a complaint alone no longer moves the sequencer, so those clients rely on bridges.

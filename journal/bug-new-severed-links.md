@@ -29,7 +29,7 @@ Both only choose who is active. Every map still has to pass `will_do`.
 To believe any witness that knows of no stall, and not only the sequencer, would have made a monitor believe itself, and delayed real failovers.
 And to believe the sequencer though the third machine missed it too kept one that no client could call: seed 171,540,373 then waited for 7.4 s.
 
-**Cost.** A complaint of the sequencer's clients alone can now move the sequencer in a cluster of three, which takes two or three maps.
+**Cost.** A complaint of the sequencer's clients alone can now move the sequencer in a cluster of three, which takes two or three maps. [That has since been taken back](bug-92-last-replica-reaches-no-node.md).
 
 **What is left.** With three or more of the six one-way links down, some sets still change the map for as long as that lasts, such as a ring in which each node misses the next. No choice of three could take updates in a ring, and reads go on in all of them for a client that reaches every node.
 If nobody can call the sequencer, and the two others cannot call each other either, each takes the fault for its own, and the sequencer stays.

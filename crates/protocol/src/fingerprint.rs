@@ -77,6 +77,7 @@ const FINGERPRINTS: &[&str] = &[
     "0ea1c1d2e7f27d57",
     "030d64f5383e2002",
     "f53b61240141a931",
+    "6c7de5794d52412e",
 ];
 
 #[test]

@@ -308,20 +308,29 @@ impl FailureDetector {
         }
     }
 
-    /// The members that this node or its clients cannot reach. One that trails says so within its shortest
-    /// probation, of those that have not responded under this map. The others may only be slow.
+    /// The members that this node or its clients cannot reach.
     pub fn unreachable(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
+        let missed = Vec::from_iter(self.missed(now, me));
+        let is_unreachable = move |observed: &&Observed| {
+            missed.contains(&observed.member.id)
+                || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
+        };
+        self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
+    }
+
+    /// The members that this node itself cannot reach. One that trails says so within its shortest
+    /// probation, of those that have not responded under this map. The others may only be slow.
+    pub fn missed(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
         let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
         let map = Some((self.map.cluster, self.map.epoch));
         let has_responded =
             move |observed: &Observed| observed.status.as_ref().is_some_and(|it| it.map == map);
-        let is_unreachable = move |(observed, gauge): &(&Observed, &Gauge)| {
+        let is_missed = move |(observed, gauge): &(&Observed, &Gauge)| {
             observed.verdict == Verdict::Silent
                 || (trails && !has_responded(observed) && gauge.silence(now) >= DELAY_LIMIT)
-                || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
         };
         let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
-        members.filter(is_unreachable).map(|(observed, _)| observed.member.id)
+        members.filter(is_missed).map(|(observed, _)| observed.member.id)
     }
 
     /// The members at whose addresses nothing listens, as far as this node can tell.

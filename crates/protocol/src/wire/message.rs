@@ -381,6 +381,8 @@ pub struct Status {
     pub is_full: bool,
     /// The members that it, or a client on its machine, cannot reach.
     pub unreachable: Vec<NodeId>,
+    /// Those of them that it cannot reach itself.
+    pub missed: Vec<NodeId>,
     /// The members whose addresses refuse its probes.
     pub refusing: Vec<NodeId>,
     /// The members to which it can open no new link.

@@ -151,6 +151,7 @@ impl Reconfiguration {
                 .iter()
                 .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
                 .collect(),
+            missed: self.detector.iter().flat_map(|it| it.missed(shared.clock.now, shared.me.id)).collect(),
             refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
             unanswering: members_at(&shared.unanswering),
             shut: members_at(&shared.shut),

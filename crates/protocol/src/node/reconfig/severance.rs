@@ -41,8 +41,11 @@ impl View<'_> {
         sequencer.is_missing() && !map.indexes().any(agrees)
     }
 
+    /// A cut waits for no client's link. The node may have a way, such as a ferry, that its clients lack.
     fn misses(&self, from: MemberIndex, to: MemberIndex) -> bool {
+        let [caller, called] = [from, to].map(|member| &self.detector.nodes[member.index()]);
         self.detector.broken_links.contains(&(from, to))
+            && caller.status.as_ref().is_some_and(|status| status.missed.contains(&called.member.id))
     }
 
     /// Whether `member` reaches none of the other serving replicas of a shard.

@@ -133,3 +133,24 @@ fn three_machines_serve_reads_whichever_links_are_down() {
         }
     }
 }
+
+/// The nodes reach each other, as they may by a ferry, but the workers beside them have no such way.
+#[test]
+fn the_complaints_of_workers_do_not_take_away_the_third_machine() {
+    for lonely in 1..=3 {
+        let mut rig = Rig::new(3);
+        let table = rig.create(4);
+        rig.add(table);
+        for _ in 0..50 {
+            for other in (1..=3).filter(|&other| other != lonely) {
+                for (beside, missed) in [(other, lonely), (lonely, other)] {
+                    let complaint = Request::Unreachable(vec![rig.host(missed).id]);
+                    rig.send_stray(beside, complaint);
+                }
+            }
+            rig.run(100);
+        }
+        assert_eq!(rig.ever_trailed(), [0; 0], "with {lonely}");
+        rig.add(table);
+    }
+}
