@@ -59,3 +59,17 @@ A further tester found this and the next, both with the brief's eight workers on
 **Test.** The story `the_complaints_of_workers_do_not_take_away_the_third_machine` in `severed.rs`.
 
 **Cost.** The protocol's version has gone up. In a cluster of three, a complaint alone no longer moves the sequencer, so those clients rely on bridges.
+
+## Links that lost only large packets let every worker's handshake through
+
+**How it showed.** All the workers' offers claimed to reach the node, and crowded out the one that did. An update waited for 6 to 41 s in eight runs of eight.
+
+**Cause.** A ferry took a handshake for proof of a way, where scouts and standbys ask for the echo of a full packet.
+
+**Fix.** A ferry now asks each member for that echo too, on a new link once a second. It names only the members that have sent it back in the last 2 s, and makes offers only to those.
+With both fixes, the script's read came after 1.4 to 2.0 s and its update after 2.8 to 3.2 s, in two runs with each kind of loss. Just before them, an update had waited for 24 s.
+
+**Tests.** `it_offers_no_way_that_loses_large_packets` in `ferry/mod.rs`. The test in `links.rs` now holds each read and each update to 5 s.
+That tester also found that the ferry's test no longer reached its refusal to call strangers. `it_calls_no_stranger_though_it_is_told_to` does.
+
+**Cost.** While a ferry runs, it has a second handshake with each member every second, with TLS if that is on, and one full packet each way.

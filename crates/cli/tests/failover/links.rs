@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use farline::{Outcome, Schema, Type, Update};
 use farline_admin::local::{LocalCluster, Plan, Site};
@@ -124,6 +124,14 @@ fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
     assert!((0..ids.len()).all(|index| records.get(index, count) == 1));
 }
 
+#[track_caller]
+fn within_5_s<T>(call: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = call();
+    assert!(began.elapsed() <= Duration::from_secs(5), "it took {:?}", began.elapsed());
+    result
+}
+
 /// No bridge leads to that member, and only it has the shard. The first client has its view already, and the second is
 /// new. The links that the first has carried end with it.
 #[test]
@@ -150,9 +158,9 @@ fn clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node() {
     kill(&Vec::from_iter(holders.iter().filter(is_witness).map(|it| map.members[it.index()].pid)));
 
     for expected in [1, 2] {
-        let records = client.read(&table, &ids).unwrap();
+        let records = within_5_s(|| client.read(&table, &ids).unwrap());
         assert!((0..ids.len()).all(|index| records.get(index, count) == expected));
-        add(&mut client);
+        within_5_s(|| add(&mut client));
         drop(client);
         thread::sleep(Duration::from_secs(2));
         client = connect(&cluster);

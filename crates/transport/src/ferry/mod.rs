@@ -12,6 +12,7 @@ pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers, encode_destination}
 use crate::connection::{read_some, unless_blocked};
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, connect};
+use crate::trial::Trial;
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
 use offers::OFFER_LIFETIME;
@@ -24,9 +25,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// Each agent is called again after this time, which also shows that the ferry still reaches it.
+/// Each agent is tried again after this time, and each offer is renewed.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
-/// Or after this time, if those that it reaches have changed.
+/// An offer is renewed after this time, if those that the ferry reaches have changed.
 const CORRECT_AFTER: Duration = Duration::from_millis(100);
 /// The first link lets a map open, under which the nodes may need others. So offers outlast the wish for so long.
 const LINGER: Duration = Duration::from_secs(5);
@@ -52,8 +53,7 @@ struct Wish {
 impl Ferry {
     /// One that does nothing yet.
     pub fn new(secret: Secret) -> Ferry {
-        // What it carries has the nodes' own TLS, and an offer has nothing else in it.
-        Ferry { secret: secret.with_tls(false), wish: Arc::default() }
+        Ferry { secret, wish: Arc::default() }
     }
 
     /// Offers these agents to carry links between them, for the next few seconds and for as long as it carries any.
@@ -71,24 +71,34 @@ impl Ferry {
 
 /// It has a thread of its own, since a client's caller may be away for longer than a node waits.
 fn run(secret: &Secret, wish: &Weak<Mutex<Option<Wish>>>) {
+    // What it carries has the nodes' own TLS, and an offer has nothing else in it.
+    let offers_secret = secret.clone().with_tls(false);
     let (mut berths, mut crossings) = (BTreeMap::<SocketAddr, Berth>::new(), Vec::<Crossing>::new());
+    let mut soundings = BTreeMap::<SocketAddr, Sounding>::new();
     let (mut reached, mut manifest) = (Vec::new(), Manifest::encode(std::iter::empty()));
     while let Some(agents) = wanted(wish, crossings.iter().any(|crossing| crossing.has_arrived)) {
-        berths.retain(|agent, _| agents.contains(agent));
-        let latest = Vec::from_iter(berths.iter().filter(|(_, it)| it.is_reached()).map(|(&agent, _)| agent));
+        soundings.retain(|agent, _| agents.contains(agent));
+        for &agent in &agents {
+            soundings.entry(agent).or_default().call_if_due(agent, secret);
+        }
+        let latest =
+            Vec::from_iter(soundings.iter().filter(|(_, it)| it.is_reached()).map(|(&agent, _)| agent));
         if latest != reached {
             manifest = Manifest::encode(latest.iter().copied());
             reached = latest;
             berths.values_mut().for_each(|berth| berth.due = berth.due.min(Instant::now() + CORRECT_AFTER));
         }
-        for &agent in &agents {
-            berths.entry(agent).or_insert_with(Berth::new).call_if_due(agent, secret);
+        berths.retain(|agent, _| reached.contains(agent));
+        for &agent in &reached {
+            berths.entry(agent).or_insert_with(Berth::new).call_if_due(agent, &offers_secret);
         }
         let interests = crossings.iter().flat_map(Crossing::interests);
+        let interests = interests.chain(soundings.values().flat_map(Sounding::interests));
         let mut found =
             wait_for(interests.chain(berths.values().filter_map(Berth::interest)), WATCH_INTERVAL);
         let mut next = || found.next().unwrap_or_default();
         crossings.retain_mut(|crossing| crossing.turn([next(), next()]).is_ok());
+        soundings.values_mut().for_each(|sounding| sounding.turn(&mut next));
         for berth in berths.values_mut().filter(|berth| berth.interest().is_some()) {
             if let Some((near, agent)) = berth.turn(next(), &manifest).filter(|it| agents.contains(&it.1)) {
                 crossings.extend(connect(agent).ok().and_then(|far| Crossing::new(near, far).ok()));
@@ -105,13 +115,51 @@ fn wanted(wish: &Weak<Mutex<Option<Wish>>>, is_carrying: bool) -> Option<Vec<Soc
     wish.as_ref().map(|wish| wish.agents.clone())
 }
 
-/// The offer to one agent.
+/// Finds out whether the ferry reaches one agent. A handshake would not show that, since a way may lose only its large
+/// packets. So it has new links pass a [`Trial`].
+#[derive(Default)]
+struct Sounding {
+    /// Each with the time at which it was opened.
+    links: Vec<(Link, Instant)>,
+    called: Option<Instant>,
+    echoed: Option<Instant>,
+}
+
+impl Sounding {
+    fn is_reached(&self) -> bool {
+        self.echoed.is_some_and(|echoed| echoed.elapsed() < OFFER_LIFETIME)
+    }
+
+    fn call_if_due(&mut self, agent: SocketAddr, secret: &Secret) {
+        if self.called.is_none_or(|called| called.elapsed() >= RENEW_AFTER) {
+            let now = *self.called.insert(Instant::now());
+            if let Ok(mut link) = Link::open(agent, secret, Purpose::Serve) {
+                link.begin_trial();
+                self.links.push((link, now));
+            }
+        }
+    }
+
+    fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.links.iter().map(|(link, _)| link.interest())
+    }
+
+    fn turn(&mut self, mut next: impl FnMut() -> Readiness) {
+        self.links.retain_mut(|(link, opened)| {
+            let is_alive = link.turn_on_trial(Trial::Packet, next()).is_ok();
+            if link.has_echoed() {
+                self.echoed = Some(Instant::now());
+            }
+            is_alive && !link.has_echoed() && opened.elapsed() < SILENCE_LIMIT
+        });
+    }
+}
+
+/// The offer to one agent that the ferry reaches.
 struct Berth {
     stage: Stage,
     /// When to call again, whatever has become of the last call.
     due: Instant,
-    /// When the agent last proved itself.
-    answered: Option<Instant>,
 }
 
 enum Stage {
@@ -123,11 +171,7 @@ enum Stage {
 
 impl Berth {
     fn new() -> Berth {
-        Berth { stage: Stage::Resting, due: Instant::now(), answered: None }
-    }
-
-    fn is_reached(&self) -> bool {
-        self.answered.is_some_and(|answered| answered.elapsed() < OFFER_LIFETIME)
+        Berth { stage: Stage::Resting, due: Instant::now() }
     }
 
     fn call_if_due(&mut self, agent: SocketAddr, secret: &Secret) {
@@ -163,7 +207,7 @@ impl Berth {
                 let (mut stream, now) = (link.into_stream(), Instant::now());
                 // A new socket has room for the longest.
                 stream.write_all(manifest.as_bytes()).ok()?;
-                (self.due, self.answered) = (now + RENEW_AFTER, Some(now));
+                self.due = now + RENEW_AFTER;
                 self.stage = Stage::Offered(stream, Vec::new());
             }
             Stage::Offered(stream, mut text) => {
@@ -238,7 +282,6 @@ impl Crossing {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::trial::Trial;
     use crate::{Agent, AgentOptions, Disorder, Waker};
     use farline_verbs::{Fault, Memory};
 
@@ -272,6 +315,50 @@ mod tests {
                 u128::from(sockopt::tcp_user_timeout(&end).unwrap()),
                 MACHINE_SILENCE_LIMIT.as_millis()
             );
+        }
+    }
+
+    /// An agent behind a way on which a connection stalls for good at its first large packet, in one direction.
+    fn start_behind_small_packets(secret: &Secret, lossy_direction: usize) -> (Agent, SocketAddr) {
+        let [front, listener] = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, behind] = [&front, &listener].map(|it| it.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for near in front.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(behind) else { return };
+                for (direction, ends) in [[&near, &far], [&far, &near]].into_iter().enumerate() {
+                    let [mut from, mut to] = ends.map(|end| end.try_clone().unwrap());
+                    std::thread::spawn(move || {
+                        let mut buffer = vec![0; PIECE_BYTES];
+                        while let Ok(bytes @ 1..) = io::Read::read(&mut from, &mut buffer)
+                            && (bytes <= 1000 || direction != lossy_direction)
+                            && to.write_all(&buffer[..bytes]).is_ok()
+                        {}
+                        let _ = io::copy(&mut from, &mut io::sink());
+                        to.shutdown(std::net::Shutdown::Both)
+                    });
+                }
+            }
+        });
+        let (secret, advertised) = (secret.clone(), Some(address));
+        let options = AgentOptions { secret, advertised, threads: 1, disorder: Disorder::Mild };
+        (Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap(), address)
+    }
+
+    #[test]
+    fn it_offers_no_way_that_loses_large_packets() {
+        for direction in [0, 1] {
+            let secret = Secret::generate();
+            let ([near, far], ferry) = ([(); 2].map(|()| start(&secret)), Ferry::new(secret.clone()));
+            let (lossy, lossy_address) = start_behind_small_packets(&secret, direction);
+            let (began, mut has_offered) = (Instant::now(), false);
+            while !has_offered || began.elapsed() < RENEW_AFTER {
+                assert!(began.elapsed() < Duration::from_secs(60), "no offer is made");
+                ferry.offer(&[near.address(), far.address(), lossy_address]);
+                assert!(near.offers().take(lossy_address).is_none());
+                assert!(lossy.offers().take(near.address()).is_none());
+                has_offered |= far.offers().take(near.address()).is_some();
+                std::thread::sleep(Duration::from_millis(10));
+            }
         }
     }
 

@@ -1,5 +1,5 @@
 """Bug 92: a shard's last replica cannot exchange large packets with the two other survivors, and each of those machines has
-eight workers. A client that reaches all three waits for over 5 s.
+eight workers. A client that reaches all three must be served within 5 s, or the exit status is 1.
 
 --every-packet loses small ones too. --control has no workers.
 """
