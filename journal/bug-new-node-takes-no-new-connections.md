@@ -25,7 +25,7 @@ The last two are new. They include the sequencer, a new client beside another no
 last two stories of `complaints.rs` have the verdict.
 
 The story of a client that misses two members had come to show nothing of its own. It now goes on with a complaint of both to a member, and requires that this member alone steps aside.
-A client beside a member that finds its two one after the other may still have the first set aside for a moment, where no bridge is quicker than its complaint.
+A client beside a member that found its two one after the other could still have the first set aside, [until that was fixed too](bug-new-first-complaint-names-one.md).
 
 **Cost.** The versions of the fabric and of the protocol have both gone up. A bridge costs its node one more handshake. A relay that has been asked in vain goes on calling that member, four times a second at most, until it answers or leaves the map.
 A member that two machines cannot call is set aside once a client has asked both for a bridge, even if a third bridge works. A node that calls back holds four idle connections to each of those that ask.

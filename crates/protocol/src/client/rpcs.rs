@@ -400,10 +400,12 @@ impl Rpcs {
     /// The transport takes it to the members that it misses over the others.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
         let Some(local_node) = view.local_node else { return };
-        let missed = (0..self.addresses.len()).filter(|&index| self.silences.is_missed(shared.now, index));
-        let missed: Vec<_> = missed.map(|index| self.addresses[index]).collect();
-        let active = view.map().active().map(|member| &view.map().members[member.index()]);
-        let accused: Vec<_> = active.filter(|it| missed.contains(&it.address)).map(|it| it.id).collect();
+        let active = || view.map().active().map(|member| &view.map().members[member.index()]);
+        let asked =
+            (0..self.addresses.len()).filter(|&index| active().any(|it| it.address == self.addresses[index]));
+        let missed = self.silences.missed(shared.now, asked);
+        let missed: Vec<_> = missed.into_iter().map(|index| self.addresses[index]).collect();
+        let accused: Vec<_> = active().filter(|it| missed.contains(&it.address)).map(|it| it.id).collect();
         if !accused.is_empty() {
             let complaint = message::encode(&Request::Unreachable(accused));
             outbox.rpc(local_node, tags::tag(purpose::COMPLAINT, 0, 0), &complaint);

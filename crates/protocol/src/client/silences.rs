@@ -19,12 +19,16 @@ pub struct Silences {
     members: Vec<Option<Silence>>,
     /// When the latest request was sent that anybody has answered.
     answered_up_to: Time,
+    /// The same for each member.
+    answered: Vec<Time>,
 }
 
 impl Silences {
     /// Goes on with so many members, and forgets what it knew of each but those that are `kept`.
     pub fn renumber(&mut self, count: usize, is_kept: impl Fn(usize) -> bool) {
         self.members = (0..count).map(|index| self.members.get(index)?.filter(|_| is_kept(index))).collect();
+        let answered = |index| self.answered.get(index).copied().filter(|_| is_kept(index));
+        self.answered = (0..count).map(|index| answered(index).unwrap_or_default()).collect();
     }
 
     /// A failure says nothing about the time in which nobody was asked.
@@ -41,12 +45,22 @@ impl Silences {
         silence.has_failed = true;
         if is_answer {
             self.answered_up_to = self.answered_up_to.max(silence.since);
+            self.answered[index] = silence.since;
             self.members[index] = None;
         }
     }
 
+    /// Those of `members` that are missed, once each of the others has answered since the first fell silent. They are asked
+    /// in turn, so until then a client that reaches none of them would seem to miss only one.
+    pub fn missed(&self, now: Time, members: impl Iterator<Item = usize>) -> Vec<usize> {
+        let (missed, others): (Vec<_>, Vec<_>) = members.partition(|&index| self.is_missed(now, index));
+        let first = missed.iter().filter_map(|&index| Some(self.members[index]?.since)).min();
+        let is_whole = first.is_some_and(|first| others.iter().all(|&index| self.answered[index] >= first));
+        if is_whole { missed } else { Vec::new() }
+    }
+
     /// Whether a member has been asked in vain for long, while another has answered.
-    pub fn is_missed(&self, now: Time, index: usize) -> bool {
+    fn is_missed(&self, now: Time, index: usize) -> bool {
         self.members[index].is_some_and(|it| {
             now >= it.since + SILENCE_LIMIT && self.answered_up_to >= it.since + SILENCE_LIMIT / 2
         })

@@ -155,3 +155,21 @@ fn two_machines_that_can_open_no_link_have_nobody_set_aside_and_are_called_back(
     assert!(rig.ever_trailed().is_empty());
     assert_eq!(rig.host(1).node.shut_to(), [4, 5].map(|node| member(node).address));
 }
+
+/// It asks the members in turn, so it misses one before the other.
+#[test]
+fn a_client_beside_a_member_names_both_of_the_two_that_it_misses_at_once() {
+    for (missed, beside) in [(&[2, 3], 5), (&[1, 4], 5), (&[3, 5], 4), (&[4, 3], 2), (&[2, 5], 1)] {
+        for turn_ms in [1, 100, 300] {
+            let mut rig = Rig::new(5);
+            put_client_beside(&mut rig, beside);
+            let table = rig.create(4);
+            cut_client_from(&mut rig, missed);
+            rig.client_turn_ms = turn_ms;
+            rig.begin_adding(table, 0..4);
+            begin_reading(&mut rig, table);
+            rig.run(2 * FAILOVER_MS);
+            assert_eq!(rig.ever_trailed(), [beside], "with {missed:?} and turns of {turn_ms} ms");
+        }
+    }
+}
