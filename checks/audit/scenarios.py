@@ -1,5 +1,5 @@
 """The scenarios. Each may return a function with further checks, to be called once the record has been judged."""
-import random, re
+import random, re, resource
 from contextlib import ExitStack
 from judge import SECOND, at, calls
 from lab import *
@@ -680,6 +680,18 @@ def open_no_connections(lab, *rounds):
             blamed = [host for host in iter(lambda: wait("this node trails", 0.05), None) if host in healthy]
             lab.heal()
         lab.expect("D62", not blamed, f"= these healthy members were set aside: {blamed or 'none'}"), sleep(2), lab.whole(active=False)
+
+
+@scenario("no-descriptors", standard=False)
+@scenario("no-descriptors-of-three", nodes=3, envelope=False, standard=False)
+def no_descriptors(lab):
+    """A node can get no descriptor for 9 s, so it neither takes a connection nor opens one. A client starts on a host with no node."""
+    pid = lab.node[lab.ranks()[-1]].pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    lowest_free = min({*range(limits[0] + 1)} - {int(path.name) for path in Path(f"/proc/{pid}/fd").iterdir()})
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (lowest_free, limits[1])), lab.fault(f"limit {pid} to {lowest_free} descriptors")
+    lab.client("c0", "rec0", "record"), sleep(9)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, limits), sleep(2), lab.whole(active=False)
 
 
 @scenario("threads-stop", standard=False)
