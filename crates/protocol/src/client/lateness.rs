@@ -62,6 +62,16 @@ impl Lateness {
         Assurance { closed, until }
     }
 
+    /// Whether the clocks have been compared in this epoch. Until then, no moment that the sequencer publishes is of use.
+    pub fn has_comparison(&self) -> bool {
+        self.comparison.is_some()
+    }
+
+    /// Whether the first comparison is on its way.
+    pub fn awaits_comparison(&self) -> bool {
+        self.comparison.is_none() && self.question.is_some()
+    }
+
     /// Takes a moment that the sequencer has published, without its state. Whatever is fetched from now on is no older.
     pub fn learn(&mut self, moment: Time) {
         self.published = self.published.max(Some(moment));
@@ -80,7 +90,7 @@ impl Lateness {
         }
     }
 
-    /// A read has had to wait. The cause may be that the clocks were compared long ago, over a slow trip, or never.
+    /// For the first read of an epoch, and when one has had to wait: the clocks may have been compared long ago, or over a slow trip.
     pub fn compare_clocks(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
         shared.is_view_stale |= self.question.is_some_and(|(_, asked)| shared.now > asked + VIEW_STALE_AFTER);
         if self.question.is_none() && shared.now >= self.next_question {

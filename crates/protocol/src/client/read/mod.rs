@@ -230,7 +230,7 @@ impl Reader {
         }
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
-            let progress = round.advance(shared, view, outbox);
+            let progress = round.advance(shared, &mut self.lateness, view, outbox);
             round.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
             match progress {
                 Progress::UnderWay => index += 1,
@@ -262,9 +262,13 @@ impl Reader {
                 break;
             }
             let Some(reads_max) = self.room(shared, updates) else { break };
+            // R13: the round will need this, so the two travel together.
+            if self.waiting[0].at.is_none() && !self.lateness.has_comparison() {
+                self.lateness.compare_clocks(shared, view, outbox);
+            }
             let mut round = self.gather(shared, view, reads_max);
             self.pace.note_round(shared.now, round.reads.len());
-            match round.advance(shared, view, outbox) {
+            match round.advance(shared, &mut self.lateness, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, view, round, end),
             }

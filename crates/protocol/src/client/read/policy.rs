@@ -36,6 +36,8 @@ pub fn pause_after(in_vain: Duration) -> Duration {
 pub const FAILING_ROUNDS_IN_FLIGHT: usize = 2;
 /// The longest that a read waits for the end of a cut which has overwritten what it needs, before it tries again.
 pub const WAIT_FOR_A_CUT_MAX: Duration = Duration::from_secs(1);
+/// The longest that a round waits for the sequencer's clock. It takes up room that reads of a snapshot could use.
+pub const WAIT_FOR_CLOCK_MAX: Duration = Duration::from_secs(2);
 /// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);

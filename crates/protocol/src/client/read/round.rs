@@ -7,6 +7,7 @@ use super::added::Added;
 use super::policy::{
     ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
     SHORT_READ_RECORDS, SLOW_TRIP, SLOW_TRIPS_MAX, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
+    WAIT_FOR_CLOCK_MAX,
 };
 use super::request::Read;
 use crate::Time;
@@ -88,6 +89,8 @@ pub struct Round {
     floor: CutNumber,
     /// R13: what was known when it began, and what the sequencer has said since.
     assurances: [Assurance; 2],
+    /// What the sequencer has said, if that came before the clocks had been compared.
+    unread_word: Option<u64>,
     /// The reads for which its state will not do. They leave it each time that it has advanced.
     pub put_off: Vec<Read>,
     /// How many trips it has made, and when the last untimed one ended.
@@ -133,6 +136,7 @@ impl Round {
         self.end = None;
         self.floor = at.map_or(known.closed, |at| at.cut);
         self.assurances = [known; 2];
+        self.unread_word = None;
         self.state = at.map_or(CutNumber(u64::MAX), |at| at.cut);
         self.buffer.entries.clear();
         self.unsettled.clear();
@@ -271,13 +275,21 @@ impl Round {
         pin.filter(|pin| pin.covers(place.table)).map_or(Ring::Recent, Pin::ring)
     }
 
-    pub fn advance(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) -> Progress {
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        lateness: &mut Lateness,
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> Progress {
         loop {
             if let Some(end) = self.end.take() {
                 return end;
             }
             self.post(shared, view, outbox);
-            if self.unanswered == 0 {
+            if self.awaits_comparison(shared.now, lateness) {
+                return Progress::UnderWay;
+            } else if self.unanswered == 0 {
                 self.plan_next_trip(shared, view.map());
             } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
                 self.hurry(shared, view.map());
@@ -285,6 +297,15 @@ impl Round {
                 return Progress::UnderWay;
             }
         }
+    }
+
+    /// R13: without a comparison of the clocks, all its reads would be put off, and their records fetched again.
+    fn awaits_comparison(&mut self, now: Time, lateness: &mut Lateness) -> bool {
+        let is_over = |_: &mut u64| !lateness.awaits_comparison() || now > self.started + WAIT_FOR_CLOCK_MAX;
+        if let Some(word) = self.unread_word.take_if(is_over) {
+            self.assurances[1] = lateness.assure(self.started, self.assurances[1].closed, word);
+        }
+        self.unread_word.is_some() && !self.reads.is_empty()
     }
 
     fn post(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
@@ -366,6 +387,8 @@ impl Round {
             self.state = self.state.min(if is_sequencer { closed } else { applied });
             if is_sequencer {
                 self.assurances[1] = lateness.assure(self.started, closed, readable_until);
+                let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
+                self.unread_word = needs_comparison.then_some(readable_until);
             }
             words = &words[3..];
         }
@@ -443,11 +466,16 @@ impl Round {
         }
     }
 
-    /// R13: called when the state is known. A primary may have answered long before the sequencer did, and then the
-    /// state is older than the one of which that spoke.
-    fn put_off_late_reads(&mut self) {
+    /// R13: its state will do for the reads that began before this. A primary may have answered long before the
+    /// sequencer did, and then the state is older than the one of which that spoke.
+    fn assured_until(&self) -> Time {
         let applying = self.assurances.iter().filter(|assurance| assurance.closed <= self.state);
-        let until = applying.map(|assurance| assurance.until).max().unwrap_or_default();
+        applying.map(|assurance| assurance.until).max().unwrap_or_default()
+    }
+
+    /// Called when the state is known.
+    fn put_off_late_reads(&mut self) {
+        let until = self.assured_until();
         if self.at.is_none() && self.started >= until {
             let late =
                 self.reads.extract_if(.., |(read, _)| *read.began.get_or_insert(self.started) >= until);

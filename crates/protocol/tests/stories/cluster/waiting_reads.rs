@@ -4,6 +4,7 @@ use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::limits::FIRST_TABLE;
+use farline_protocol::model::metadata::Pin;
 use farline_protocol::wire::snapshot::Snapshot;
 use farline_verbs::outbox::{self, Action};
 
@@ -92,4 +93,42 @@ fn reads_at_a_pinned_snapshot_fetch_a_hot_record_once() {
             assert!(matches!(rig.client.next_done(), Some(Done::Read(_, Ok(read))) if read.words(0)[0] == 0));
         }
     });
+}
+
+#[test]
+fn the_first_read_under_a_new_map_fetches_its_records_once() {
+    for clock_lag_ms in [0, 30] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.freeze(5);
+        rig.run_until(1000, |rig| !rig.is_active(5));
+        rig.add(table);
+        unseen_updates::replace_the_client(&mut rig);
+        rig.hold(|message| matches!(message.request(), Some(Request::Clock(..))));
+        begin_reading(&mut rig, table, 0..4, None);
+        let early = slots_asked(&mut rig, clock_lag_ms, &[1, 2, 3]);
+        assert!(!rig.client.has_done());
+        rig.release();
+        assert_eq!(early + slots_asked(&mut rig, 100, &[1, 2, 3]), 4);
+        await_reads(&mut rig, 1);
+    }
+}
+
+#[test]
+fn rounds_that_wait_in_vain_for_the_clock_make_room_for_a_read_of_a_snapshot() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    let snapshot = rig.pin(Pin::ALL);
+    rig.add(table);
+    unseen_updates::replace_the_client(&mut rig);
+    rig.hold(|message| matches!(message.request(), Some(Request::Clock(..))));
+    // The updates keep a writer in the cluster, so that every round needs the clock.
+    for _ in 0..20 {
+        begin_reading(&mut rig, table, 0..4, None);
+        rig.add(table);
+        rig.run(160);
+    }
+    assert_eq!(rig.read_at(table, [0], Some(snapshot)), Ok(vec![0]));
+    rig.release();
+    await_reads(&mut rig, 20);
 }
