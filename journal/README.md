@@ -135,6 +135,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 69: after one crash, a full log made updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
 - [The fix of bug 69 could move a stale image over a newer one](bug-69-stale-image-moved.md)
 - [After each change of map, the first reads fetched their records twice](bug-first-read-of-an-epoch-fetched-twice.md)
+- [One broken link to the relay ended a writer's session](bug-one-broken-link-ended-a-session.md)
 - [Bug 70: overload stretched a failover, and long waits went on after it had ended](bug-70-overload-feeds-on-itself.md)
 - [Bug 71: a worker waited for as long as a link was down](bug-71-worker-waits-for-a-link.md)
 - [Bug 72: one slow or half cut-off client had healthy members set aside](bug-72-slow-client-is-believed.md)

@@ -93,3 +93,21 @@ That a new sequencer is not throttled until its first probes are answered plays 
 | The last four together | 1.97 s | 3 of 360 |
 
 Together they would make it rarer, but not end it, and the last two give up something else. So none was kept. What is left to try is to keep the records that a round has fetched across a change of map, and to bound what a client accepts.
+
+## A fourth attempt, which made it rarer
+
+This time we followed every round and batch of the worker that waited longest, in seven slow runs of `backlog-on-one-machine.ron`. That showed two plain faults, which are fixed:
+[the first reads of each epoch were fetched twice](bug-first-read-of-an-epoch-fetched-twice.md), and [one broken link ended a writer's session](bug-one-broken-link-ended-a-session.md).
+
+| Change, under 300 seeds of traffic | Mean of the longest waits | Runs over 4 s | Runs over 5 s |
+|---|---|---|---|
+| None | 2.52 s | 41 | 24 |
+| **The two fixes** | 2.35 s | 37 | 9 |
+| And a change of map that can wait leaves the writers eight times what the slowest took from joining to its first batch | 2.29 s | 29 | 6 |
+| And also, a client keeps only about two requests for the map under way while all their trips are slow | 2.35 s | 28 | 9 |
+
+The last two each aim at waste that was seen. Once the busy machine trails, cuts are quick, so nothing holds the maps back, and one run had seven in 4.2 s. And every request for the map that is under way brings a whole description, up to 90 kB in half a second.
+But their gain is within the noise, and the first lets one slow client delay the end of a rebuild, so neither was kept. Nor did it clearly help, in 100 seeds, to shrink a window less after a broken link or after any eviction.
+
+**What is open.** In the runs that still fail, a trip of the workers' reads takes 1 to 2 s, and most reads of old snapshots need two of them only to end as `SnapshotTooOld`. Each change of map starts them again, and the updates queue behind their records.
+Keeping what a round has fetched across a change of map, and bounding what a client accepts, have still not been tried. New overloaded seeds stay among the tests that are expected to fail.

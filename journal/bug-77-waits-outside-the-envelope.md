@@ -53,3 +53,7 @@ With these fixes the script passed under all 300 seeds. Once unrelated changes h
 
 In both, two or three maps follow each other closely, and each needs the slow member and starts the read again. The slow witness also proposes for a change that it takes for half done, since it has yet to hear of the map that ended it.
 Whether that proposal adds to the wait has not been found out. Letting a read at a snapshot go on across a change of map has not been tried.
+
+**One more cause is fixed.** Under each of those maps, [the first read needed three trips to the slow member in place of one](bug-first-read-of-an-epoch-fetched-twice.md).
+Of the 800 seeds from 100, 2 waited for over 5 s before, and 15 for over 4 s. With that fix and [another](bug-one-broken-link-ended-a-session.md), none waits for over 5 s, and 4 for over 4 s.
+The longest wait is 4.8 s, though, and each map still starts the reads again. That is too little to spare to call the bug fixed.

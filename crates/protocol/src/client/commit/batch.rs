@@ -10,7 +10,6 @@ use super::policy::{
 };
 use super::queues::{Pending, Queues};
 use super::request::BatchPart;
-use crate::Time;
 use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
 use crate::client::operation::Failure;
 use crate::model::activity::Statistics;
@@ -21,6 +20,7 @@ use crate::model::update::{Action, Change, Outcome, Span, failed_condition, is_a
 use crate::wire::fanout::Fanout;
 use crate::wire::inbox::{Changes, Posts, Session};
 use crate::wire::layout;
+use crate::{HashMap, Time};
 use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
 
 const NOT_LOCKED: u32 = u32::MAX;
@@ -84,9 +84,10 @@ pub struct Batch {
     /// What it puts in a lock word.
     lock: Lock,
     unanswered: usize,
-    /// The unanswered requests whose links have broken, and how many there have been.
+    /// The unanswered requests whose links have broken.
     to_repeat: Vec<BatchPart>,
-    repeats: u8,
+    /// How often that has happened to each. All of them break together if they share the link to a relay.
+    repeats: HashMap<BatchPart, u8>,
     admitted: Vec<Admitted>,
     /// Empty, and kept for its capacity.
     spare: Vec<Admitted>,
@@ -113,7 +114,7 @@ impl Batch {
         self.is_assured = shared.now < assured_until;
         self.lacked_assurance = false;
         self.stage = Stage::Locking;
-        self.repeats = 0;
+        self.repeats.clear();
         self.to_repeat.clear();
         self.changes.clear();
         self.uses.clear();
@@ -236,8 +237,9 @@ impl Batch {
             return true;
         }
         self.to_repeat.push(request);
-        self.repeats = self.repeats.saturating_add(1);
-        self.repeats <= REPEATS_MAX
+        let repeats = self.repeats.entry(request).or_default();
+        *repeats = repeats.saturating_add(1);
+        *repeats <= REPEATS_MAX
     }
 
     pub fn repeat_broken(&mut self, view: &View, outbox: &mut Outbox, session: Session) {

@@ -8,7 +8,7 @@ use farline_verbs::Tag;
 /// The top two bits of a tag's part give the kind, and the rest its index.
 const INDEX_BITS: u32 = PART_BITS - 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum BatchPart {
     /// Takes the locks in this part of the batch's fanout.
     Lock(usize),

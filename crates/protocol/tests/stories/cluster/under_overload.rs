@@ -160,3 +160,16 @@ fn a_backlog_of_pins_shares_its_calls_and_each_has_what_was_acknowledged_before_
         }
     }
 }
+
+#[test]
+fn a_writer_keeps_its_session_when_all_the_requests_of_a_batch_break_together() {
+    let mut rig = Rig::with_many_shards(7);
+    let table = rig.create(1000);
+    rig.add(table);
+    rig.begin_adding(table, 0..1000);
+    rig.run_until(100, |rig| rig.wire.iter().filter(|message| message.from == rig::CLIENT).count() >= 7);
+    rig.break_links(rig::CLIENT);
+    rig.await_commit();
+    assert_eq!(rig.client.counters().evictions, 0);
+    rig.assert_reads(table, 2);
+}
