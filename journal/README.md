@@ -142,6 +142,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 73: the example's etcd did not outlive two machines](bug-73-etcd-of-three.md)
 - [Bug 74: three nodes of five that barely run were kept, and blocked everything](bug-74-three-barely-run.md)
 - [Bug 75: overload alone had a healthy member replaced](bug-75-overload-replaces-a-member.md)
+- [Bug 104, still open: overload can still have a healthy member replaced](bug-104-overload-still-replaces-a-member.md)
 - [Bug 76: tests that failed now and then](bug-76-tests-that-fail-by-chance.md)
 - [Bug 77: fault tests that had become less strict](bug-77-tests-that-lost-strictness.md)
 - [Bug 77, the rest: a wait of over 5 s outside the envelope](bug-77-waits-outside-the-envelope.md)

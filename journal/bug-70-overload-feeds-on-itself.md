@@ -111,3 +111,6 @@ But their gain is within the noise, and the first lets one slow client delay the
 
 **What is open.** In the runs that still fail, a trip of the workers' reads takes 1 to 2 s, and most reads of old snapshots need two of them only to end as `SnapshotTooOld`. Each change of map starts them again, and the updates queue behind their records.
 Keeping what a round has fetched across a change of map, and bounding what a client accepts, have still not been tried. New overloaded seeds stay among the tests that are expected to fail.
+
+**Other seeds.** On 500 new seeds from 6,300,000,000 the mean of the longest waits fell from 0.76 to 0.74 s. Before the fixes none waited for over 5 s. With them seed 6,300,000,197 did, where it had waited for 3.6 s.
+Under 60 seeds of traffic, its faults failed once before and never after, so we take that for chance. One more seed failed both before and after, for [another reason](bug-104-overload-still-replaces-a-member.md).
