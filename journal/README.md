@@ -248,6 +248,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Two replicas on one machine counted as two copies](bug-new-two-copies-on-one-machine.md)
 - [One data directory that could not be listed blocked every restore](bug-new-unlistable-directory-blocks-restore.md)
 - [A path that could not be looked at passed for absent, and an older checkpoint was restored](bug-new-unreadable-path-passes-for-absent.md)
+- [`farline up` ended a running cluster that an older build had started](bug-new-up-ends-an-older-builds-cluster.md)
 - [`farline up` ended a running cluster that it took for a copy](bug-new-up-takes-a-move-for-a-copy.md)
 
 ## Older words

@@ -163,6 +163,20 @@ fn up_and_down_leave_a_cluster_whose_processes_they_cannot_see() {
     });
 }
 
+/// Its entries are empty, and its nodes do not lock them.
+#[test]
+fn up_and_down_leave_a_cluster_that_an_older_build_started() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("up --cluster lab --nodes 3"));
+    for entry in Vec::from_iter(fs::read_dir(sandbox.path("lab/processes")).unwrap().flatten()) {
+        fs::write(sandbox.path("empty"), "").unwrap();
+        fs::rename(sandbox.path("empty"), entry.path()).unwrap();
+    }
+    fail(&mut sandbox.farline("up --cluster lab --nodes 3"), "an older build");
+    fail(&mut sandbox.farline("down --cluster lab"), "an older build");
+    assert_serves(sandbox.path("lab").to_str().unwrap());
+}
+
 #[test]
 fn a_copy_of_a_directory_is_not_the_running_cluster() {
     let sandbox = Sandbox::new();

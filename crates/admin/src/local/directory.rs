@@ -263,6 +263,10 @@ impl ClusterDirectory {
             match entry::judge(&folder, process)? {
                 Life::Gone => {}
                 Life::Running(process) => running.push(process),
+                Life::Unproven(process) => bail!(
+                    "it is in use by a node that an older build seems to have started ({process}); take a checkpoint \
+                     with that build, and run its `farline down`"
+                ),
                 Life::Elsewhere(host) => bail!(
                     "it is in use by nodes on {host} that cannot be seen from here; run `farline down` where they \
                      were started, or remove {} if they are sure to have ended",

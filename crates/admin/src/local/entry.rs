@@ -21,6 +21,8 @@ pub(super) enum Life {
     Running(Process),
     /// It cannot be seen or stopped from here, and may be running on this host.
     Elsewhere(String),
+    /// It runs, but its entry names no list, as those of older builds do not. So this list may be a copy.
+    Unproven(Process),
 }
 
 /// A running node's hold on its entry.
@@ -87,6 +89,7 @@ pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
         Err(TryLockError::Error(cause)) => Err(cause),
         // Not every shared file system shows one machine the locks of another.
         Ok(()) if !process.is_of_this_boot() && host != host_name() => Ok(Life::Elsewhere(host)),
+        Ok(()) if text.lines().nth(1).is_none() && process.is_running() => Ok(Life::Unproven(process)),
         Ok(()) => Ok(Life::Gone),
     }
 }
