@@ -190,6 +190,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
 - [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
+- [Additions to a floating-point counter could leave a value that no order of them gives](bug-new-float-additions-summed.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
 - [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
 - [Schemas within 1% of the limit were checkpointed, and could not be restored](bug-new-full-schemas-do-not-restore.md)

@@ -20,6 +20,23 @@ const COMPARISONS: [(Comparison, &[Option<Ordering>]); 6] = {
     ]
 };
 
+#[test]
+fn additions_to_a_floating_point_counter_round_one_by_one() {
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = client.create_table("t", &Schema::new().counter("total", Type::F32), 1).unwrap();
+    let total = table.field::<f32>("total").unwrap();
+    for (start, first, second) in [(1e8, -1e8, 3.0), (-3e38, 3e38, 3e38), (16_777_216.0, 1.0, 1.0)] {
+        let (mut setting, mut adding) = (Update::new(), Update::new());
+        setting.set(0, total, start);
+        adding.add(0, total, first).add(0, total, second);
+        for update in [setting, adding] {
+            assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+        }
+        assert_eq!(client.read(&table, &[0]).unwrap().get(0, total), start + first + second);
+    }
+}
+
 /// Tests one numeric type against Rust's own arithmetic, on every pair of `$values`.
 macro_rules! numeric_test {
     ($test:ident, $number:ty, $kind:expr, $values:expr, $add:expr) => {

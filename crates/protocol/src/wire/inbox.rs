@@ -62,7 +62,7 @@ struct Touched {
     free_lock: bool,
 }
 
-/// The changes of one batch, summed for each record.
+/// The changes of one batch, summed for each record where that is exact.
 #[derive(Debug, Default)]
 pub struct Changes {
     index: Index,
@@ -125,8 +125,11 @@ impl Changes {
             let mut latest =
                 std::iter::successors(Some(touched.last_edit), previous).take(EDITS_SEARCHED_MAX);
             let overlapping = latest.find(|&index| self.edits[index as usize].span.overlaps(span));
-            if let Some(edit) =
-                overlapping.map(|index| &mut self.edits[index as usize]).filter(|it| it.span == span)
+            // Floats round at each addition, so a sum of two operands would leave what no order of them does.
+            let is_exact = |edit: &Edit| (edit.change, change) != (Change::AddFloat, Change::AddFloat);
+            if let Some(edit) = overlapping.map(|index| &mut self.edits[index as usize])
+                && edit.span == span
+                && is_exact(edit)
             {
                 edit.operand = change.result(span, edit.operand, operand);
                 edit.change = if change == Change::Set { change } else { edit.change };
