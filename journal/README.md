@@ -189,6 +189,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Three drains at once of five nodes were all accepted, and none ended](bug-new-drains-at-once.md)
 - [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
+- [Louvain read a table with an empty field between tabs as another graph](bug-new-empty-field-between-tabs.md)
 - [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
 - [Additions to a floating-point counter could leave a value that no order of them gives](bug-new-float-additions-summed.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)

@@ -16,6 +16,20 @@ fn where_names_may_hold_blanks_a_comment_cannot_be_told_from_the_rest_of_one() {
 }
 
 #[test]
+fn a_tab_that_could_mark_an_empty_field_is_refused() {
+    let scene = Scene::new();
+    for (options, file) in [
+        ("", "1\t2\t0.5\n2\t\t0.25\n"),
+        ("", "1\t2\t0.5\n\t2\t0.25\n"),
+        (" --columns 1,3", "ann\tx\tbob\t5\nbob\t \tcat\t6\t7\n"),
+    ] {
+        scene.write("graph", file);
+        fail(scene.start(&format!("louvain graph --workers 1{options}")), "graph, line 2: a tab may be");
+    }
+    assert_read_as(&scene, "--separator space", &NAMED.replace(' ', "\t\t"), NAMED, 0, "spaces or tabs");
+}
+
+#[test]
 fn a_name_that_could_be_a_comment_needs_quotes() {
     let scene = Scene::new();
     for (options, line) in [("", "bob,#rust"), ("", "bob, %rust"), (" --separator comma", "bob,flat #5")] {

@@ -47,6 +47,7 @@ impl Comments {
 
     fn note_shape(&mut self, text: &[u8], line: u64) {
         let (mut splitter, chosen) = (Splitter::new(self.layout.separator), self.layout.columns);
+        splitter.tabs_may_pad = true;
         let (Ok(fields), columns) = (splitter.split(text), chosen.unwrap_or(USUAL_COLUMNS)) else { return };
         let [Some(from), Some(to)] = columns.ends.map(|column| fields.get(column)) else { return };
         let weight = columns.weight.and_then(|column| fields.get(column)).filter(|word| !word.is_empty());

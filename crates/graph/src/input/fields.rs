@@ -33,6 +33,8 @@ enum Class {
 
 pub struct Splitter {
     classes: [Class; 256],
+    /// Whether a tab too many is sure not to mark an empty field, as when the user has said what separates.
+    pub tabs_may_pad: bool,
     /// The first that was met.
     separator: Option<Separator>,
     fields: Vec<Range<usize>>,
@@ -107,7 +109,7 @@ impl Splitter {
             0..0x20 => Class::Control,
             _ => Class::Letter,
         });
-        Self { classes, separator: None, fields: Vec::new() }
+        Self { classes, tabs_may_pad: only.is_some(), separator: None, fields: Vec::new() }
     }
 
     /// What has separated the fields so far.
@@ -117,7 +119,7 @@ impl Splitter {
 
     #[inline(always)]
     pub fn split<'a>(&'a mut self, text: &'a [u8]) -> Result<Fields<'a>> {
-        let Self { classes, separator, fields } = self;
+        let Self { classes, tabs_may_pad, separator, fields } = self;
         let class = |at: usize| text.get(at).map(|&byte| classes[usize::from(byte)]);
         let skip_blanks = |mut at| {
             while matches!(class(at), Some(Class::Blank | Class::Padding)) {
@@ -154,6 +156,14 @@ impl Splitter {
                     ensure!(
                         class(end) == Some(Class::Blank),
                         "text follows a closing quote in {}",
+                        quote(text)
+                    );
+                    // A table that is separated by tabs shows an empty cell by one too many.
+                    let tabs = |blanks: &[u8]| blanks.iter().filter(|&&byte| byte == b'\t').count();
+                    ensure!(
+                        *tabs_may_pad || (tabs(&text[end..start]) < 2 && tabs(&text[..fields[0].start]) == 0),
+                        "a tab may be padding or mark an empty field, in {}; say which with --separator space or \
+                         --separator tab",
                         quote(text)
                     );
                     Separator::Space
