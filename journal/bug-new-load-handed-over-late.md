@@ -12,4 +12,18 @@ so that one of unknown length is covered too. The wait for the nodes gets what i
 
 **Tests.** `a_stop_while_a_load_checks_its_records_ends_it` and `the_waits_for_the_map_and_for_the_nodes_share_one_timeout`, in `crates/cli/tests/client`.
 
-**Cost.** An iterator that blocks for over 1.1 s while it is being checked now ends the load as `Paused`, as it already did while it was being sent. The command `farline load` still begins to count once it has checked its file.
+**Cost.** An iterator that blocks for over 1.1 s while it is being checked now ends the load as `Paused`, as it already did while it was being sent.
+
+## The same in Python and in the command
+
+A later tester found the first of these.
+
+**How they showed.** A Python load of six million records was stopped for 4 s while it converted its arguments. On waking it overwrote a newer update, and returned normally. `farline load` did the same if it was stopped while it checked its file.
+
+**Cause.** Both counted as handed over only after that work.
+
+**Fixes.** A thread that needs no GIL watches for stops from the start of a Python load until that has the client (`bindings/python/src/preparation.rs`). The command hands its load over before the check.
+
+**Tests.** `test_a_stop_while_a_load_converts_its_arguments_ends_it` in Python, and `a_load_that_is_paused_while_it_checks_its_file_goes_no_further` in `crates/cli/tests/operating`.
+
+**Cost.** Each Python load starts a thread. A `farline load` that is suspended for over 1.1 s during its check must be run again.

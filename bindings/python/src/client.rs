@@ -4,6 +4,7 @@ use crate::callback::{call, call_back};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
+use crate::preparation::Preparation;
 use crate::receipt::Receipt;
 use crate::signals::listening;
 use crate::steps::{ArrayStep, Given};
@@ -236,24 +237,32 @@ impl Client {
         &self,
         python: Python<'_>,
         receipt: &Receipt,
+        preparation: &Preparation,
         table: &Table,
         first_id: u64,
         bytes: PyReadonlyArray1<'_, u8>,
     ) -> PyResult<()> {
         let bytes = bytes.as_slice()?;
-        self.change(python, receipt, |client| client.load(&table.0, first_id, bytes))
+        self.change(python, receipt, |client| {
+            client.take_turn_after(preparation.so_far());
+            client.load(&table.0, first_id, bytes)
+        })
     }
 
     fn load_scattered(
         &self,
         python: Python<'_>,
         receipt: &Receipt,
+        preparation: &Preparation,
         table: &Table,
         ids: PyReadonlyArray1<'_, u64>,
         bytes: PyReadonlyArray1<'_, u8>,
     ) -> PyResult<()> {
         let records = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(table.0.record_bytes()));
-        self.change(python, receipt, |client| client.load_scattered(&table.0, records))
+        self.change(python, receipt, |client| {
+            client.take_turn_after(preparation.so_far());
+            client.load_scattered(&table.0, records)
+        })
     }
 
     fn export(&self, python: Python<'_>, table: &Table, sink: Py<PyAny>) -> PyResult<()> {

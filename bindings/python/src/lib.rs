@@ -9,6 +9,7 @@ mod flights;
 mod guarded;
 mod local;
 mod own_work;
+mod preparation;
 mod receipt;
 mod signals;
 mod steps;
@@ -26,6 +27,7 @@ mod _native {
         flights::{Read, UpdateArray},
         local::LocalCluster,
         own_work::OwnWork,
+        preparation::Preparation,
         receipt::Receipt,
         table::{Field, Table},
         transaction::Transaction,

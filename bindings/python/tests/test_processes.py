@@ -163,3 +163,35 @@ writer.join()
     # The wait itself is no pause, though the other thread leaves the client alone meanwhile.
     assert subprocess.run([*command, "runs"], capture_output=True, text=True, check=True).stdout == ""
     assert client.read(graph, 0)["label"] == 1
+
+
+@pytest.mark.parametrize("call", ["load(graph, 0, Records())", "load_scattered(graph, [0], Records())"])
+def test_a_stop_while_a_load_converts_its_arguments_ends_it(
+    cluster: farline.LocalCluster, client: farline.Client, graph: farline.Table, call: str
+) -> None:
+    program = f"""
+import os, signal, sys, time, farline, numpy
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+class Records:
+    def __array__(self, *_, **__):
+        time.sleep(2) if sys.argv[3] == "runs" else os.kill(os.getpid(), signal.SIGSTOP)
+        sys.argv[3] = "runs"
+        return numpy.ones(1, graph.dtype)
+try:
+    client.{call}
+except farline.PausedError:
+    print("paused")
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name]
+    with subprocess.Popen([*command, "stops"], stdout=subprocess.PIPE, text=True) as loader:
+        wait_until(lambda: set(thread_states(loader.pid)) == {"T"})
+        time.sleep(2)
+        assert client.update(farline.Update().set(0, graph.field("label"), 2))
+        loader.send_signal(signal.SIGCONT)
+        assert loader.communicate()[0] == "paused\n"
+    assert client.read(graph, 0)["label"] == 2
+
+    # The conversion itself is no pause, however long it takes.
+    assert subprocess.run([*command, "runs"], capture_output=True, text=True, check=True).stdout == ""
+    assert client.read(graph, 0)["label"] == 1

@@ -37,8 +37,11 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
     let bar = progress::records("checking", limit);
 
-    let check = || {
+    // The check can take minutes. A stop in it is a pause of the load, so the client is seen to run meanwhile.
+    let handover = client.hand_over();
+    let mut check = || {
         read_aside(format, &file, table.schema(), &interrupted, |piece| {
+            client.poll(Duration::ZERO);
             bar.inc((piece.map_or(0, <[u8]>::len) / record_bytes) as u64);
             Ok(())
         })?;
@@ -64,7 +67,6 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    let handover = client.hand_over();
     let loaded = read_aside(format, &file, table.schema(), &interrupted, |piece| {
         let Some(records) = piece else {
             client.poll(Duration::ZERO);

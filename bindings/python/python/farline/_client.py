@@ -6,6 +6,7 @@ import inspect
 import json
 import os
 from collections.abc import Callable, Iterable
+from contextlib import closing
 from typing import NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
@@ -166,16 +167,23 @@ class Client(Reader):
         After a PartialError a part may have happened, and loading again does no harm.
         """
         _arrays.check_integers(flat(first_id, "first ids"), 0, table.record_count, "first ids")
-        raw = _arrays.raw(table._records(records))
-        carry_out(lambda receipt: self._client.load(receipt, table._native, first_id, raw), _nothing)
+        with closing(_native.Preparation()) as call:
+            raw = _arrays.raw(table._records(records))
+            carry_out(
+                lambda receipt: self._client.load(receipt, call, table._native, first_id, raw), _nothing
+            )
 
     def load_scattered(self, table: Table, ids: ArrayLike, records: Array) -> None:
         """As `load`, for records with any ids. Of several with one id, the last is kept."""
-        ids, records = table._ids(ids), table._records(records)
-        if ids.size != records.size:
-            raise InvalidError(f"there are {ids.size} ids but {records.size} records")
-        id_row, raw = ids.reshape(-1), _arrays.raw(records)
-        carry_out(lambda receipt: self._client.load_scattered(receipt, table._native, id_row, raw), _nothing)
+        with closing(_native.Preparation()) as call:
+            ids, records = table._ids(ids), table._records(records)
+            if ids.size != records.size:
+                raise InvalidError(f"there are {ids.size} ids but {records.size} records")
+            id_row, raw = ids.reshape(-1), _arrays.raw(records)
+            carry_out(
+                lambda receipt: self._client.load_scattered(receipt, call, table._native, id_row, raw),
+                _nothing,
+            )
 
     def export(self, table: Table) -> Array:
         """The whole table from one committed state. Updates go on meanwhile."""

@@ -112,6 +112,30 @@ fn a_load_that_is_paused_while_it_reads_its_file_stops_there() {
 }
 
 #[test]
+fn a_load_that_is_paused_while_it_checks_its_file_goes_no_further() {
+    const RECORDS: u64 = 32_768;
+    let lab = Lab::new();
+    lab.run(&format!("table create t --records {RECORDS} a:bytes1024"));
+    let line = format!("{}\n", "01".repeat(1024));
+    fs::write(lab.sandbox.path("t.csv"), format!("a\n{}", line.repeat(RECORDS as usize))).unwrap();
+    let mut client = connect(&lab.cluster);
+    let table = client.open_table("t").unwrap();
+    let mut is_over = || client.read(&table, &[RECORDS - 1]).unwrap().bytes(0)[0] == 1;
+    let mut load = lab.command("load t t.csv").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let descriptors = format!("/proc/{}/fd", load.id());
+    wait_until("it has opened its file", || {
+        let mut open = fs::read_dir(&descriptors).unwrap().flatten();
+        open.any(|it| fs::read_link(it.path()).is_ok_and(|path| path.ends_with("t.csv"))) || is_over()
+    });
+    signal(load.id(), Signal::STOP);
+    thread::sleep(Duration::from_millis(2500));
+    let was_over = is_over();
+    signal(load.id(), Signal::CONT);
+    let status = load.wait().unwrap();
+    assert!(was_over || !(status.success() || is_over()), "{status}");
+}
+
+#[test]
 fn ctrl_c_in_an_update_says_how_that_went_and_still_stops_a_script() {
     let lab = Lab::new();
     lab.cluster.pids().into_iter().for_each(stop);
