@@ -15,7 +15,7 @@ A lease would not help, since A and B would have to stop when it ends. A checkpo
 
 - Where three other machines could take updates, the last two ask etcd before each answer. The clients' reads share one such question, and a checkpoint asks it too. The others then take over with reads and updates.
 - In a cluster of three or four machines, the rest could take no updates anyway. So the last two need no etcd, as before. The others take over with reads and checkpoints, and their map lists the old witnesses as unsealed.
-  It makes no cuts, even on new machines, until one of those is heard, or all have been restarted or given up. `farline status` says so. [One restart is now enough](bug-90-slow-members-beside-spares.md#two-waits-in-a-takeover).
+  It makes no cuts, even on new machines, until one of those is heard, or all have been restarted or given up. `farline status` says so. [One restart is now enough](bug-90-slow-members-beside-spares.md#two-waits-in-a-takeover), but [not after a reboot](bug-new-address-taken-elsewhere.md).
 
 A member that is merely cut off reaches etcd too. So a takeover that would make no cuts waits 0.6 s after its proposal, and a witness that still serves overtakes it in the store.
 

@@ -42,7 +42,7 @@ impl Host {
             address,
             machine: format!("{machine:?}"),
             pid: 0,
-            network: 0,
+            network: 1,
             memory_bytes: 1 << 30,
             draining: false,
         };

@@ -29,6 +29,17 @@ pub struct Member {
     pub draining: bool,
 }
 
+impl Member {
+    /// Whether this process, by answering at the address of `former`, proves that that one has ended. It does only if
+    /// it has the very port, in the same boot of the same machine. An address can be given to another machine while
+    /// `former` runs on, and keeps the links that it has.
+    pub fn succeeds(&self, former: &Member) -> bool {
+        // Machines that were started from one snapshot have the same network, but share no loopback address.
+        let is_same_machine = self.machine == former.machine || former.address.ip().is_loopback();
+        is_same_machine && self.network == former.network && self.network != 0
+    }
+}
+
 /// How many machines these members are on.
 pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
     members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()

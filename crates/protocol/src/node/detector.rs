@@ -50,6 +50,8 @@ pub struct Observed {
     /// What it last said, under any map.
     pub status: Option<Status>,
     pub verdict: Verdict,
+    /// Whether the other process that last responded at its address [proves](Member::succeeds) that it has ended.
+    pub is_succeeded: bool,
     /// Whether it seems gone for good, so that its shards should be copied.
     pub is_lost: bool,
     /// Whether it takes no new links, so that no new client can reach it.
@@ -82,6 +84,7 @@ impl Observed {
             member,
             status: None,
             verdict: Verdict::Prompt,
+            is_succeeded: false,
             is_lost: false,
             is_shut: false,
             is_only_slow: false,
@@ -99,7 +102,7 @@ impl Observed {
         }
     }
 
-    /// Whether another process is at its address, or none. Only the first is proof.
+    /// Whether another process is at its address, or none. Only the first can be proof.
     pub fn seems_to_have_ended(&self) -> bool {
         self.verdict == Verdict::Ended || self.is_refusing
     }
@@ -264,7 +267,7 @@ impl FailureDetector {
             {
                 // Its address may only have led to another process for a while.
                 if observed.verdict == Verdict::Ended {
-                    observed.verdict = Verdict::Silent;
+                    (observed.verdict, observed.is_succeeded) = (Verdict::Silent, false);
                 }
                 self.probes.gauges[index].respond(shared.clock.now);
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
@@ -275,7 +278,10 @@ impl FailureDetector {
                     self.nodes[index].member.draining || (member.draining && self.can_spare(index));
                 self.nodes[index].member = member;
             }
-            Ok(Some(Response::Status(_))) => observed.verdict = Verdict::Ended,
+            Ok(Some(Response::Status(other))) => {
+                observed.verdict = Verdict::Ended;
+                observed.is_succeeded = other.member.succeeds(&observed.member);
+            }
             _ => {}
         }
     }

@@ -27,7 +27,7 @@ fn member(number: u16) -> Member {
         address: ([127, 0, 0, 1], number).into(),
         machine: if number < 900 { number } else { number / 100 * 100 }.to_string(),
         pid: 1,
-        network: 0,
+        network: 1,
         memory_bytes: 1 << 30,
         draining: false,
     }

@@ -64,10 +64,11 @@ impl<'a> View<'a> {
         self.standing(node).is_some_and(|standing| standing.trailing.is_none())
     }
 
-    /// Whether a node will never be heard of again.
+    /// Whether a node can be forgotten. That another process has its address is enough, unless C9 turns on it.
     pub fn has_ended(&self, node: usize) -> bool {
         let observed = &self.detector.nodes[node];
-        observed.verdict == Verdict::Ended || self.given_up.contains(&observed.member.id)
+        (observed.verdict == Verdict::Ended && !self.may_serve_elsewhere(node))
+            || self.given_up.contains(&observed.member.id)
     }
 
     fn fitness(&self, node: usize) -> Fitness {

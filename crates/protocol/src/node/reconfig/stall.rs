@@ -38,12 +38,15 @@ impl Stall {
             "a change of map has begun, and not ended".into()
         } else if is_sequencer && view.statuses.iter().flatten().any(|status| status.log_percent >= 100) {
             "a member's log is full".into()
-        } else if map.witnesses().len() == COPIES && !map.makes_cuts() {
+        } else if !map.unsealed.is_empty()
+            && (map.witnesses().len() == COPIES
+                || map.indexes().any(|it| view.may_serve_elsewhere(it.index())))
+        {
             let unsealed =
                 map.members.iter().filter(|it| map.unsealed.iter().flatten().any(|&id| id == it.id));
             format!(
-                "the nodes {:?} may still serve reads under an earlier map: bring one back, start a new one at its \
-                 address, or see `farline salvage`",
+                "the nodes {:?} may still serve reads under an earlier map: bring one back, restart it on its \
+                 machine if that has not been rebooted, or see `farline salvage`",
                 Vec::from_iter(unsealed.map(|member| member.address))
             )
         } else {

@@ -20,9 +20,20 @@ impl View<'_> {
         !witnesses().any(|it| chosen[it]) && !witnesses().all(|it| self.has_ended(it))
     }
 
-    /// Whether another process answers at a node's address. An operator's word is only ever about all that are missing.
+    /// Whether a node has been restarted. An operator's word is only ever about all that are missing.
     fn is_succeeded(&self, node: usize) -> bool {
-        self.detector.nodes[node].verdict == Verdict::Ended
+        self.detector.nodes[node].is_succeeded
+    }
+
+    /// Whether a node has lost its address to a process that proves nothing, and is a witness whose reads nothing else
+    /// would stop. It then stays in the map, and that process stays out.
+    pub fn may_serve_elsewhere(&self, node: usize) -> bool {
+        let (map, observed) = (self.map(), &self.detector.nodes[node]);
+        let is_witness = || map.witnesses().iter().any(|it| it.index() == node);
+        let is_unsealed = || map.unsealed.iter().flatten().any(|&it| it == observed.member.id);
+        observed.verdict == Verdict::Ended
+            && !observed.is_succeeded
+            && (is_unsealed() || (is_witness() && !map.makes_cuts() && !map.reads_ask_store()))
     }
 
     /// Those of the map's unsealed witnesses that may still serve. A read needs all the witnesses of its map, so it is

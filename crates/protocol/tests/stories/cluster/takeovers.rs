@@ -3,7 +3,8 @@
 use super::scans::SCAN;
 use super::*;
 use farline_protocol::Time;
-use farline_protocol::client::{Done, Token};
+use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::map::Member;
 
 /// Nodes 1 and 2 go on alone, with one update made, while all the others are paused.
 fn down_to_two(nodes: u16) -> (Rig, Shape) {
@@ -178,4 +179,111 @@ fn a_takeover_does_not_wait_longer_for_witnesses_that_were_slow_before_they_stop
     rig.cut_off_from_store.clear();
     rig.run_until(2500, |rig| rig.is_active(3));
     rig.assert_reads(table, 1);
+}
+
+/// Puts the client aside with the view that it has, and goes on with one that has just read the configuration store.
+fn change_client(rig: &mut Rig) -> ClientEngine {
+    rig.wire.retain(|message| ![message.from, message.to].contains(&rig::CLIENT));
+    let former = std::mem::replace(&mut rig.client, ClientEngine::new(1));
+    rig.client.introduce(rig.configuration.addresses());
+    former
+}
+
+fn return_to_client(rig: &mut Rig, client: ClientEngine) {
+    change_client(rig);
+    rig.client = client;
+}
+
+#[test]
+fn the_other_of_the_last_two_serves_no_old_state_to_a_client_beside_it_once_one_has_been_restarted() {
+    for (restarted, other) in [(1, 2), (2, 1)] {
+        let (mut rig, table) = down_to_two(4);
+        rig.cut_off_from_store = vec![other];
+        rig.hold(move |message| (message.from == other) != (message.to == other));
+        rig.crash(restarted);
+        rig.start(restarted);
+        [3, 4].into_iter().for_each(|node| rig.thaw(node));
+        let beside = change_client(&mut rig);
+        rig.describe();
+        rig.add(table);
+
+        return_to_client(&mut rig, beside);
+        let is_cut_off = move |node| node == other || node == rig::CLIENT;
+        rig.hold(move |message| is_cut_off(message.from) != is_cut_off(message.to));
+        rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
+        rig.run(FAILOVER_MS);
+        assert!(!rig.client.has_done());
+        rig.client.interrupt();
+        rig.client.next_done();
+        rig.release();
+        rig.assert_reads(table, 2);
+    }
+}
+
+/// The last two are only cut off, with a client, and other machines are given the addresses of one or both.
+#[test]
+fn a_node_elsewhere_that_takes_the_address_of_one_of_the_last_two_does_not_show_that_it_has_ended() {
+    for displaced in [&[1][..], &[2], &[1, 2]] {
+        let (mut rig, table) = down_to_two(3);
+        let beside = change_client(&mut rig);
+        let cut_off = [1, 2].map(|node| {
+            rig.break_links(node);
+            (node, rig.hosts.remove(&node).expect("it is running"))
+        });
+        displaced.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
+        [4, 5].into_iter().for_each(|node| rig.start(node));
+        rig.thaw(3);
+        rig.describe();
+        rig.begin_adding(table, 0..4);
+        rig.run(12_000);
+        let is_acknowledged = rig.client.has_done();
+
+        return_to_client(&mut rig, beside);
+        displaced.iter().for_each(|&node| rig.crash(node));
+        rig.hosts.extend(cut_off);
+        rig.cut_off_from_store = vec![1, 2];
+        rig.wire.retain(|message| message.to > 2);
+        wake_apart(&mut rig);
+        rig.assert_reads(table, 1);
+        assert!(!is_acknowledged, "that read has missed an update");
+    }
+}
+
+/// A machine that has been rebooted looks just like another that was given its name and address.
+#[test]
+fn after_both_of_the_last_two_have_been_rebooted_an_operator_is_told_to_give_them_up_and_loses_nothing() {
+    let (mut rig, table) = down_to_two(3);
+    for node in [1, 2] {
+        rig.crash(node);
+        rig.start_as(node, |it| it.network = 2);
+    }
+    rig.thaw(3);
+    rig.assert_reads(table, 1);
+    rig.run(12_000);
+    assert!(rig.activity(3).stall.is_some_and(|reason| reason.contains("farline salvage")));
+    rig.give_up_the_missing(3);
+    rig.add(table);
+    rig.assert_reads(table, 2);
+}
+
+#[test]
+fn one_of_the_last_two_is_replaced_from_elsewhere_with_no_operator_if_the_other_can_be_sealed() {
+    for replaced in [1, 2] {
+        let (mut rig, table) = down_to_two(3);
+        rig.crash(replaced);
+        rig.start_as(replaced, |it| it.network = 2);
+        rig.thaw(3);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn only_a_process_in_the_same_boot_of_the_same_machine_succeeds_a_member() {
+    let former = Member { address: ([10, 0, 0, 1], 1).into(), ..member(1) };
+    assert!(Member { pid: 2, ..former.clone() }.succeeds(&former));
+    assert!(!Member { network: 2, ..former.clone() }.succeeds(&former));
+    assert!(!Member { machine: "clone".into(), ..former.clone() }.succeeds(&former));
+    let unknown = Member { network: 0, ..former };
+    assert!(!unknown.succeeds(&unknown));
 }
