@@ -193,6 +193,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Louvain read a table with an empty field between tabs as another graph](bug-new-empty-field-between-tabs.md)
 - [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
 - [Additions to a floating-point counter could leave a value that no order of them gives](bug-new-float-additions-summed.md)
+- [Under Slurm, etcd rejected peers that called from another address](bug-new-etcd-rejects-another-address.md)
 - [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
 - [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
 - [Schemas within 1% of the limit were checkpointed, and could not be restored](bug-new-full-schemas-do-not-restore.md)

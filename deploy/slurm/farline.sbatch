@@ -84,12 +84,16 @@ for variable in FARLINE_{CLUSTER,SECRET_FILE,TLS,ETCD_CA,ETCD_CERT,ETCD_KEY}; do
   printf 'export %s=%q\n' "$variable" "${!variable}"
 done >"$folder/environment"
 
+# A machine with several addresses may call from one that the certificate lacks. The certificate is proof enough, since
+# this job's authority has signed no other. The option has lost its prefix in later versions of etcd.
+any_source=--peer-skip-client-san-verification
+[[ $(etcd --help 2>&1) = *"$any_source"* ]] || any_source=--experimental-${any_source#--}
 for machine in "${etcd_machines[@]}"; do
   clients=https://${address[$machine]}:$((port + 1)) peers=https://${address[$machine]}:$((port + 2))
   keep_running "$machine" etcd --name "$machine" --data-dir "$folder/etcd/data-$machine" --pre-vote --auto-compaction-retention 10m \
     --initial-cluster "${members#,}" --initial-cluster-token "job-$SLURM_JOB_ID" \
     --listen-client-urls "$clients" --advertise-client-urls "$clients" \
-    --listen-peer-urls "$peers" --initial-advertise-peer-urls "$peers" \
+    --listen-peer-urls "$peers" --initial-advertise-peer-urls "$peers" "$any_source" \
     --{,peer-}client-cert-auth --{,peer-}trusted-ca-file="$FARLINE_ETCD_CA" \
     --{,peer-}cert-file="$FARLINE_ETCD_CERT" --{,peer-}key-file="$FARLINE_ETCD_KEY"
 done
