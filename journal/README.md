@@ -209,6 +209,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A node that had been away refused the next checkpoint](bug-new-leftover-save-blocks-a-checkpoint.md)
 - [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
 - [A stop while a load checked its records was not counted, and connecting could take twice its timeout](bug-new-load-handed-over-late.md)
+- [`farline load` could mix two versions of a file, and succeed](bug-new-load-mixes-two-versions.md)
 - [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
 - [Python stored a masked record that came in a list](bug-new-masked-records-in-a-list.md)
 - [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)

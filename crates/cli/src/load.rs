@@ -1,7 +1,9 @@
 //! `farline load`: overwrites records with a file's rows.
 //!
-//! The file is read twice, first only to check it. So a fault in its last line changes nothing.
+//! The file is read twice, first only to check it. So a fault in its last line changes nothing. The second
+//! pass loads a piece only if it has the hash that it had in the first, so a file that is rewritten ends the load.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -39,9 +41,11 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
 
     // The check can take minutes. A stop in it is a pause of the load, so the client is seen to run meanwhile.
     let handover = client.hand_over();
+    let mut hashes = VecDeque::new();
     let mut check = || {
         read_aside(format, &file, table.schema(), &interrupted, |piece| {
             client.poll(Duration::ZERO);
+            hashes.extend(piece.map(blake3::hash));
             bar.inc((piece.map_or(0, <[u8]>::len) / record_bytes) as u64);
             Ok(())
         })?;
@@ -73,7 +77,10 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
             return Ok(());
         };
         let count = (records.len() / record_bytes) as u64;
-        ensure!(bar.position() + count <= rows, "the file has grown");
+        ensure!(
+            hashes.pop_front() == Some(blake3::hash(records)),
+            "the file has changed since it was checked"
+        );
         client.load_part(handover, &table, first_id + bar.position(), records)?;
         bar.inc(count);
         Ok(())

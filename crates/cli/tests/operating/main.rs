@@ -11,6 +11,7 @@ mod lab;
 mod metrics;
 mod readme;
 mod records;
+mod rewritten;
 mod stalls;
 mod status;
 mod top;
