@@ -213,6 +213,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
 - [Python stored a masked record that came in a list](bug-new-masked-records-in-a-list.md)
 - [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)
+- [A restore on 512 nodes or more had more loaders than there are writer ids](bug-new-more-loaders-than-writers.md)
 - [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
 - [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bug-new-new-maps-hide-a-broken-link.md)
 - [A new client waited for as long as one node took no new connections](bug-new-node-takes-no-new-connections.md)

@@ -3,9 +3,11 @@
 use super::Tracker;
 use super::format::{self, Block, Manifest, RECORDS};
 use anyhow::{Context, Result, ensure};
+use farline::rpc::Rpc;
 use farline::{Client, Options};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::Part;
+use farline_protocol::model::limits::WRITERS_MAX;
 use rustix::fs::{Advice, fadvise};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -16,6 +18,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// A loader mostly waits for its commits, so there are several.
 const LOADERS: usize = 4;
+
+/// Each loader is a writer, and all nodes load at once. They take at most half of the writer ids, since nodes outside
+/// the map may load too.
+fn loaders_per_node(members: usize) -> usize {
+    (WRITERS_MAX / 2 / members).clamp(1, LOADERS)
+}
 
 /// A block that is to be read.
 struct Wanted {
@@ -77,11 +85,14 @@ pub fn check(parts: &[Part], tracker: &Tracker) -> Result<Vec<(ShardId, String)>
 /// Succeeds only when every update has been acknowledged, so none can land after the restore has ended.
 pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) -> Result<()> {
     let (wanted, next) = (wanted(parts, tracker)?, AtomicUsize::new(0));
-    let work = || -> Result<()> {
+    let work = |number| -> Result<()> {
         // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
         let mut client =
             Client::connect_with(cluster, Options { resend_after_pause: true, ..Options::default() })?;
         let known = client.tables()?;
+        if number >= loaders_per_node(client.description().map.members.len()) {
+            return Ok(());
+        }
         let tables: Vec<_> =
             names.iter().map(|name| known.iter().find(|table| table.name() == name)).collect();
         while let Some(wanted) = wanted.get(next.fetch_add(1, Relaxed)) {
@@ -92,13 +103,29 @@ pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) 
         }
         Ok(())
     };
-    let loader = || work().inspect_err(|_| next.store(wanted.len(), Relaxed));
+    let loader = |number| work(number).inspect_err(|_| next.store(wanted.len(), Relaxed));
     std::thread::scope(|scope| {
-        let mut starts =
-            (0..LOADERS.min(wanted.len())).map(|_| std::thread::Builder::new().spawn_scoped(scope, loader));
-        // Any one of them can do all the work.
+        let mut starts = (0..LOADERS.min(wanted.len()))
+            .map(|number| std::thread::Builder::new().spawn_scoped(scope, move || loader(number)));
+        // The first can do all the work.
         let first = starts.next().transpose().context("cannot start a thread")?;
         let loaders: Vec<_> = first.into_iter().chain(starts.flatten()).collect();
         loaders.into_iter().try_for_each(|loader| loader.join().expect("a loader does not panic"))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use farline_protocol::model::limits::MEMBERS_MAX;
+
+    #[test]
+    fn every_loader_of_a_cluster_of_any_size_has_a_writer_id() {
+        for members in 1..=MEMBERS_MAX {
+            assert!(
+                (members..WRITERS_MAX).contains(&(members * loaders_per_node(members))),
+                "{members} members"
+            );
+        }
+    }
 }
