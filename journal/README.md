@@ -176,6 +176,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A client could answer for another client's update](bug-new-another-clients-update-id.md)
 - [A caught panic in an export's sink left its reads to be taken for completions](bug-new-caught-panic-in-an-export.md)
 - [`farline chaos` copied logs to a name that other users could foresee](bug-new-chaos-logs-in-tmp.md)
+- [A checkpoint counted on nodes that were draining, and a drain did not mention checkpoints](bug-new-checkpoint-counts-a-draining-node.md)
 - [A checkpoint that was saving during a forced restore removed the one that was restored](bug-new-checkpoint-outlasts-a-restore.md)
 - [A checkpoint removed the files of one that was still being saved, and both failed](bug-new-checkpoint-removes-one-being-saved.md)
 - [Two checkpoints with the same cut removed each other](bug-new-checkpoints-remove-each-other.md)

@@ -23,7 +23,7 @@ pub struct Checkpoint {
     pub name: String,
     /// What it takes on all disks together.
     pub bytes: u64,
-    /// On how many machines every shard is synced. It is three, unless members trailed or failed.
+    /// On how many machines every shard is synced. It is three, unless members trailed, failed or were draining.
     pub copies: usize,
     /// How many shards are on fewer than three.
     pub short_shards: usize,
@@ -82,7 +82,7 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
-    let copies = saved.copies(|_| true);
+    let copies = saved.lasting_copies();
     let supersede = Job::Supersede { state, copies, uncounted };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
@@ -90,7 +90,7 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
         name: state.to_string(),
         bytes: saved.saved_bytes(),
         copies,
-        short_shards: saved.short_shards(),
+        short_shards: saved.short_shards(|node| saved.is_staying(node)),
         absent: saved.absent(),
     })
 }
@@ -126,7 +126,7 @@ fn confirm(
     saved: &mut Scanned,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Vec<NodeId>> {
-    let mark = Job::Confirm { state: saved.state, copies: saved.copies(|_| true) };
+    let mark = Job::Confirm { state: saved.state, copies: saved.lasting_copies() };
     let has_marked = |results: &Results, node| results.finished.iter().any(|&(address, _)| address == node);
     let is_enough = |results: &Results| saved.copies(|node| has_marked(results, node)) > 0;
     let marks = saved.nodes().map(|address| (address, mark.clone()));

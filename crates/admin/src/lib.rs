@@ -42,7 +42,7 @@ pub trait Admin {
     fn status(&mut self) -> Result<Status>;
 
     /// Has the member at `address` hand its shards over to the others while it goes on serving. It leaves
-    /// the map, and its process ends, when they have them.
+    /// the map, and its process ends, when they have them. Its copies of checkpoints do not move, so take a new one.
     fn drain(&mut self, address: SocketAddr) -> Result<()>;
 
     /// Writes one committed state of all tables to the nodes' disks, while updates go on. The state has

@@ -141,8 +141,18 @@ impl Scanned {
         self.copies_by_shard(counts).into_iter().fold(COPIES, usize::min)
     }
 
-    pub fn short_shards(&self) -> usize {
-        self.copies_by_shard(|_| true).into_iter().filter(|&copies| copies < COPIES).count()
+    /// A node that is draining is about to take its disk away, and a restore does not count on its files.
+    pub fn is_staying(&self, node: SocketAddr) -> bool {
+        !self.shares[&node].member.draining
+    }
+
+    /// The copies by which a checkpoint is ranked against earlier ones. There may be none.
+    pub fn lasting_copies(&self) -> usize {
+        self.copies(|node| self.is_staying(node))
+    }
+
+    pub fn short_shards(&self, counts: impl Fn(SocketAddr) -> bool) -> usize {
+        self.copies_by_shard(counts).into_iter().filter(|&copies| copies < COPIES).count()
     }
 
     /// The members that took no part.
@@ -181,7 +191,7 @@ impl Scanned {
             cut: self.state.cut.0,
             tables: digests.map(|digest| digest.table).collect::<BTreeSet<_>>().len(),
             shards: self.description.map.shards.len(),
-            short_shards: self.short_shards(),
+            short_shards: self.short_shards(|_| true),
             absent: self.absent(),
             differences: self.differences(),
             lost_records: salvage::lost_records(&self.description),

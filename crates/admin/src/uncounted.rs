@@ -157,6 +157,6 @@ fn is_spare(
             })
         };
         let good = shares.iter().filter(|(member, part)| part.shards.contains(shard) && is_good(member));
-        machines(good.map(|(member, _)| member)) >= copies.max(1)
+        machines(good.map(|(member, _)| member).filter(|member| !member.draining)) >= copies.max(1)
     }))
 }

@@ -21,7 +21,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
             println!("checkpoint {name} is confirmed, with every shard synced on three machines: {cost}");
         } else {
             println!("checkpoint {name} is confirmed, but {short_shards} shards are on fewer than three machines: {cost}");
-            println!("every shard is on at least {copies}, and any earlier checkpoint with more copies has been kept");
+            println!("every shard is on at least {copies} that are not draining, and any earlier checkpoint with more copies has been kept");
         }
         if !absent.is_empty() {
             println!("these members took no part: {absent:?}");

@@ -39,6 +39,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
             bar.finish_and_clear();
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
+            println!(
+                "its copies of checkpoints have not moved, so keep its --data until you have taken a new checkpoint"
+            );
             let short = client.description().map.short_shards();
             if short > 0 {
                 bail!(Error::Partial(format!(

@@ -1,0 +1,31 @@
+//! A node that is draining is about to take its disk away.
+
+use farline_admin::Admin;
+
+use crate::common::{calm_map, json, succeed, wait_until};
+use crate::lab::Lab;
+use crate::restoring::restart;
+use crate::trailing::member;
+
+#[test]
+fn a_checkpoint_does_not_count_on_a_node_that_is_draining() {
+    let lab = Lab::new(3);
+    let full = lab.full_checkpoint();
+    // It has room for no shard, so the drain does not end.
+    let mut newcomer = restart(&lab, 3, "--memory 64KiB");
+    wait_until("it has joined", || calm_map(&lab.name()).members.len() == 4);
+    lab.client().drain(member(&lab, 0).address).unwrap();
+
+    let report = json(&mut lab.farline("checkpoint"));
+    assert!(report["copies"].as_u64() < Some(3) && report["short_shards"] == 64, "{report}");
+    assert!((0..3).all(|node| lab.folders(node).contains(&full)));
+    lab.cut_power();
+    newcomer.wait().unwrap();
+}
+
+#[test]
+fn a_drain_says_that_checkpoints_stay_behind() {
+    let lab = Lab::new(4);
+    let printed = succeed(&mut lab.farline(&format!("drain {}", member(&lab, 0).address)));
+    assert!(printed.contains("keep its --data until you have taken a new checkpoint"), "{printed}");
+}
