@@ -222,6 +222,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A client that missed several members had the first of them set aside](bug-new-first-complaint-names-one.md)
 - [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bug-98-no-connection-either-way.md)
 - [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bug-new-nodes-take-no-bridge.md)
+- [Short checkpoints and power cuts in turn left old checkpoints for good](bug-new-old-checkpoints-pile-up.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)

@@ -83,7 +83,7 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
     })?;
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
-    let supersede = Job::Supersede { state, copies, uncounted };
+    let supersede = Job::Supersede { state, copies, uncounted, lineage: listing.lineage() };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
     Ok(Checkpoint {

@@ -78,6 +78,7 @@ const FINGERPRINTS: &[&str] = &[
     "030d64f5383e2002",
     "f53b61240141a931",
     "6c7de5794d52412e",
+    "3ea199493af09df7",
 ];
 
 #[test]

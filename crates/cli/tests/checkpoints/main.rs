@@ -9,6 +9,7 @@ mod etcd_server;
 mod firewalls;
 mod giving_up;
 mod lab;
+mod lineage;
 mod melee;
 mod overlapping;
 mod ranking;

@@ -5,7 +5,8 @@
 //! good, and there is at most one for each number of copies. The exception is a folder that was marked too late to count,
 //! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
 //!
-//! The mark's first line is the number of copies. Each further line is the id of a node that was not counted.
+//! The mark's first line is the number of copies. Each further line is the id of a node that was not counted, or the
+//! name of a checkpoint that was restored on the way to this one.
 
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
 use crate::predecessor;
@@ -98,8 +99,15 @@ impl DataDirectory {
             .with_context(|| format!("cannot write in {}", folder.display()))
     }
 
-    pub fn confirm(&self, state: StateId, copies: usize, uncounted: &[NodeId]) -> Result<()> {
+    pub fn confirm(
+        &self,
+        state: StateId,
+        copies: usize,
+        uncounted: &[NodeId],
+        earlier_origins: &[StateId],
+    ) -> Result<()> {
         let ids: String = uncounted.iter().map(|node| format!("{}\n", node.0)).collect();
+        let names: String = earlier_origins.iter().map(|origin| format!("{origin}\n")).collect();
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
         ensure!(!has(&folder, WITHHELD), "another checkpoint has begun, and needs the room of this one");
@@ -107,7 +115,7 @@ impl DataDirectory {
             .create(true)
             .open(folder.join(CONFIRMED))
             .and_then(|mut mark| {
-                mark.write_all(format!("{copies}\n{ids}").as_bytes()).and_then(|()| mark.sync_all())
+                mark.write_all(format!("{copies}\n{ids}{names}").as_bytes()).and_then(|()| mark.sync_all())
             })
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))
@@ -115,18 +123,26 @@ impl DataDirectory {
 
     /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
     /// not cost its predecessor's last checkpoint.
-    pub fn supersede(&self, state: StateId, copies: usize, uncounted: &[NodeId]) -> Result<()> {
+    pub fn supersede(
+        &self,
+        state: StateId,
+        copies: usize,
+        uncounted: &[NodeId],
+        lineage: &[(StateId, StateId)],
+    ) -> Result<()> {
         let folder = self.folder(state);
         ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
-        // Some nodes may have dropped out since it was marked.
-        if marked_copies(&folder) != copies || !uncounted.is_empty() {
-            self.confirm(state, copies, uncounted)?;
-        }
         let restored_from = Manifest::read(&folder)?.restored_from;
+        let origins = state.origins(restored_from, lineage);
+        let earlier_origins = Vec::from_iter(origins.iter().copied().filter(|&it| Some(it) != restored_from));
+        // Some nodes may have dropped out since it was marked.
+        if marked_copies(&folder) != copies || !uncounted.is_empty() || !earlier_origins.is_empty() {
+            self.confirm(state, copies, uncounted, &earlier_origins)?;
+        }
         self.remove(|other, folder| {
             // A checkpoint that went on without this folder's mark is short of a copy.
             let its_copies = if is_confirmed(folder) { marked_copies(folder) } else { COPIES - 1 };
-            other.precedes(state, restored_from) && its_copies <= copies
+            state.has_come_of(other, &origins) && its_copies <= copies
         })
     }
 
@@ -165,6 +181,12 @@ fn marked_copies(folder: &Path) -> usize {
 fn marked_uncounted(folder: &Path) -> Vec<NodeId> {
     let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
     mark.lines().skip(1).filter_map(|line| line.parse().ok().map(NodeId)).collect()
+}
+
+/// In doubt there are none, so that no checkpoint is removed on their account.
+fn marked_origins(folder: &Path) -> Vec<StateId> {
+    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
+    mark.lines().filter_map(|line| line.parse().ok()).collect()
 }
 
 /// Fails if it cannot be told what is at `path`. That must not pass for absence: it may be the newest checkpoint.
@@ -260,6 +282,7 @@ pub fn list(
                 confirmed: is_confirmed(&path),
                 copies,
                 uncounted,
+                earlier_origins: marked_origins(&path),
                 path,
                 state,
                 restored_from,

@@ -108,9 +108,9 @@ impl CheckpointStore {
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
-                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies, &[])?,
-                    Job::Supersede { state, copies, uncounted } => {
-                        required(data)?.supersede(state, copies, &uncounted)?
+                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies, &[], &[])?,
+                    Job::Supersede { state, copies, uncounted, lineage } => {
+                        required(data)?.supersede(state, copies, &uncounted, &lineage)?
                     }
                     Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
                     Job::Withhold(state) => required(data)?.withhold(state)?,

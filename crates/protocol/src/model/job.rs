@@ -5,6 +5,7 @@
 use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -44,6 +45,28 @@ impl StateId {
         let rank = |state: StateId| (state.cut, state.epoch, state.unix_milliseconds);
         let leads_to = |other: StateId| self.cluster == other.cluster && rank(self) <= rank(other);
         self != later && (leads_to(later) || restored_from.is_some_and(leads_to))
+    }
+
+    /// The checkpoints that were restored on the way to this state: the one that its cluster was `restored_from`, and
+    /// the origins of all that it has come of. `lineage` pairs checkpoints with their origins, as far as those are known.
+    pub fn origins(
+        self,
+        restored_from: Option<StateId>,
+        lineage: &[(StateId, StateId)],
+    ) -> BTreeSet<StateId> {
+        let mut origins = BTreeSet::from_iter(restored_from);
+        while let Some(&(_, origin)) = lineage
+            .iter()
+            .find(|&&(earlier, origin)| !origins.contains(&origin) && self.has_come_of(earlier, &origins))
+        {
+            origins.insert(origin);
+        }
+        origins
+    }
+
+    /// Whether `earlier` [precedes](Self::precedes) this state, by way of any of its [`origins`](Self::origins) or of none.
+    pub fn has_come_of(self, earlier: StateId, origins: &BTreeSet<StateId>) -> bool {
+        earlier.precedes(self, None) || origins.iter().any(|&origin| earlier.precedes(self, Some(origin)))
     }
 }
 
@@ -134,6 +157,8 @@ pub enum Job {
         copies: usize,
         /// See [`Folder::uncounted`].
         uncounted: Vec<NodeId>,
+        /// See [`StateId::origins`]. A node's own folders do not tell, since it may have missed a checkpoint.
+        lineage: Vec<(StateId, StateId)>,
     },
     /// Remove this node's folder of a checkpoint, marked or not. It is not among the checkpoint's copies.
     Discard(StateId),
@@ -254,6 +279,8 @@ pub struct Folder {
     pub uncounted: Vec<NodeId>,
     /// The checkpoint that its cluster had been restored from, if there was one and the manifest can be read.
     pub restored_from: Option<StateId>,
+    /// Its other [origins](StateId::origins), which the mark keeps for when the checkpoints in between have gone.
+    pub earlier_origins: Vec<StateId>,
     /// What it holds, or why that is not known.
     #[serde(with = "ContentsOrReason")]
     pub contents: Result<Contents, String>,
