@@ -35,6 +35,8 @@ When the witnesses change, the client asks those that remain at once. It starts 
 
 **Tests.** That script is now part of the simulator's suite. The stories `a_hidden_pause_is_found_though_two_nodes_crash_in_it`, `…_before_the_first_session` and `…_under_a_sequencer_whose_clock_was_never_read` failed before.
 The simulator's checker did not know the cost above, that the first updates after a hidden pause end as `Paused`, and two seeds of 200 met it. It now allows that, but only until one update that was sent after the pause has had an outcome.
+A review found that too lenient, since a writer that went on ending its updates would have passed. The pause may now end no update that was sent after it first ended such a one.
+With a writer that was changed to end every update for 2 s more, 35 seeds of 200 fail, where none did.
 
 **Cost.** A client makes three small calls when it connects and when the witnesses change. A busy writer makes three in 10 s, where it made one. The protocol has a new version, for the request `ClockOf`.
 

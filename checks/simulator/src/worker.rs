@@ -33,6 +33,20 @@ const UNRECORDED: Token = Token { serial: 0, tag: 0 };
 /// The table that [`Task::Churn`] creates and drops.
 const SCRATCH_TABLE: &str = "scratch";
 
+/// A pause that a worker's clock did not show. It may end the updates that are in hand when it is found, and no later ones.
+#[derive(Clone, Copy, Debug)]
+pub struct HiddenPause {
+    ended: Time,
+    /// When it first ended an update that was sent after it.
+    found_by: Time,
+}
+
+impl HiddenPause {
+    pub fn until(ended: Time) -> HiddenPause {
+        HiddenPause { ended, found_by: Time::MAX }
+    }
+}
+
 /// An operation whose outcome the worker does not know yet.
 #[derive(Debug)]
 pub struct Open {
@@ -73,8 +87,8 @@ pub struct Worker {
     pub acknowledged: Vec<OperationId>,
     /// When those updates were sent that ended as `Paused` in its last turn, and may only if a fault has held them up.
     pub held_up: Vec<Time>,
-    /// The end of a pause that its clock did not show, until an update that was sent after that has had an outcome.
-    pub hidden_pause_ended: Option<Time>,
+    /// Until an update that was sent after it has had an outcome.
+    pub hidden_pause: Option<HiddenPause>,
     habits: Habits,
     last_serial: u64,
     last_turn: Time,
@@ -113,7 +127,7 @@ impl Worker {
             last_turn: stage.now,
             absences: Absences::default(),
             woke: Time::ZERO,
-            hidden_pause_ended: None,
+            hidden_pause: None,
             has_chosen_to_sleep: false,
         }
     }
@@ -311,7 +325,7 @@ impl Worker {
                 ("read: timed out", Reply::Nothing)
             }
             (_, Done::Update(_, Ok(outcome))) if open.deadline.is_some() => {
-                self.hidden_pause_ended.take_if(|ended| *ended <= open.sent);
+                self.hidden_pause.take_if(|pause| pause.ended <= open.sent);
                 decided(outcome)
             }
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
@@ -322,7 +336,10 @@ impl Worker {
                 ("update: lapsed in a pause", Reply::Nothing)
             }
             // The writer cannot tell that these came after the pause.
-            (_, Done::Update(_, Err(Failure::Paused))) if self.hidden_pause_ended.is_some() => {
+            (_, Done::Update(_, Err(Failure::Paused)))
+                if self.hidden_pause.is_some_and(|pause| open.sent <= pause.found_by) =>
+            {
+                self.hidden_pause.iter_mut().for_each(|pause| pause.found_by = pause.found_by.min(stage.now));
                 ("update: lapsed after a hidden pause", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {

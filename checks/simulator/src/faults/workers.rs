@@ -4,6 +4,7 @@ use super::script::{Span, Stop, When};
 use super::{Remedy, Struck};
 use crate::network::Farewell;
 use crate::stage::{Health, ProcessId};
+use crate::worker::HiddenPause;
 use crate::world::World;
 use farline_protocol::Time;
 use farline_protocol::client::CommitStep;
@@ -66,7 +67,8 @@ impl World {
             Stop::Pause | Stop::HiddenPause => {
                 if stop == Stop::HiddenPause {
                     self.stage[worker].born += lasts.0;
-                    self.workers.get_mut(&worker).expect("it is running").hidden_pause_ended = Some(until);
+                    self.workers.get_mut(&worker).expect("it is running").hidden_pause =
+                        Some(HiddenPause::until(until));
                 }
                 self.note("fault: worker paused");
                 self.stage[worker].health = Health::Paused;
