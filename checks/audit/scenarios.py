@@ -626,6 +626,19 @@ def stalled_connection(lab):
     return lambda: lab.expect("D17", not changes and longest(lab) < 2, f"= {changes} changes of map, and a longest wait of {longest(lab)} s")
 
 
+@scenario("stalled-connection-of-sequencer", local_clients=False, standard=False)
+def stalled_connection_of_sequencer(lab):
+    """The same for the sequencer's connection to a member, and then for the members' connections to the sequencer, which chance seldom picks."""
+    changes = []
+    for caller, called in [(0, 4), (1, 0), (2, 0), (3, 0), (4, 0)]:
+        order, epoch = lab.ranks(), lab.status()["epoch"]
+        ip = lab.ip[order[caller]]
+        for port in re.findall(rf"{ip}:(\d+)\s*$", sh(f"{lab.inside(order[called])} ss -Htn state established sport = :7400"), re.M):
+            lab.drop(order[called], f"ip saddr {ip} tcp sport {port}"), sleep(2.5), lab.heal()
+        changes.append(lab.status()["epoch"] - epoch), lab.whole()
+    return lambda: lab.expect("D17", not any(changes) and longest(lab) < 2, f"= {changes} changes of map, and a longest wait of {longest(lab)} s")
+
+
 HALF_FAULTS = {
     "large-packets": ("iif eth0 meta length > 1000",),
     "new-connections": ("iif eth0 tcp dport 7400 tcp flags syn",),
