@@ -122,7 +122,7 @@ impl ClientEngine {
         self.rpcs.restart();
     }
 
-    /// Whether no node that it knows of has described the cluster for a while, though it asked.
+    /// Whether it has asked for the view in vain for a while. The nodes that did answer may have been left behind.
     pub fn needs_introduction(&self) -> bool {
         self.rpcs.is_lost()
     }

@@ -87,8 +87,12 @@ pub struct Rpcs {
     next_describe: Time,
     /// Since when it has kept asking for the view.
     asking_since: Time,
-    /// For how long it has asked for the view since a member last answered.
+    /// How much time has gone on requests for the view that brought no answer, since it was last told the addresses.
     asked_in_vain: Duration,
+    /// What the last request added to that.
+    last_pause: Duration,
+    /// For how long it has asked for the view since any node last answered.
+    heard_nobody: Duration,
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     pub first_contact: FirstContact,
@@ -138,8 +142,11 @@ fn may_complain_of(view: &View, address: SocketAddr) -> bool {
 }
 
 impl Rpcs {
+    /// An address that keeps its place stays as silent as it was, or a client that keeps asking might never complain.
+    /// But if nobody has answered, the fault may be the client's own, and the silences are held against nobody.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
-        self.set_addresses(addresses, |_| false);
+        let hears_some = self.heard_nobody < ASKING_IN_VAIN_MAX;
+        self.set_addresses(addresses, |_| hears_some);
     }
 
     /// Takes the addresses of a new view. A member that stays active in its place stays as silent as it was, or a client
@@ -252,7 +259,11 @@ impl Rpcs {
         // A node that does not answer when asked for the view is no reason to ask again.
         shared.is_view_stale &= was_view_stale || label.purpose != purpose::DESCRIBE;
         if matches!(response, Some(Response::Described(_) | Response::NoNews)) {
-            self.asked_in_vain = Duration::ZERO;
+            // A node that the others have left behind has no news either. So an answer makes up for no other's silence.
+            if label.purpose == purpose::DESCRIBE {
+                self.asked_in_vain = self.asked_in_vain.saturating_sub(self.last_pause);
+            }
+            self.heard_nobody = Duration::ZERO;
             shared.obstacle = None;
         }
         if let Some(Response::Described(metadata)) = &response {
@@ -370,6 +381,8 @@ impl Rpcs {
         let pause = retry_interval(waited, Time::ZERO).min(turn_max).max(CLIENT_RETRY_INTERVAL);
         self.next_describe = shared.now + pause;
         self.asked_in_vain += pause;
+        self.heard_nobody += pause;
+        self.last_pause = pause;
         let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
         let Some(index) = next.checked_rem(self.addresses.len()) else { return };
         self.last_asked = Some(index);

@@ -287,3 +287,29 @@ fn only_a_process_in_the_same_boot_of_the_same_machine_succeeds_a_member() {
     let unknown = Member { network: 0, ..former };
     assert!(!unknown.succeeds(&unknown));
 }
+
+/// While the client is idle the cluster moves to new nodes, but for one that is cut off and never hears of that.
+#[test]
+fn a_client_asks_the_store_though_a_node_that_was_left_behind_tells_it_that_nothing_has_changed() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.add(table);
+    let idle = change_client(&mut rig);
+    rig.cut_off_from_store = vec![3];
+    let parts = |message: &Message| (message.from == 3) != (message.to == 3);
+    rig.hold(move |message| parts(message) && ![message.from, message.to].contains(&rig::CLIENT));
+    (4..=6).for_each(|node| rig.start(node));
+    for gone in [1, 2] {
+        rig.run(15_000);
+        rig.crash(gone);
+    }
+    rig.run(15_000);
+    assert!(rig.map().takes_updates());
+
+    return_to_client(&mut rig, idle);
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS - 1000, |rig| rig.client.needs_introduction());
+    rig.client.introduce(rig.configuration.addresses());
+    rig.await_commit();
+    rig.assert_reads(table, 2);
+}
