@@ -73,8 +73,33 @@ Found by a tester. Nodes on a second machine had the same etcd and secret, and t
 
 **Tests.** `twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run` and `nodes_at_the_members_addresses_on_another_machine_or_boot_take_the_operators_word`, in `firewalls.rs`. The first is the script from `checks/known`, with the members paused as well.
 
-**Cost.** After a power cut, or when containers have been made anew, a restore takes `--confirm-ended`. So it takes the command, since the C and Python libraries have no such option. A local cluster is not affected. No format changed.
+**Cost.** After a power cut, or when containers had been made anew, every restore took `--confirm-ended`, until [the next fix](#a-plain-restore-after-a-power-cut). A local cluster is not affected. No format changed.
 
 **Not taken.** A roll call that the witnesses' lookouts answer would have spared the operator that word. But a cluster that is paused, or cut off from the store, would not have answered, and would have been lost.
 
 **Assumed.** That two running kernels do not have both the same boot id and the same address, as copies of one running virtual machine can. A member keeps 32 bits of its boot id.
+
+## A plain restore after a power cut
+
+The fix for twins caused this, and a review of its cost found it. The most ordinary recovery, with the nodes started again at their addresses with the same `--data`, was refused without `--confirm-ended`.
+The C and Python libraries have no such option, and so could not do it at all.
+
+**Cause.** Nothing that outlasts a reboot told a member's successor from a twin.
+
+**Fix.** The data directory does. A node holds its lock for as long as it runs, so whoever has the lock knows that all who had it before have ended. Each node adds its id to an extended attribute of the directory,
+which keeps the last 64, and syncs that (`crates/node/src/lineage.rs`). It names the others in its report. A node at a member's address that names the member is its successor, in any boot or namespace.
+A member that the command's own machine shows to be running still has none.
+
+- The ids count only in the directory in which they were written. That is known by its inode, its time of birth and its file system's id, and by the serial numbers of the disk and the machine where the node can read them. The device's number is left out, since a reboot may change it.
+- They count only on file systems that are known to have one machine at a time. On NFS, a directory's lock does not keep out other machines.
+- If the disk is full or has failed, the node logs that and serves. It waits 2 s at most for one that hangs.
+
+**Tests.** `nodes_that_have_the_members_data_directories_show_their_end_after_a_reboot` and `twins_with_copies_of_the_members_data_directories_do_not`, in `firewalls.rs`, where the store is made to name another boot.
+Both cases were also run by hand in real network namespaces with one address, the twins beside members that still ran. No real reboot, clone of a disk, or file system other than ext4 was tried.
+
+**Cost.** A node syncs once when it starts. A report has a new field, so the protocol's version rose. A restore after a reboot still takes `--confirm-ended`, and so the command, if a node's directory is new, a copy,
+on other hardware, or on a file system that is shared or lacks extended attributes or times of birth. So it does if the member could not record itself, or 64 nodes have had the directory since.
+
+**Not taken.** The ids are not in a node's status, which answers every probe. Nor are they in a file, which would need room on a full disk, and could be left half written.
+
+**Assumed.** That no twin runs on a block-for-block clone of a running member's disk, unless it can see a serial number that differs. Nothing on such a disk tells it from the original after a power cut.

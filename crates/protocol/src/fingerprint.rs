@@ -79,6 +79,7 @@ const FINGERPRINTS: &[&str] = &[
     "f53b61240141a931",
     "6c7de5794d52412e",
     "3ea199493af09df7",
+    "af0cb80f6bac044c",
 ];
 
 #[test]

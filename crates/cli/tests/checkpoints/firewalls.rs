@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use farline::Client;
 use farline_config::ClusterName;
+use farline_protocol::map::Member;
 use rustix::process::Signal;
 
 use crate::common::{Sandbox, calm_map, fail, map, signal, stop, succeed, wait_until};
@@ -58,9 +59,13 @@ impl Scene {
 
     /// Each has the address and the machine's name of a member.
     fn start_twins(&mut self) {
-        for (number, member) in map(&self.name).members.iter().enumerate() {
-            let place =
-                format!("--machine {} --data twin-{number} --listen {}", member.machine, member.address);
+        self.start_at_members_addresses("twin-");
+    }
+
+    /// The data directory of each is that of the member, with `prefix` before its name.
+    fn start_at_members_addresses(&mut self, prefix: &str) {
+        for Member { machine, address, .. } in &map(&self.name).members {
+            let place = format!("--machine {machine} --data {prefix}{machine} --listen {address}");
             let mut node = self.farline(&format!("node --nodes 3 --agent-threads 1 --memory 64MiB {place}"));
             self.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
         }
@@ -69,13 +74,17 @@ impl Scene {
     /// Ends the members, and has the store say that they ran on another machine, or before this one was restarted.
     fn end_members_elsewhere(&mut self) {
         self.members.iter().copied().for_each(stop);
-        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+        self.end_nodes();
         let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
         let (version, bytes) = store.read().unwrap().unwrap();
         let mut stored: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
         let members = stored["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
         members.iter_mut().for_each(|member| member["network"] = 7.into());
         store.swap(Some(version), stored.to_string().as_bytes()).unwrap().unwrap();
+    }
+
+    fn end_nodes(&mut self) {
+        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
     }
 
     fn raise_firewall(&mut self) {
@@ -113,7 +122,7 @@ impl Scene {
 
 impl Drop for Scene {
     fn drop(&mut self) {
-        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+        self.end_nodes();
     }
 }
 
@@ -160,7 +169,43 @@ fn twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run() {
     assert_eq!(map(&scene.name), before);
 }
 
-/// Twins on a second machine look just like nodes that were started again after a reboot.
+#[test]
+fn nodes_that_have_the_members_data_directories_show_their_end_after_a_reboot() {
+    let etcd = EtcdServer::start();
+    let mut scene = Scene::in_etcd(&etcd);
+    scene.end_members_elsewhere();
+    // The power fails a second time before anybody has restored.
+    let disks = ["old-0", "old-1", "old-2"].map(|name| scene.sandbox.path(name));
+    let record_bytes = |disk| rustix::fs::getxattr(disk, "user.farline.nodes", &mut [0u8; 64]).unwrap();
+    let before = disks.each_ref().map(|disk| (disk, record_bytes(disk)));
+    scene.start_at_members_addresses("");
+    wait_until("they have recorded themselves", || before.iter().all(|it| record_bytes(it.0) > it.1));
+    scene.end_nodes();
+    scene.start_at_members_addresses("");
+    succeed(&mut scene.farline("restore"));
+    assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
+}
+
+#[test]
+fn twins_with_copies_of_the_members_data_directories_do_not() {
+    let etcd = EtcdServer::start();
+    let mut scene = Scene::in_etcd(&etcd);
+    for name in ["old-0", "old-1", "old-2"] {
+        let paths = [scene.sandbox.path(name), scene.sandbox.path(&format!("twin-{name}"))];
+        succeed(Command::new("cp").args(["--archive", "--preserve=xattr"]).args(paths));
+    }
+    scene.end_members_elsewhere();
+    scene.start_twins();
+    let before = map(&scene.name);
+    fail(&mut scene.farline("restore"), "--confirm-ended");
+    // Nor do the copies become the originals by being used.
+    scene.end_nodes();
+    scene.start_twins();
+    fail(&mut scene.farline("restore --force"), "--confirm-ended");
+    assert_eq!(map(&scene.name), before);
+}
+
+/// Twins on a second machine look just like nodes that were started with new disks after a reboot.
 #[test]
 fn nodes_at_the_members_addresses_on_another_machine_or_boot_take_the_operators_word() {
     let etcd = EtcdServer::start();
