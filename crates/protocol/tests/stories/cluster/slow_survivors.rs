@@ -73,6 +73,17 @@ fn a_member_that_responds_too_slowly_to_take_over_is_replaced_before_it_has_to()
     }
 }
 
+/// Slow cuts are the sequencer's only sign of overload, and say nothing of why one member is late (bug 104).
+#[test]
+fn a_member_that_responds_too_slowly_to_take_over_is_replaced_though_every_cut_is_slow() {
+    for lags_ms in [[900, 900], [600, 1200]] {
+        partners_crash_later(|rig| {
+            [1, 2, 4, 5, 6].into_iter().for_each(|node| rig.host(node).lag_ms = 30);
+            rig.host(3).lag_ms = lags_ms[(rig.now_ms / 1500 % 2) as usize];
+        });
+    }
+}
+
 #[test]
 fn a_member_that_does_not_get_through_its_backlog_is_replaced_before_it_has_to_take_over() {
     partners_crash_later(|rig| {
