@@ -698,13 +698,22 @@ def open_no_connections(lab, *rounds):
 @scenario("no-descriptors", standard=False)
 @scenario("no-descriptors-of-three", nodes=3, envelope=False, standard=False)
 def no_descriptors(lab):
-    """A node can get no descriptor for 9 s, so it neither takes a connection nor opens one. A client starts on a host with no node."""
+    """A node can get no new descriptor for 9 s. A client starts on a host with no node."""
     pid = lab.node[lab.ranks()[-1]].pid
     limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     lowest_free = min({*range(limits[0] + 1)} - {int(path.name) for path in Path(f"/proc/{pid}/fd").iterdir()})
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (lowest_free, limits[1])), lab.fault(f"limit {pid} to {lowest_free} descriptors")
     lab.client("c0", "rec0", "record"), sleep(9)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits), sleep(2), lab.whole(active=False)
+
+
+@scenario("no-connection-either-way-of-three", nodes=3, envelope=False, standard=False)
+def no_connection_either_way(lab):
+    """A host can neither take a connection nor open one for 9 s, though its open ones work. A client starts on a host with no node."""
+    host = lab.ranks()[-1]
+    lab.drop(host, *HALF_FAULTS["new-connections"]), lab.drop(host, "iif eth0 tcp sport 7400 tcp flags & syn == syn")
+    lab.client("c0", "rec0", "record"), sleep(9)
+    lab.heal(), sleep(2), lab.whole(active=False)
 
 
 @scenario("threads-stop", standard=False)

@@ -5,7 +5,7 @@ use crate::call_backs::CallBacks;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
-use crate::reserve::Reserve;
+use crate::reserve::{Reserve, give_up_spare_for};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
@@ -62,7 +62,8 @@ impl Acceptor {
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
         let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
         let (unauthenticated, denials) = Default::default();
-        let started = Instant::now();
+        let (started, reserve) = (Instant::now(), Reserve::of_this_process());
+        reserve.stock_spares();
         Ok(Acceptor {
             call_backs: CallBacks::new(shared.options.secret.clone(), advertised),
             listener,
@@ -70,7 +71,7 @@ impl Acceptor {
             advertised,
             started,
             unauthenticated,
-            reserve: Reserve::of_this_process(),
+            reserve,
             denials,
         })
     }
@@ -97,7 +98,9 @@ impl Acceptor {
                 let Some(letters) = self.shared.acceptor_mailbox.take() else { return };
                 letters.last().inspect(|members| self.call_backs.set_members(members));
             }
-            if someone_knocks && self.accept().is_err() {
+            if !someone_knocks {
+                self.reserve.stock_spares();
+            } else if self.accept().is_err_and(|error| !give_up_spare_for(&error)) {
                 // Most likely the process is out of descriptors, and the listener stays readable.
                 std::thread::sleep(ACCEPT_RETRY_AFTER);
             }
@@ -105,9 +108,13 @@ impl Acceptor {
     }
 
     fn accept(&mut self) -> io::Result<()> {
-        for _ in 0..ACCEPTS_PER_TURN_MAX {
-            let Some((stream, address)) = unless_blocked(|| self.listener.accept())? else { break };
-            self.take_in(stream, address)?;
+        for taken in 0..ACCEPTS_PER_TURN_MAX {
+            match unless_blocked(|| self.listener.accept()) {
+                Ok(Some((stream, address))) => self.take_in(stream, address)?,
+                // With no descriptor it fails even if nobody is waiting, and only the first is known to be.
+                Err(error) if taken == 0 => return Err(error),
+                _ => break,
+            }
         }
         Ok(())
     }
