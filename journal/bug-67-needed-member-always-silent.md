@@ -19,3 +19,13 @@ Its first form passed without the fix, because the rig's witnesses all probed at
 
 **A tester found more of bug 67.** A member that is 0.22 s away passes every trial, and is never replaced. When two of its partners crashed, the longest wait was over 5 s in five runs of nine, and 6.9 s at most. At 0.3 s it is replaced.
 `TAKEOVER_TRIP_MAX` allowed for nine trips, and a takeover under load took up to 16. [The limit is now lower, and the trips are fewer](bug-67-long-replay.md#fewer-trips-in-a-takeover).
+
+## The fix sealed nodes for nothing
+
+The test `a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_back_without_two_nodes` found this. It failed in 7 runs of 24 on a busy machine.
+
+**Cause.** Every member got that further time, even one whose responses had taken 20 ms. So for 40 ms a node that had stopped was silent but not missing. With three stopped, a witness that looked just then proposed a map which needed one of them, and sealed the sequencer.
+
+**Fix.** Slowness now explains a silence of at most eight times a member's last response, with its jitter. A member that responded within 125 ms is missing as soon as it is silent, and nothing changes for one that took over 170 ms.
+
+**Test.** The story `no_map_is_proposed_that_needs_a_member_which_was_quick_until_it_stopped`. The test of the crowd is unchanged. There is no cost.

@@ -115,6 +115,12 @@ impl Gauge {
         OVERDUE_RATIO * (self.latest + self.jitter).min(SILENCE_LIMIT)
     }
 
+    /// The longest silence that its slowness could explain. That of a member which responded quickly explains none
+    /// that reaches the limit.
+    pub fn silence_of_slowness(&self) -> Duration {
+        (SILENCE_LIMIT + self.leeway()).min(4 * self.leeway())
+    }
+
     /// How long it takes to respond, as far as is known.
     pub fn response_time(&self, now: Time) -> Duration {
         self.latest.max(self.silence(now))

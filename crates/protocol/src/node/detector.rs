@@ -462,7 +462,7 @@ impl FailureDetector {
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }
             observed.verdict = verdict;
-            observed.is_only_slow = !is_refusing && silence < SILENCE_LIMIT + gauge.leeway();
+            observed.is_only_slow = !is_refusing && silence < gauge.silence_of_slowness();
             observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
         }
         let leeways = map.active().map(|member| self.probes.gauges[member.index()].leeway());

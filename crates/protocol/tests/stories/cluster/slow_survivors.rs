@@ -44,6 +44,22 @@ fn a_map_opens_though_it_needs_a_member_whose_responses_all_take_over_a_second()
     }
 }
 
+/// A proposal would seal the others for nothing.
+#[test]
+fn no_map_is_proposed_that_needs_a_member_which_was_quick_until_it_stopped() {
+    for lag_ms in [10, 25, 50] {
+        let mut rig = Rig::with_many_shards(5);
+        (1..=5).for_each(|node| rig.host(node).lag_ms = lag_ms);
+        rig.run(3000);
+        let proposed = rig.configuration.proposed;
+        let witnesses = rig.witnesses();
+        let other = (1..=5).find(|node| !witnesses.contains(node)).unwrap();
+        [witnesses[1], witnesses[2], other].into_iter().for_each(|node| rig.freeze(node));
+        rig.run(4000);
+        assert_eq!(rig.configuration.proposed, proposed, "with {lag_ms} ms");
+    }
+}
+
 /// Node 3 trails under a light load, with `slow_down` applied after every update. Its partners crash 8 s later.
 fn partners_crash_later(slow_down: impl Fn(&mut Rig)) -> Rig {
     let mut rig = Rig::new(6);
