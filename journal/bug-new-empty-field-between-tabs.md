@@ -8,6 +8,8 @@ A tester found this sibling of bug 37.
 
 **Fix.** Two tabs between fields, or one before the first, are refused unless `--separator` says what they mean.
 
+Several spaces stay one separator, since columns that are aligned with spaces are the common case, and the guide says so. A table that marks an empty field by two spaces is still read as such a file.
+
 **Test.** `a_tab_that_could_mark_an_empty_field_is_refused`, in `crates/cli/tests/louvain/misreadings.rs`.
 
 **Cost.** A file that is aligned or indented with tabs now needs `--separator space`.

@@ -26,4 +26,7 @@ A later tester found the first of these.
 
 **Tests.** `test_a_stop_while_a_load_converts_its_arguments_ends_it` in Python, and `a_load_that_is_paused_while_it_checks_its_file_goes_no_further` in `crates/cli/tests/operating`.
 
+A further tester found two gaps in that. The watch began only after the check of the first id, whose first run imports a module. And a stop of under 1.1 s in the conversion, or in a wait for the client, did not add up with the next.
+Both are closed, and `a_stop_before_a_call_had_its_turn_adds_up_with_the_next` in `farline/src/handover.rs` shows the second.
+
 **Cost.** Each Python load starts a thread. A `farline load` that is suspended for over 1.1 s during its check must be run again.

@@ -100,6 +100,14 @@ impl Attendance {
         self.paused_from = self.paused_from.max(first.map(|&(start, _)| start));
     }
 
+    /// Has a recent stop add up with the next for the work that is handed over now. It replaces the absences that held it.
+    fn count_from_now(&mut self, first_stop: Time, length: Duration) {
+        if self.last_seen < first_stop + PROMISED_SETTLING {
+            self.absences.retain(|&(start, length)| start + length <= first_stop);
+            self.absences.push((self.last_seen, length));
+        }
+    }
+
     /// Such a pause may have come at any time before it was `found`.
     pub fn note_hidden_pause(&mut self, found: Time) {
         self.paused_from = self.paused_from.max(found.checked_sub(Duration::from_nanos(1)));
@@ -138,11 +146,14 @@ impl Client {
     pub fn hand_over(&mut self) -> Handover {
         let now = self.connection.hand_over(self.connection.now());
         // The client has seen such a stop too, but perhaps as part of an absence that began before the call.
-        if self.connection.queueing.stopped_for > PAUSE_MAX {
-            Handover { at: Time::ZERO, ..now }
-        } else {
-            now
+        let stopped_for = self.connection.queueing.stopped_for;
+        if stopped_for > PAUSE_MAX {
+            return Handover { at: Time::ZERO, ..now };
         }
+        if let Some(first_stop) = self.connection.stop_in_queue() {
+            self.connection.attendance.count_from_now(first_stop, stopped_for);
+        }
+        now
     }
 
     /// For an update that is yet to be worked out, and counts as handed over now.
@@ -193,6 +204,17 @@ mod tests {
         assert!(is_ended_by(&[(11_000, 1300)]));
         assert!(is_ended_by(&[(11_000, 900), (11_950, 900)]));
         assert!(is_ended_by(&[(11_000, 400), (11_700, 400), (12_400, 400)]));
+    }
+
+    #[test]
+    fn a_stop_before_a_call_had_its_turn_adds_up_with_the_next() {
+        for (second_ms, is_ended) in [(50, false), (900, true)] {
+            let mut attendance = Attendance::default();
+            let handover = attendance.note(Time::from_millis(11_000));
+            attendance.count_from_now(Time::from_millis(10_000), Duration::from_millis(900));
+            attendance.note(Time::from_millis(11_000 + second_ms));
+            assert_eq!(attendance.has_paused_since(handover), is_ended);
+        }
     }
 
     fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {

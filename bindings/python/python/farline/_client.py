@@ -166,8 +166,8 @@ class Client(Reader):
 
         After a PartialError a part may have happened, and loading again does no harm.
         """
-        _arrays.check_integers(flat(first_id, "first ids"), 0, table.record_count, "first ids")
         with closing(_native.Preparation()) as call:
+            _arrays.check_integers(flat(first_id, "first ids"), 0, table.record_count, "first ids")
             raw = _arrays.raw(table._records(records))
             carry_out(
                 lambda receipt: self._client.load(receipt, call, table._native, first_id, raw), _nothing
