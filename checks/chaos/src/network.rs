@@ -20,6 +20,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 const FLIPPED_BYTES_MIN: usize = 256;
 /// Beyond this, a gate turns connections away.
 const CONNECTIONS_MAX: usize = 2048;
+/// The same as a node's. With less, a gate would drop calls that the node takes, and long after a cut has healed.
+const LISTEN_BACKLOG: i32 = 4096;
 
 /// From one machine to another.
 pub type Path = (usize, usize);
@@ -96,6 +98,7 @@ impl Network {
     /// Starts the proxy for that machine's node.
     pub fn open_gate(self: &Arc<Self>, machine: usize) -> io::Result<Gate> {
         let listener = Arc::new(TcpListener::bind((self.address_of(machine), 0))?);
+        rustix::net::listen(&*listener, LISTEN_BACKLOG)?;
         let outside = listener.local_addr()?;
         // No link leaves from this address, so the port is free there too.
         let inside = SocketAddr::from((self.address_of(127 + machine), outside.port()));
