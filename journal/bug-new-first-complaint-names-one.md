@@ -10,6 +10,8 @@ In the audit, healthy members were set aside six times in two faults. Nothing wa
 **Fix.** A client complains only when each active member is either missed, or has answered a request that was sent since the first fell silent (`client/silences.rs`).
 So its first complaint names them all, and its own machine's node is the one to step aside.
 
-**Test.** The story `a_client_beside_a_member_names_both_of_the_two_that_it_misses_at_once` in `complaints.rs`, and that scenario.
+**Test.** The story `a_client_beside_a_member_names_both_of_the_two_that_it_misses_at_once` in `complaints.rs`.
+
+**What stays.** That scenario still mostly fails. Once the faulty node has come back, its machine again names one member alone, which is [bug 100](bug-100-complaints-after-a-return.md).
 
 **Cost.** A complaint may come up to one round later, which is half a second, if a second member is silent. A client that misses two members and finds no bridge now waits, as the design says. Before, it was served at the cost of those two.

@@ -716,6 +716,21 @@ def no_connection_either_way(lab):
     lab.heal(), sleep(2), lab.whole(active=False)
 
 
+@scenario("ferry-on-shared-route", ballast=0, rate=2000, exports=False, local_clients=False, hasty=False, envelope=False, standard=False)
+def ferry_on_shared_route(lab):
+    """Two nodes crash, and a shard's last replica is cut off from the two others for 13 s. Six clients on a host with no node share relays."""
+    shards = lab.holders()
+    witnesses = set(shards[0])
+    holders = next(holders for holders in shards if len(witnesses & set(holders)) == 2)
+    dead, lonely = [host for host in holders if host in witnesses], [host for host in holders if host not in witnesses]
+    for number in range(5):
+        lab.client("c1", f"rec{number}", "record")
+    sleep(1.5), lab.cut(lonely, [host for host in lab.members if host not in holders]), lab.kill(*dead)
+    sleep(13), lab.heal(), lab.start(*dead), lab.whole(active=False)
+    return lambda: (within(lab, "D77", 5, "longest wait on the direct route", clients=on("c0")),
+                    within(lab, "D70", 5, "longest wait on the shared route", clients="c1-rec"))
+
+
 @scenario("threads-stop", standard=False)
 def threads_stop(lab):
     """Only some threads of a node stop, for 7 s: of a member, and then of the sequencer."""
