@@ -2,8 +2,8 @@
 //!
 //! C8: the log has only edits, which are of no use without a replica. So a spare has an image of each record before a
 //! cut that changes it can be stored, and applies the cut to that. Images outlast the node's time as a spare, as its
-//! log does, and go when three complete replicas have their cuts. They are read when no serving replica is left: for a member
-//! whose log has been condensed, or else by a salvage.
+//! log does, and go when three complete replicas have their cuts, or with their table. They are read when no serving
+//! replica is left: for a member whose log has been condensed, or else by a salvage.
 //!
 //! Each begins on the heap, and counts against the log. Where the spare is also the shard's new replica, it moves
 //! to its own slot once room runs short (`in_place`).
@@ -49,6 +49,22 @@ struct OfShard {
     queue: VecDeque<(CutNumber, SlotId)>,
     floor: CutNumber,
     bytes: u64,
+    /// How many changes of tables the queue has followed.
+    table_changes: u64,
+}
+
+impl OfShard {
+    /// Puts those of dropped tables first in the queue, with no cut to wait for.
+    fn follow(&mut self, tables: &Tables) {
+        let mut dropped = Vec::new();
+        self.queue.retain(|&(_, id @ (table, _))| {
+            let exists = tables.get(table).is_some();
+            dropped.extend((!exists).then_some(id));
+            exists
+        });
+        dropped.into_iter().for_each(|id| self.queue.push_front((CutNumber(0), id)));
+        self.table_changes = tables.changes;
+    }
 }
 
 #[derive(Debug, Default)]
@@ -129,19 +145,26 @@ impl Images {
         self.in_place.trim(floors);
     }
 
-    pub fn drop_some(&mut self, shared: &mut Shared) {
+    /// Drops some that the floor has passed, or whose table is gone. A shard without room has a floor that stands still.
+    pub fn drop_some(&mut self, shared: &mut Shared, tables: &Tables) {
         let mut steps = 0;
-        self.shards.retain(|_, OfShard { held, queue, floor, bytes }| {
-            while let Some((_, id)) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP) {
+        self.shards.retain(|_, shard| {
+            if shard.table_changes != tables.changes && steps < STEP {
+                steps += shard.queue.len();
+                shard.follow(tables);
+            }
+            let OfShard { held, queue, floor, bytes, .. } = shard;
+            while let Some((_, id @ (table, _))) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP)
+            {
                 steps += 1;
                 match held[&id].needed_for {
-                    cut if cut > *floor => queue.push_back((cut, id)),
+                    cut if cut > *floor && tables.get(table).is_some() => queue.push_back((cut, id)),
                     _ => *bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
                 }
             }
             !held.is_empty()
         });
-        if steps == STEP {
+        if steps >= STEP {
             shared.wake = shared.now;
         }
     }

@@ -386,7 +386,7 @@ impl Replica {
             if !is_sealed {
                 images.move_some(shared, &applier.tables, is_room_short);
             }
-            images.drop_some(shared);
+            images.drop_some(shared, &applier.tables);
         }
         self.serve_if_ready(shared)
     }
