@@ -135,6 +135,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 69: after one crash, a full log made updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
 - [The fix of bug 69 could move a stale image over a newer one](bug-69-stale-image-moved.md)
 - [Bug 113: a dropped table's images kept shards closed for good](bug-113-images-of-a-dropped-table.md)
+- [Bug 114: giving a full spare room stopped every update](bug-114-room-stopped-every-update.md)
 - [After each change of map, the first reads fetched their records twice](bug-first-read-of-an-epoch-fetched-twice.md)
 - [One broken link to the relay ended a writer's session](bug-one-broken-link-ended-a-session.md)
 - [Bug 70: overload stretched a failover, and long waits went on after it had ended](bug-70-overload-feeds-on-itself.md)

@@ -51,9 +51,15 @@ struct OfShard {
     bytes: u64,
     /// How many changes of tables the queue has followed.
     table_changes: u64,
+    /// How many of its bytes were at rest when the last epoch ended.
+    rested_bytes: u64,
 }
 
 impl OfShard {
+    fn resting_bytes(&self, rests: bool) -> u64 {
+        if rests { self.bytes } else { self.bytes.min(self.rested_bytes) }
+    }
+
     /// Puts those of dropped tables first in the queue, with no cut to wait for.
     fn follow(&mut self, tables: &Tables) {
         let mut dropped = Vec::new();
@@ -76,12 +82,18 @@ pub struct Images {
 impl Images {
     /// What they take of the log's budget.
     pub fn bytes(&self) -> u64 {
-        self.heap_bytes(|_| true) + self.in_place.bytes()
+        self.shards.values().map(|it| it.bytes).sum::<u64>() + self.in_place.bytes()
     }
 
-    /// What those on the heap take, of the shards that pass a `test`.
-    pub fn heap_bytes(&self, test: impl Fn(ShardId) -> bool) -> u64 {
-        self.shards.iter().filter(|&(&shard, _)| test(shard)).map(|(_, it)| it.bytes).sum()
+    /// What those on the heap take of each shard that `rests`, and what the others took when they last did. Those may be
+    /// out of date, so they cannot move into a table, and they stay until their shard has been copied.
+    pub fn resting_bytes(&self, rests: impl Fn(ShardId) -> bool) -> u64 {
+        self.shards.iter().map(|(&shard, it)| it.resting_bytes(rests(shard))).sum()
+    }
+
+    /// Notes, as an epoch ends, what has been at rest in it.
+    pub fn note_resting(&mut self, rests: impl Fn(ShardId) -> bool) {
+        self.shards.iter_mut().for_each(|(&shard, it)| it.rested_bytes = it.resting_bytes(rests(shard)));
     }
 
     /// Keeps a record's image for the next `cut`, and returns whether there is one that is up to date. That is so if it

@@ -2,12 +2,20 @@
 //!
 //! A full log stops every update until it has room again. But the images of a shard for which no node has room stay
 //! until an operator acts. If such images fill the budget, the map says so and closes their shards. They then grow no
-//! more and are counted apart, and the log of all other shards has a small budget of its own.
+//! more and are counted apart, and the log of all other shards has a small budget of its own. When room is found
+//! their shards open, but they are still counted apart, since they go only when those have been copied.
 
 use super::{Membership, Replica};
+use crate::model::ids::ShardId;
+use crate::node::context::Role;
 
 /// That is the whole budget divided by this.
 const REMAINDER_DIVISOR: u64 = 4;
+
+/// Whether a member takes no new images of a shard while the map says that it is full.
+fn rests(role: &Role, shard: ShardId) -> bool {
+    !role.duty(shard).is_spare() || role.map.spares_without_room(shard).any(|spare| spare == role.me)
+}
 
 impl Membership {
     fn is_said_to_be_full(&self) -> bool {
@@ -16,10 +24,11 @@ impl Membership {
 
     /// What those images take that do not grow while the map says that this member is full.
     fn resting_bytes(&self) -> u64 {
-        let role = &self.role;
-        self.images.heap_bytes(|shard| {
-            !role.duty(shard).is_spare() || role.map.spares_without_room(shard).any(|spare| spare == role.me)
-        })
+        self.images.resting_bytes(|shard| rests(&self.role, shard))
+    }
+
+    pub(super) fn note_resting(&mut self) {
+        self.images.note_resting(|shard| rests(&self.role, shard));
     }
 }
 

@@ -156,6 +156,7 @@ impl Replica {
             Some(mut old) => {
                 let applied =
                     old.end_epoch(shared, endings.iter().find(|it| it.epoch == old.role.map.epoch))?;
+                old.note_resting();
                 (Some(old.role), applied, old.applier, old.log, old.images, old.recovery)
             }
             None => {

@@ -33,10 +33,11 @@ fn records(table: Shape, test: impl Fn(ShardId) -> bool) -> impl Iterator<Item =
 /// Changes records of the shards that have one spare until those are closed, and returns which records.
 fn fill_a_log(rig: &mut Rig, table: Shape) -> Vec<u64> {
     let map = Arc::clone(rig.map());
-    let spare = map.shard_ids().find_map(|shard| map.placement(shard).spares().first()).unwrap();
+    let mut open = map.shard_ids().filter(|&shard| !map.is_closed(shard));
+    let spare = open.find_map(|shard| map.placement(shard).spares().first()).unwrap();
     let mut ids = records(table, |shard| map.placement(shard).spares().contains(spare));
     let mut changed = Vec::new();
-    while !rig.map().has_closed_shards() {
+    while !rig.map().standings[spare.index()].is_full {
         changed.push(ids.next().unwrap());
         add_to(rig, table, changed.last().copied());
         rig.run(100);
@@ -73,4 +74,55 @@ fn its_images_go_though_their_shards_still_have_no_room_and_those_of_another_tab
     }
     add_to(&mut rig, kept, ids.iter().copied());
     assert_counts(&mut rig, kept, &ids.repeat(2));
+}
+
+#[test]
+fn updates_go_on_while_the_shards_that_now_have_room_wait_to_be_copied() {
+    let (mut rig, kept, scratch) = without_room(1 << 14);
+    let mut added = fill_a_log(&mut rig, kept);
+    rig.hold(|message| message.copied_offset().is_some());
+    rig.command(Command::Drop(scratch.table));
+    rig.run_until(3000, |rig| rig.map().is_rebuilding() && !rig.map().has_closed_shards());
+    rig.run(1000);
+
+    // Some of these have an image from before, and the images of the others would fill each log several times.
+    for first in (0..4000).step_by(50) {
+        add_to(&mut rig, kept, first..first + 50);
+        added.extend(first..first + 50);
+        rig.run(60);
+    }
+    assert!((1..NODES).all(|node| rig.activity(node).log_bytes < LOG_BYTES + LOG_BYTES / 4));
+    assert_counts(&mut rig, kept, &added);
+
+    rig.release();
+    rig.run_until_calm();
+    rig.run_until(1000, |rig| rig.map().standings.iter().all(|it| !it.is_full));
+    assert_eq!(rig.map().short_shards(), 0);
+    // That leaves many shards with only their new replica.
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    assert_counts(&mut rig, kept, &added);
+}
+
+#[test]
+fn so_they_do_if_a_node_is_added_instead_and_the_full_spare_is_still_needed_for_a_late_member() {
+    let (mut rig, kept, _) = without_room(1 << 14);
+    // A member that is not full would be preferred as the spare.
+    let mut added = Vec::from_iter((1..NODES).flat_map(|_| fill_a_log(&mut rig, kept)));
+    let late = 1;
+    rig.hold(|message| message.copied_offset().is_some());
+    rig.freeze(late);
+    rig.run_until(1000, |rig| rig.cause(late) == Some(Cause::Late));
+    rig.start(NODES + 1);
+    rig.run_until(1000, |rig| rig.is_active(NODES + 1));
+    rig.run(300);
+
+    let map = Arc::clone(rig.map());
+    let id = records(kept, |shard| map.placement(shard).spares().is_empty()).next().unwrap();
+    add_to(&mut rig, kept, [id]);
+    assert_eq!(rig.cause(late), Some(Cause::Late), "the old images have been counted again");
+    added.push(id);
+    rig.thaw(late);
+    rig.release();
+    rig.run_until_calm();
+    assert_counts(&mut rig, kept, &added);
 }
