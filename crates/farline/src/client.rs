@@ -96,9 +96,8 @@ impl Client {
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::new(cluster, options)?;
         client.connection.is_connecting = true;
-        // The connection's clock began with the wait for the configuration store.
         let timeout = client.connection.options.timeout;
-        client.set_timeout(timeout.saturating_sub(client.connection.now()));
+        client.set_timeout(timeout.saturating_sub(client.connection.opening_took));
         let tables = client.tables();
         client.set_timeout(timeout);
         client.connection.is_connecting = false;

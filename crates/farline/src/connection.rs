@@ -85,6 +85,8 @@ pub(crate) struct Connection {
     pub attendance: Attendance,
     /// How the present call has waited for its turn.
     pub queueing: Queueing,
+    /// How much of the timeout the wait for the configuration store has used.
+    pub opening_took: Duration,
     /// Where the nodes were said to be when this was opened.
     pub first_addresses: Vec<SocketAddr>,
     /// Why the nodes were looked for where they had last been seen, if they were.
@@ -125,8 +127,11 @@ impl Connection {
         let mut engine = ClientEngine::new(random::draw())
             .on_machine(host_name())
             .resending_after_pause(options.resend_after_pause);
+        let (mut opening_took, mut last_turn) = (Duration::ZERO, Time::ZERO);
+        let turn_max = if options.timeout_skips_stops { STOP_MIN } else { Duration::MAX };
         let (addresses, config_store_failure, lookup) = loop {
-            let found = lookup.on_response(INTERRUPT_INTERVAL);
+            let (found, now) = (lookup.on_response(INTERRUPT_INTERVAL), clock.now());
+            opening_took += (now - std::mem::replace(&mut last_turn, now)).min(turn_max);
             let is_answered = found.is_some();
             match found {
                 Some(Found::Members { cluster, addresses }) => {
@@ -141,7 +146,7 @@ impl Connection {
                 None if remembered.is_empty() || clock.now() < asked + CONFIG_STORE_PATIENCE => {}
                 None => break (remembered, Some(reason), Some(lookup)),
             }
-            if clock.now() >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
+            if opening_took >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
                 return Err(fail(&reason));
             }
             if is_answered {
@@ -160,6 +165,7 @@ impl Connection {
             name,
             queueing: Queueing::default(),
             attendance: Attendance::default(),
+            opening_took,
             first_addresses: addresses,
             config_store_failure,
             is_connecting: false,
