@@ -175,6 +175,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 **Found while those were being fixed**
 
 - [A machine that took the address of one of the last two let them serve stale reads](bug-new-address-taken-elsewhere.md)
+- [A node behind a forwarded port passed for the successor of a witness that still ran](bug-new-address-forwarded.md)
 - [The test network's gates dropped calls after a cut had healed](bug-new-gates-drop-calls.md)
 - [A node that had been left behind kept a client from asking the configuration store](bug-new-no-news-from-a-node-left-behind.md)
 - [A node that joined again needed its addresses twice over](bug-new-addresses-twice-over.md)

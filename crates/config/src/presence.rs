@@ -25,6 +25,12 @@ impl Presence {
         Ok(Presence { _socket: UnixDatagram::bind_addr(&socket_name(node)?)? })
     }
 
+    /// Claims the address that a node advertises. Only one process in a network namespace can, whatever port it listens on.
+    pub fn claim(address: SocketAddr) -> io::Result<Presence> {
+        let name = format!("farline-address-{}-{}", address.ip().to_canonical(), address.port());
+        Ok(Presence { _socket: UnixDatagram::bind_addr(&net::SocketAddr::from_abstract_name(name)?)? })
+    }
+
     /// Whether the node with this id is running on this machine, in this network namespace.
     pub fn is_shown(node: u64) -> bool {
         knock(node).is_ok()

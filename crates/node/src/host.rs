@@ -100,12 +100,16 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
     ensure!(!address.ip().is_unspecified(), "others cannot reach {address}: say which address to advertise");
+    // Behind a forwarded port, the last node with this address may still run here. This one must not pass for its successor.
+    let claim = predecessor::outwait(address, || Presence::claim(address)).inspect_err(|error| {
+        tracing::warn!("another node here may advertise {address}; end it, and restart this one: {error}");
+    });
     let me = Member {
         id: NodeId(getrandom::u64().map_err(anyhow::Error::msg)?),
         address,
         machine: options.machine.unwrap_or_else(host_name),
         pid: std::process::id(),
-        network: Presence::network(),
+        network: if claim.is_ok() { Presence::network() } else { 0 },
         draining: false,
         memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use farline::Client;
 use farline_config::ClusterName;
-use farline_protocol::map::Member;
+use farline_protocol::map::{Configuration, Member};
 use rustix::process::Signal;
 
 use crate::common::{Sandbox, calm_map, fail, map, signal, stop, succeed, wait_until};
@@ -239,4 +239,31 @@ fn a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving(
     client.set_timeout(Duration::from_secs(2));
     wait_until("the old cluster has stopped", || client.read(&table, &[0]).is_err());
     assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
+}
+
+/// The second node listens on another port, as if the first one's address were forwarded to it.
+#[test]
+fn a_node_that_advertises_the_address_of_one_that_runs_beside_it_is_not_its_successor() {
+    let found_cluster = |place: &str| {
+        let sandbox = Sandbox::new();
+        std::fs::create_dir(sandbox.path("lab")).unwrap();
+        let name = sandbox.path("lab").to_str().unwrap().to_owned();
+        let mut scene = Scene { name, sandbox, members: Vec::new(), nodes: Vec::new() };
+        succeed(&mut scene.farline("secret"));
+        let mut node = scene.farline(&format!("node --nodes 1 --agent-threads 1 --memory 64MiB {place}"));
+        scene.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+        let mut store = scene.name.parse::<ClusterName>().unwrap().config_store();
+        let mut member = None;
+        wait_until("the node has opened a map", || {
+            let stored = store.read().unwrap().map(|(_, bytes)| Configuration::from_stored(&bytes).unwrap());
+            member = stored.and_then(|it| Some(it.map()?.members[0].clone()));
+            member.is_some()
+        });
+        (scene, member.unwrap())
+    };
+    let (mut scene, first) = found_cluster("--listen 127.0.0.1:0");
+    let forwarded = format!("--listen 127.0.0.1:0 --advertise {}", first.address);
+    assert!(!found_cluster(&forwarded).1.succeeds(&first));
+    scene.end_nodes();
+    assert!(found_cluster(&forwarded).1.succeeds(&first));
 }

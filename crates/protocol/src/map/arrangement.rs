@@ -21,7 +21,8 @@ pub struct Member {
     pub machine: String,
     /// Its process id there.
     pub pid: u32,
-    /// Stands for the network namespace that it runs in, in one boot of its machine. It is 0 if that is unknown.
+    /// Stands for the network namespace that it runs in, in one boot of its machine. It is 0 if that is unknown, or if
+    /// another process there had claimed its address.
     pub network: u64,
     /// What it may spend on tables.
     pub memory_bytes: u64,
@@ -31,8 +32,8 @@ pub struct Member {
 
 impl Member {
     /// Whether this process, by answering at the address of `former`, proves that that one has ended. It does only if
-    /// it has the very port, in the same boot of the same machine. An address can be given to another machine while
-    /// `former` runs on, and keeps the links that it has.
+    /// it has the claim on that address, in the same boot of the same machine. An address can be given to another
+    /// machine while `former` runs on, and keeps the links that it has.
     pub fn succeeds(&self, former: &Member) -> bool {
         // Machines that were started from one snapshot have the same network, but share no loopback address.
         let is_same_machine = self.machine == former.machine || former.address.ip().is_loopback();
