@@ -165,6 +165,8 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 92: nothing was served while a shard's last replica reached no other node](bug-92-last-replica-reaches-no-node.md)
 - [Bug 93: a pause that a hypervisor hides from the writer's clock](bug-93-hidden-pause.md)
 - [Bug 94: a short pause during a failover ends updates as `Paused`](bug-94-short-pause-in-a-failover.md)
+- [Bug 107, still open: after a reboot of the last active machines, updates wait for an operator](bug-107-reboot-of-the-last-active.md)
+- [Bug 108, still open: a client waits for 7.5 s if most nodes that it knows were left behind](bug-108-most-nodes-left-behind.md)
 - [Bug 111, still open: one stalled connection sets a healthy member aside](bug-111-stalled-connection-of-a-witness.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)

@@ -17,7 +17,7 @@ Two more stories show the way out after a reboot, and that no operator is needed
 The members in the stories and in the simulator now name a network, as real ones do. The simulator still gives no address to another machine.
 
 **Cost.** Let a cluster of three or four machines lose both of its last two, and let neither come back in the boot and the namespace that it had. Reads go on, but updates now wait for `farline salvage --confirm-ended`, which loses nothing.
-That includes two machines that were rebooted, and two containers that were made anew. Before, they came back with no operator. If only one of the two is replaced so, it takes one more change of map. No format changed.
+That includes two machines that were rebooted, and two containers that were made anew. Before, they came back with no operator. If only one machine was active, one reboot is enough. That wait is [bug 107](bug-107-reboot-of-the-last-active.md). If only one of the two is replaced so, it takes one more change of map. No format changed.
 
 **What was not taken.** The machine's name would have spared the operator after a reboot. But a replacement is often given the name together with the address, and then looks just like a machine that was rebooted.
 

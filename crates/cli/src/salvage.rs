@@ -88,7 +88,8 @@ fn print_shortfall(shortfall: &Shortfall) {
         println!(
             "No record would be lost, but the cluster cannot tell whether the missing nodes still serve."
         );
-        println!("It takes updates again by itself if they are restarted at their addresses.");
+        println!("It takes updates again by itself if one comes back, or is restarted where it ran.");
+        println!("A restart does not count after a reboot, in a new container, or on another machine.");
     } else if is_total {
         println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
         println!(

@@ -313,3 +313,48 @@ fn a_client_asks_the_store_though_a_node_that_was_left_behind_tells_it_that_noth
     rig.await_commit();
     rig.assert_reads(table, 2);
 }
+
+/// Its successor cannot show that the only witness has ended, so three well nodes wait for an operator.
+#[test]
+#[ignore = "bug 107 is open, so checks/known runs this and expects it to fail"]
+fn updates_go_on_with_no_operator_after_the_last_active_member_has_been_rebooted() {
+    let (mut rig, table) = down_to_two(3);
+    rig.freeze(2);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().active().count() == 1);
+    rig.crash(1);
+    rig.start_as(1, |it| it.network = 2);
+    [2, 3].into_iter().for_each(|node| rig.thaw(node));
+    rig.assert_reads(table, 1);
+    rig.add(table);
+}
+
+/// Four of the five nodes that the client knows are cut off from the rest, and tell it that there is no news.
+#[test]
+#[ignore = "bug 108 is open, so checks/known runs this and expects it to fail"]
+fn a_client_asks_the_store_in_time_though_most_nodes_that_it_knows_were_left_behind() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    [900, 901].into_iter().for_each(|node| rig.start(node));
+    rig.run(15_000);
+    rig.add(table);
+    let idle = change_client(&mut rig);
+    (4..=6).for_each(|node| rig.start(node));
+    let mut behind = Vec::new();
+    for nodes in [&[900, 901][..], &[1], &[2]] {
+        behind.extend(nodes);
+        rig.cut_off_from_store = behind.clone();
+        let behind = behind.clone();
+        rig.hold(move |message| {
+            let ends = [message.from, message.to];
+            behind.contains(&ends[0]) != behind.contains(&ends[1]) && !ends.contains(&rig::CLIENT)
+        });
+        rig.run(15_000);
+    }
+    rig.crash(3);
+    rig.run(15_000);
+    assert!(rig.map().takes_updates());
+
+    return_to_client(&mut rig, idle);
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS - 1000, |rig| rig.client.needs_introduction());
+}
