@@ -8,6 +8,9 @@ A tester found this sibling of bug 13.
 
 **Fix.** A running process whose entry names no list is proof of nothing. Both commands refuse, and say to take a checkpoint and run `down` with the older build.
 
+At first that also held for an entry that this build had created and not yet filled in. An `up` that was killed just then left its nodes running, which `an_interrupted_up_leaves_nothing` showed.
+So the refusal holds only in a directory without the file `farline-place`, which this build writes before it starts any node.
+
 **Test.** `up_and_down_leave_a_cluster_that_an_older_build_started`, in `crates/cli/tests/local.rs`.
 
 **Cost.** This build's `down` does not stop an older build's nodes, since it cannot tell their directory from a copy of it.

@@ -163,7 +163,7 @@ fn up_and_down_leave_a_cluster_whose_processes_they_cannot_see() {
     });
 }
 
-/// Its entries are empty, and its nodes do not lock them.
+/// Its entries are empty, its nodes do not lock them, and it records no place.
 #[test]
 fn up_and_down_leave_a_cluster_that_an_older_build_started() {
     let sandbox = Sandbox::new();
@@ -172,6 +172,7 @@ fn up_and_down_leave_a_cluster_that_an_older_build_started() {
         fs::write(sandbox.path("empty"), "").unwrap();
         fs::rename(sandbox.path("empty"), entry.path()).unwrap();
     }
+    fs::remove_file(sandbox.path("lab").join(farline_config::PLACE_FILE)).unwrap();
     fail(&mut sandbox.farline("up --cluster lab --nodes 3"), "an older build");
     fail(&mut sandbox.farline("down --cluster lab"), "an older build");
     assert_serves(sandbox.path("lab").to_str().unwrap());

@@ -263,6 +263,8 @@ impl ClusterDirectory {
             match entry::judge(&folder, process)? {
                 Life::Gone => {}
                 Life::Running(process) => running.push(process),
+                // No older build records its directory's place. So this entry is one that has yet to be filled in.
+                Life::Unproven(_) if self.path.join(PLACE_FILE).exists() => {}
                 Life::Unproven(process) => bail!(
                     "it is in use by a node that an older build seems to have started ({process}); take a checkpoint \
                      with that build, and run its `farline down`"
