@@ -13,10 +13,4 @@ the one in between. The mark keeps those names for when that one has been remove
 
 **Cost.** A new version of the protocol. The mark has further lines, which earlier builds pass over. What an earlier build has left behind may still have to be removed by hand.
 
-**It removes more than its ancestors after a forced restore.** A further tester found this, in two runs of two. The disks held full checkpoints P and Q of two unrelated clusters. P was restored, and a short checkpoint S kept it. Then Q was restored with `--force`.
-The next full checkpoint removed S, Q and also P, though none of its records came of P. Nothing of P's data was left on any disk. P stays if there is no S, and it stayed before this fix. Had S been full, every build would have removed both.
-
-A forced restore leaves a serving cluster its number, and `StateId::origins` takes the origins of every earlier checkpoint with that number. The code has not been changed, and no test has this case. [The operator's guide](../docs/operations.md) now says
-what is removed. To keep P, `origins` would have to follow only the restores that lead to the present one.
-
-**The mark can grow.** If checkpoints and forced restores take turns, it gains a line each time and loses none, since `Listing::lineage` keeps every origin whose cluster has any folder. It had 9,315 bytes after 250 rounds, and no harm was seen.
+**It removed more than its ancestors after a forced restore**, and the mark could grow. That was [bug 125](bug-125-forced-restore-costs-a-checkpoint.md).

@@ -71,13 +71,13 @@ impl Listing {
         self.folders.iter().map(|(_, folder)| folder.state).max_by_key(|state| state.unix_milliseconds)
     }
 
-    /// Pairs each checkpoint with its [origins](StateId::origins), except those whose cluster has left nothing to remove.
+    /// Pairs each checkpoint with its [origins](StateId::origins), except those whose history has left nothing to remove.
     pub fn lineage(&self) -> Vec<(StateId, StateId)> {
-        let clusters = BTreeSet::from_iter(self.folders.iter().map(|(_, folder)| folder.state.cluster));
+        let histories = BTreeSet::from_iter(self.folders.iter().map(|(_, folder)| folder.state.history));
         let pairs = self.folders.iter().flat_map(|(_, folder)| {
             folder.restored_from.iter().chain(&folder.earlier_origins).map(|&origin| (folder.state, origin))
         });
-        let needed = pairs.filter(|(_, origin)| !self.is_complete || clusters.contains(&origin.cluster));
+        let needed = pairs.filter(|(_, origin)| !self.is_complete || histories.contains(&origin.history));
         Vec::from_iter(BTreeSet::from_iter(needed))
     }
 

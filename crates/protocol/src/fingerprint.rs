@@ -80,6 +80,7 @@ const FINGERPRINTS: &[&str] = &[
     "6c7de5794d52412e",
     "3ea199493af09df7",
     "af0cb80f6bac044c",
+    "e2063e7af3906a95",
 ];
 
 #[test]

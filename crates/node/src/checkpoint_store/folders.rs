@@ -127,7 +127,7 @@ impl DataDirectory {
     }
 
     /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
-    /// not cost its predecessor's last checkpoint.
+    /// not cost its predecessor's last checkpoint, nor a forced restore that of what it gave up.
     pub fn supersede(
         &self,
         state: StateId,

@@ -30,24 +30,42 @@ pub struct StateId {
     /// When it was asked for, by the asker's clock. But whatever that says, it is later than every checkpoint on the
     /// members' disks, and than the one that the cluster was restored from. So it ranks the states of different clusters.
     pub unix_milliseconds: u64,
-    /// The cluster, which has a new number whenever it is bootstrapped.
-    pub cluster: u64,
+    /// The unbroken run of states that it is in. That has the cluster's number, and each restore begins another.
+    pub history: u64,
     /// The map in force.
     pub epoch: Epoch,
     /// The last cut in it.
     pub cut: CutNumber,
 }
 
+/// How many of the low bits of a history's number are always its cluster's, which are drawn at each bootstrap.
+const CLUSTER_BITS: u32 = 40;
+
 impl StateId {
-    /// Whether `later` came of this state, given what its cluster had been `restored_from`. No state precedes itself,
-    /// and no two each other, though an epoch that makes no cuts may have several with one cut.
-    pub fn precedes(self, later: StateId, restored_from: Option<StateId>) -> bool {
-        let rank = |state: StateId| (state.cut, state.epoch, state.unix_milliseconds);
-        let leads_to = |other: StateId| self.cluster == other.cluster && rank(self) <= rank(other);
-        self != later && (leads_to(later) || restored_from.is_some_and(leads_to))
+    /// The [history](Self::history) of a restore that made the cluster's count of `table_changes` what it is given as.
+    /// With a count of zero it is the cluster's first.
+    pub(crate) fn history_of(cluster: u64, table_changes: u64) -> u64 {
+        cluster ^ (table_changes << CLUSTER_BITS)
     }
 
-    /// The checkpoints that were restored on the way to this state: the one that its cluster was `restored_from`, and
+    /// Whether this is a state of the cluster that has that number, or that history.
+    pub(crate) fn is_of_cluster(self, number: u64) -> bool {
+        (self.history ^ number).trailing_zeros() >= CLUSTER_BITS
+    }
+
+    /// Its place among the states of one cluster. An epoch that makes no cuts may have several with one cut.
+    fn rank(self) -> (CutNumber, Epoch, u64) {
+        (self.cut, self.epoch, self.unix_milliseconds)
+    }
+
+    /// Whether this state is known to be older than `later`, given what that one's cluster had been `restored_from`.
+    /// A restore may have given it up in between. No state precedes itself, and no two each other.
+    pub fn precedes(self, later: StateId, restored_from: Option<StateId>) -> bool {
+        let is_not_after = |other: StateId| self.is_of_cluster(other.history) && self.rank() <= other.rank();
+        self != later && (is_not_after(later) || restored_from.is_some_and(is_not_after))
+    }
+
+    /// The checkpoints that were restored on the way to this state: the one that its history was `restored_from`, and
     /// the origins of all that it has come of. `lineage` pairs checkpoints with their origins, as far as those are known.
     pub fn origins(
         self,
@@ -64,15 +82,16 @@ impl StateId {
         origins
     }
 
-    /// Whether `earlier` [precedes](Self::precedes) this state, by way of any of its [`origins`](Self::origins) or of none.
+    /// Whether `earlier` led to this state or to one of its [`origins`](Self::origins), with no restore in between.
     pub fn has_come_of(self, earlier: StateId, origins: &BTreeSet<StateId>) -> bool {
-        earlier.precedes(self, None) || origins.iter().any(|&origin| earlier.precedes(self, Some(origin)))
+        let leads_to = |other: &StateId| earlier.history == other.history && earlier.rank() <= other.rank();
+        earlier != self && (leads_to(&self) || origins.iter().any(leads_to))
     }
 }
 
 impl fmt::Display for StateId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:016x}-{}-{}", self.unix_milliseconds, self.cluster, self.epoch, self.cut)
+        write!(formatter, "{}-{:016x}-{}-{}", self.unix_milliseconds, self.history, self.epoch, self.cut)
     }
 }
 
@@ -84,7 +103,7 @@ impl FromStr for StateId {
             let mut parts = text.split('-');
             let state = StateId {
                 unix_milliseconds: parts.next()?.parse().ok()?,
-                cluster: u64::from_str_radix(parts.next()?, 16).ok()?,
+                history: u64::from_str_radix(parts.next()?, 16).ok()?,
                 epoch: Epoch(parts.next()?.parse().ok()?),
                 cut: CutNumber(parts.next()?.parse().ok()?),
             };
@@ -309,6 +328,19 @@ pub struct Contents {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_state_that_a_restore_gave_up_ranks_before_the_next_whatever_the_clock_said_but_is_no_ancestor() {
+        let state = |unix_milliseconds, table_changes, cut| StateId {
+            unix_milliseconds,
+            history: StateId::history_of(0xfedc_ba98_7654_3210, table_changes),
+            epoch: Epoch(1),
+            cut: CutNumber(cut),
+        };
+        let (given_up, next) = (state(9000, 0, 10), state(5000, 3, 20));
+        assert!(given_up.precedes(next, None) && !next.precedes(given_up, None));
+        assert!(!next.has_come_of(given_up, &BTreeSet::new()));
+    }
 
     /// The values come from xxHash's own library, in C.
     #[test]

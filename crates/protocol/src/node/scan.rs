@@ -260,7 +260,7 @@ mod tests {
     use crate::model::table::TableSpec;
 
     const SHAPE: Shape = Shape { table: TableId(20), record_bytes: 96, shard_bits: 2, record_count: 50_001 };
-    const STATE: StateId = StateId { unix_milliseconds: 0, cluster: 0, epoch: Epoch(1), cut: CutNumber(5) };
+    const STATE: StateId = StateId { unix_milliseconds: 0, history: 0, epoch: Epoch(1), cut: CutNumber(5) };
 
     fn overwrite(region: &Region, handover: Option<&Handover>, id: u64, stamp: u64, value: u64) {
         let (offset, mut slot) = (SHAPE.place(id).offset, [0; 16]);

@@ -209,13 +209,15 @@ impl Tables {
         } else {
             let earliest = metadata.restored_from.map_or(0, |it| it.unix_milliseconds.saturating_add(1));
             let (map, unix_milliseconds) = (&role.map, command.unix_milliseconds.max(earliest));
-            let state =
-                StateId { unix_milliseconds, cluster: map.cluster, epoch: map.epoch, cut: metadata.cut };
+            let restore = metadata.last_restore.as_ref();
+            let history = StateId::history_of(map.cluster, restore.map_or(0, |it| it.began));
+            let state = StateId { unix_milliseconds, history, epoch: map.epoch, cut: metadata.cut };
             let shards = map.shard_ids().filter(|&shard| role.duty(shard).serves);
             let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
-            scan.restored_from = metadata.restored_from;
+            // A restore that was given up has dropped what the one before it had brought.
+            scan.restored_from = metadata.restored_from.filter(|_| restore.is_none_or(|it| it.is_finished));
             (scan.lost, scan.rescued) = (lost, metadata.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))

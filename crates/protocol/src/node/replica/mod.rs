@@ -219,7 +219,7 @@ impl Replica {
 
     /// Whether it knows that a restore has taken the place of this state, in this cluster or by founding it.
     pub fn has_discarded(&self, state: StateId) -> bool {
-        self.map().is_some_and(|map| map.cluster != state.cluster)
+        self.map().is_some_and(|map| !state.is_of_cluster(map.cluster))
             || self.metadata().is_some_and(|metadata| metadata.has_discarded(state.cut))
     }
 
