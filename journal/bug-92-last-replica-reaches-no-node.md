@@ -1,6 +1,6 @@
 # Bug 92: nothing was served while a shard's last replica reached no other node
 
-A tester found it. It is fixed in part: workers on the shared route still wait for 6 to 9 s, which is [bug 99](bug-99-shared-route-beside-a-ferry.md).
+A tester found it. Its fix left workers on the shared route waiting for 6 to 9 s, which was [bug 99](bug-99-shared-route-beside-a-ferry.md).
 
 **How it showed.** Of five nodes, one was cut off from two others, and the remaining two crashed. Clients reached all three survivors, but no read ended until a link was mended.
 

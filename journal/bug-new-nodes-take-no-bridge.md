@@ -15,5 +15,5 @@ So it goes by whether stepping aside has worked, and needs no rule for when it c
 **Cost.** While it is held up, a node sends up to four scouts a second for each member that is silent. A link that has taken a bridge keeps it until the direct way works, so both ends may then stay active. No format changed.
 
 **What stays.** The tester's case with five machines still waits. There the member with the last replica is cut off from both the other nodes that are left, so there is no bridge, and three machines are faulty.
-That became [bug 92](bug-92-last-replica-reaches-no-node.md), and has since been fixed, except [on the shared route](bug-99-shared-route-beside-a-ferry.md).
+That became [bug 92](bug-92-last-replica-reaches-no-node.md), and has since been fixed, last of all [on the shared route](bug-99-shared-route-beside-a-ferry.md).
 The simulator's nodes take no bridges.

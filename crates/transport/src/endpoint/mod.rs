@@ -23,6 +23,12 @@ pub const RELAY_RETRY_AFTER: Duration = Duration::from_secs(3);
 /// For a relay that has been given up or is on trial, since every request waits behind what it owes.
 /// One that is alive speaks twice in this time.
 pub const FORMER_RELAY_SILENCE_LIMIT: Duration = Duration::from_secs(1);
+/// For a borrowed relay that speaks, but brings nothing from some peer. It is timed from one of the relay's signs of life
+/// to another, so it is a little less than two of their intervals.
+const BORROWED_RELAY_PATIENCE: Duration = Duration::from_millis(900);
+/// How long an endpoint borrows no relay after one has failed it. The fault's failover is over by then, so the wait for
+/// another relay does not come on top of that.
+const BORROW_AGAIN_AFTER: Duration = Duration::from_secs(6);
 
 trait Deliver: FnMut(Tag, Result<&[u64], Fault>) {}
 impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
@@ -123,9 +129,12 @@ impl Endpoint {
     }
 
     /// The same with an agent on another machine, whose links may be down while this machine's are well. So a peer
-    /// that it fails to reach is reached directly, until that fails too.
+    /// that it fails to reach, or keeps waiting for over a second, is reached directly, until that fails too.
     pub fn borrow_relay(&mut self, relay: SocketAddr) {
+        // The next may be no better off, and no operation must have to wait for one after another.
+        let failed = self.relay_failed.filter(|_| self.is_relay_borrowed);
         self.set_relay(Some(relay));
+        self.relay_failed = self.relay_failed.or(failed);
         self.is_relay_borrowed = true;
     }
 
@@ -228,8 +237,9 @@ impl Endpoint {
                 remote.queue.route.take_if(|route| *route == Route::Relayed);
             }
         }
+        let rest = if self.is_relay_borrowed { BORROW_AGAIN_AFTER } else { RELAY_RETRY_AFTER };
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
-            && self.relay_failed.is_none_or(|failed| now >= failed + RELAY_RETRY_AFTER)
+            && self.relay_failed.is_none_or(|failed| now >= failed + rest)
         {
             self.relay_link = self.scouts.open(address, Purpose::Relay).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
@@ -328,10 +338,11 @@ impl Endpoint {
     fn turn_relay(&mut self, readiness: Readiness, looked: Instant, deliver: &mut impl Deliver) {
         let Some(link) = &mut self.relay_link else { return };
         let is_relayed = |queue: &&mut Queue| queue.route == Some(Route::Relayed);
-        let mut has_answered = false;
+        let (mut has_answered, mut has_said_alive) = (false, false);
         let turned = link.turn(readiness, |header, body| {
             self.relay_heard = Some(looked);
             has_answered |= header.kind == frame::RESPONSE;
+            has_said_alive |= header.kind == frame::ALIVE;
             let remote = self.remotes.get_mut(usize::from(header.peer));
             match (header.kind, remote.filter(|remote| remote.queue.route == Some(Route::Relayed))) {
                 (frame::RESPONSE, Some(remote)) => remote.queue.take_response(header, body, deliver)?,
@@ -343,6 +354,10 @@ impl Endpoint {
                 _ => return Err(frame::unexpected(header)),
             }
             Ok(())
+        });
+        let turned = turned.and_then(|()| {
+            let is_timed = has_said_alive && self.is_relay_borrowed;
+            if is_timed { time_borrowed_relay(&mut self.remotes, &self.scouts, looked) } else { Ok(()) }
         });
         let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
         let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
@@ -419,6 +434,23 @@ impl Remote {
             self.link = self.link.take().and_then(|link| scouts.successor(link));
         }
     }
+}
+
+/// Fails if a relay that has just said that it is alive has long brought nothing from some peers, which are then beyond it.
+/// Its word comes in order with its responses, so a pause of the relay, or of this process, is not held against its links.
+fn time_borrowed_relay(remotes: &mut [Remote], scouts: &Scouts, looked: Instant) -> Result<(), Fault> {
+    let mut outcome = Ok(());
+    for Remote { queue, is_beyond_relay, .. } in remotes {
+        let is_awaited = queue.route == Some(Route::Relayed) && !queue.owed.is_empty();
+        if is_awaited
+            && looked >= *queue.unanswered_since.get_or_insert(looked) + BORROWED_RELAY_PATIENCE
+            && !scouts.trails(queue.address)
+        {
+            *is_beyond_relay = true;
+            outcome = Err(broken(queue.address, "the borrowed relay brings nothing from there"));
+        }
+    }
+    outcome
 }
 
 fn open_once<'a>(

@@ -6,6 +6,7 @@ use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Instant;
 
 /// The way that a queue's requests take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +63,8 @@ pub struct Queue {
     pub parked: Outbox,
     /// A break that nobody has been told of. The next requests fail with it.
     pub untold: Option<Fault>,
+    /// When a borrowed relay was first found to owe the next response.
+    pub unanswered_since: Option<Instant>,
     /// Whether the agent may still be holding a WRITE that it has answered.
     unflushed: bool,
 }
@@ -75,6 +78,7 @@ impl Queue {
             owed: VecDeque::new(),
             parked: Outbox::default(),
             untold: None,
+            unanswered_since: None,
             unflushed: false,
         }
     }
@@ -112,6 +116,7 @@ impl Queue {
             }
         }
         self.owed.pop_front();
+        self.unanswered_since = None;
         Ok(())
     }
 
@@ -129,6 +134,7 @@ impl Queue {
         }
         self.parked.clear();
         self.route = None;
+        self.unanswered_since = None;
         self.unflushed = false;
     }
 }

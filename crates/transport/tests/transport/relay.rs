@@ -247,3 +247,18 @@ fn a_borrowed_relay_is_not_waited_for_once_its_node_has_been_set_aside() {
     assert_fault(&client.outcome(), "set aside");
     client.flush().unwrap();
 }
+
+/// A test that is held up for seconds sees the uplink break first, or the endpoint's rest end, so it may take another try.
+#[test]
+fn a_borrowed_relay_that_brings_nothing_from_a_peer_is_left_before_its_uplink_breaks_and_so_is_the_next() {
+    let (relay, node) = (Node::start(Disorder::Mild), Node::start(Disorder::Mild));
+    let [beyond, next_relay] = [(); 2].map(|()| listener());
+    eventually("neither relay is waited for", || {
+        let mut client = Client::new(beyond.local_addr().unwrap());
+        client.endpoint.borrow_relay(relay.address());
+        let is_left = client.flush().unwrap_err().to_string().contains("brings nothing");
+        client.endpoint.borrow_relay(next_relay.local_addr().unwrap());
+        client.target = node.address();
+        is_left && client.flush().is_ok()
+    });
+}
