@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks the rows of promises.md that the scenarios leave out, on real processes. See README.md.
 
-    rows.py              every check
+    rows.py              every check of a B or D row
     rows.py D38 D47      those of these rows
 
 Exit status: 0 if every promise that was checked held, 1 if one was broken, 2 if a check could not run."""
@@ -9,7 +9,7 @@ import os, sys
 
 if os.getpid() != 1:  # Namespaces of its own keep its ports and mounts apart, and leave no process behind.
     os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", sys.executable, "-B", *sys.argv])
-import contextlib, json, operator, random, re, shutil, signal, socket, subprocess as sp, tempfile, threading, traceback, urllib.request
+import contextlib, json, operator, random, re, shutil, signal, socket, struct, subprocess as sp, tempfile, threading, traceback, urllib.request
 from pathlib import Path
 from time import monotonic as now, sleep
 
@@ -99,6 +99,10 @@ def add_some(client, table, _):
     client.update_each(Update().add(np.random.randint(0, table.record_count, 100), table.field("b"), 1))
 
 
+def first_b(lab):
+    return json.loads(lab.must("get", "t", 0, "--json"))[0]["fields"]["b"]
+
+
 def health(lab, number):
     try:
         return urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://127.0.0.1:{lab.ports[number][2]}/health", timeout=5).status
@@ -157,6 +161,43 @@ def copy_goes_on():
         copied, held = lab.metric(5, "bytes_copied_total"), lab.metric(5, "table_bytes")
         expect(copied < 1.25 * held, f"{copied:.0f} bytes were copied for {held:.0f}")
         return f"a new node copied {copied / held:.2f} times what it holds, through {lab.map().epoch - before.epoch} changes of map"
+
+
+@check("D79")
+def far_member():
+    with cluster(5, 100_000, proxied=True) as (lab, _, _), workers(lab, 1, add_some):
+        victim, causes = lab.map().members[2], set()
+        lab.network.delay = lambda caller, callee: 0.2 * (victim in (caller, callee))
+        began = now()
+        while "Behind" not in causes and now() < began + 15:
+            causes.add(lab.map().trailing.get(victim)), sleep(0.01)
+        expect("Behind" in causes, "after 15 s its causes had been", causes)
+        return f"a member that was 0.4 s away was being replaced as `behind` after {now() - began:.1f} s"
+
+
+@check("D96")
+def full_log():
+    """The survivors have no room for the lost node's shards. Those are changed until a spare's log is full."""
+    with Lab(5, "--memory", "52MiB", "--log", "1MiB", "--agent-threads", "1") as lab, farline.Client(lab.cluster, timeout_seconds=6) as client:
+        table, before = client.create_table("t", PAIR, 1_280_000), lab.map()
+        rows, victim = 1_280_000 // len(before.holders), before.members[-1]
+        lab.kill(victim), sleep(8)
+        ids = lambda shard, first, count: [before.id_in(shard, row) for row in range(first, first + count)]
+        short = [shard for shard, holders in enumerate(before.holders) if victim in holders]
+        add = lambda ids: client.update(Update().add(ids, table.field("b"), 1))
+        try:
+            [add(ids(shard, first, 500)) for shard in short for first in range(0, rows - 499, 500)]
+            raise CannotRun("no log became full")
+        except (farline.TimedOutError, farline.UnknownError):
+            pass
+        began = now()
+        try:
+            [add(ids(shard, 0, 10)) for shard, holders in enumerate(before.holders) if victim not in holders]
+        except farline.Error as error:
+            raise Broken(f"an update of a shard with three replicas ended with: {error}")
+        took, answers = now() - began, [health(lab, number) for number in lab.nodes]
+        expect(took < 5 and 503 in answers, f"the other shards' updates took {took:.1f} s, and health was", answers)
+    return f"beside a full log, the updates of all the shards with three replicas took {took:.2f} s, and /health was {answers}"
 
 
 @check("D68")
@@ -253,6 +294,71 @@ def files_cut_short():
             expect((found["a"] == -mark).all() if load.returncode == 0 else load.returncode == 4 and text, load.returncode, text)
             statuses.append(load.returncode)
     return f"a killed export left no file of its name, and loads that met a signal or two crashes had the right status: {statuses}"
+
+
+@check("D84 D100")
+def load_disturbed():
+    count = 4_000_000
+    with cluster(3, count) as (lab, client, table):
+        def begin(mark):
+            np.save("t.npy", np.full(count, mark, PAIR))
+            load = lab.spawn("load", "t", "t.npy")
+            wait_for("the load has begun", lambda: client.read(table, [0])["a"][0] == mark, 60), load.send_signal(signal.SIGSTOP)
+            return load
+        load = begin(-1)
+        sleep(2)
+        at_two = client.export(table)
+        sleep(1), load.send_signal(signal.SIGCONT)
+        text, loaded = load.communicate()[0], (at_two["a"] == -1).sum()
+        if loaded == count:
+            raise CannotRun("the load had ended before it was stopped")
+        expect(load.returncode == 4 and (client.export(table) == at_two).all(), "after a pause:", load.returncode, text)
+        load = begin(-2)
+        with open("t.npy", "r+b") as file:
+            file.seek(-16, 2), file.write(bytes(16))
+        load.send_signal(signal.SIGCONT)
+        text, last = load.communicate()[0], client.read(table, [count - 1])["a"][0]
+        expect(load.returncode == 4 and "changed" in text and last == count - 1, "with a file that changed:", load.returncode, text, last)
+    return f"a load that was stopped for 3 s after {loaded} records loaded none later, and one whose file changed stopped there, both with status 4"
+
+
+HIDDEN_PAUSE = """
+import ctypes, os, sys, time, farline
+libc, TIME = ctypes.CDLL(None), 0x80
+client = farline.Client(sys.argv[1])
+b = client.open_table("t").field("b")
+client.update(farline.Update().add(1, b, 1))
+print("ready", flush=True), sys.stdin.readline()
+assert libc.unshare(TIME) == 0
+os.write(os.open("/proc/self/timens_offsets", os.O_WRONLY), b"monotonic -3 0\\nboottime -3 0\\n")
+behind, began = os.open("/proc/self/ns/time_for_children", os.O_RDONLY), time.monotonic()
+pending = client.submit_update_each(farline.Update().add([0], b, 1))
+print("stopped", flush=True), time.sleep(3)
+assert libc.setns(behind, TIME) == 0 and time.monotonic() - began < 0.1
+try:
+    pending.result(), print("committed")
+except farline.Error as error:
+    print(type(error.__cause__ or error).__name__)
+"""
+
+
+def pause_unseen(lab, before, during):
+    """The writer sleeps for 3 s, and then enters a time namespace whose clocks are 3 s behind. So none of its clocks shows the pause."""
+    writer = sp.Popen([sys.executable, "-c", HIDDEN_PAUSE, lab.cluster], stdin=sp.PIPE, stdout=sp.PIPE, text=True, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"})
+    writer.stdout.readline(), before(), print(file=writer.stdin, flush=True)
+    writer.stdout.readline(), during(), sleep(2)
+    early, answer = first_b(lab), writer.communicate()[0].strip()
+    if writer.returncode or early:
+        raise CannotRun("the pause could not be hidden, or the update came before it")
+    sleep(1), expect(answer == "PausedError" and not first_b(lab), "after a hidden pause of 3 s, the update ended as", answer)
+
+
+@check("D83")
+def hidden_pause():
+    for crashes in [0, 2]:
+        with cluster(5) as (lab, _, _):
+            pause_unseen(lab, lambda: None, lambda: lab.kill(*lab.map().members[:crashes]))
+    return "after a pause of 3 s that none of the writer's clocks showed, its update ended as `Paused`, also with two crashes in the pause"
 
 
 @check("D40")
@@ -479,6 +585,65 @@ def damaged_checkpoints():
     return "three times, it restored past two damaged disks, refused a cluster in use, and changed nothing with no good copy"
 
 
+@check("D80 D97 D98")
+def restore_refusals():
+    with cluster(5) as (lab, client, table):
+        lab.must("checkpoint"), lab.must("update", "t", "0.b=1")
+        expect(lab.run("restore", "--confirm-ended")[0] == 1, "--confirm-ended gave up the tables of a cluster that serves")
+        os.symlink("nowhere", "link")
+        for path in ["link", "missing"]:
+            expect((answer := lab.run("restore", "--force", "--from", os.path.abspath(path)))[0] == 1, path, answer)
+        lab.kill(0, 1, 2), [lab.start(number) for number in range(3)], sleep(3)
+        for more in [[], ["--confirm-ended"]]:
+            expect((answer := lab.run("restore", *more))[0] == 1, "members that answer were given up:", more, answer)
+    with cluster(5) as (lab, client, table):
+        lab.must("checkpoint"), lab.must("update", "t", "0.b=1")
+        snapshot = client.snapshot()
+        expect(lab.run("restore", "--force", "--from", os.path.abspath("link"))[0] == 1 and first_b(lab) == 1, "a restore that failed has changed a record")
+        lab.must("restore", "--force"), expect(first_b(lab) == 0, "the restored record is wrong")
+        raises(farline.SnapshotTooOldError, snapshot.read, client.open_table("t"), [0])
+    return "a restore gave up no member that answers and no table in use, and changed nothing with a path that leads nowhere; its table could not be read at an earlier snapshot"
+
+
+@check("D99")
+def whose_checkpoints():
+    names = lambda: {path.name for path in Path(lab.folder).glob("data-*/checkpoint-*")}
+    with cluster(5) as (lab, _, _):
+        lab.must("checkpoint")
+        first = names()
+        power_cut(lab, range(5)), lab.must("restore"), lab.must("update", "t", "0.b=1"), lab.must("checkpoint")
+        expect(len(second := names()) == 1 and second != first, "the checkpoint that was restored was not replaced:", second)
+        [victim.wait() for victim in lab.kill(*lab.nodes)], shutil.rmtree(f"{lab.cluster}/register"), [lab.start(number) for number in range(5)]
+        lab.must("table", "create", "other", "--records", 1, "a:u8"), lab.must("checkpoint"), lab.must("checkpoint")
+        expect(len(names()) == 2 and second < names(), "a cluster that was started afresh left these:", names())
+        lab.must("restore", "--force", "--checkpoint", min(second).removeprefix("checkpoint-")), expect(first_b(lab) == 1, "the restored record is wrong")
+    return "a checkpoint replaced the one that its cluster was restored from, and those of a cluster that was started afresh kept the earlier cluster's"
+
+
+@check("D103")
+def restore_after_drains():
+    with cluster(6, 20_000) as (lab, _, _):
+        lab.must("checkpoint")
+        gone = lab.map().holders[5]
+        for number in gone:
+            expect("--data" in lab.must("drain", lab.address(number)) and lab.nodes.pop(number).wait(30) == 0, "a drain did not warn, or its node did not end well")
+        power_cut(lab, list(lab.nodes))
+        expect((answer := lab.run("restore", "--nodes", 3))[0] in (1, 4) and "no good copy" in answer[1], "with a shard on no disk:", answer)
+        expect((answer := lab.run("restore", "--nodes", 3, "--from", f"{lab.folder}/data-{gone[0]}"))[0] == 0, answer)
+        with farline.Client(lab.cluster) as client:
+            expect((client.export(client.open_table("t")) == numbered(20_000)).all(), "the restored records are wrong")
+    return "after three drains a restore was refused, and with --from and one drained node's directory it was right"
+
+
+@check("D91")
+def short_at_once():
+    with cluster(5, 4_000_000) as (lab, _, _):
+        for fault, mend in [(lab.pause, lab.resume), (lab.kill, lab.start), (lambda number: (lab.kill(number), lab.start(number)), lambda _: None)]:
+            fault(victim := lab.map().members[2])
+            expect((status := lab.status())["short_shards"] > 0, status), mend(victim), whole(lab)
+    return "`short_shards` was above 0 straight after a pause, a crash and a restart"
+
+
 @check("D50 D88")
 def salvage():
     with cluster(6, 20_000) as (lab, client, table):
@@ -497,6 +662,25 @@ def salvage():
         expect(lab.run("checkpoint")[0] == 1 and lab.run("export", "t", "all.npy")[0] == 1, "a checkpoint or a plain export was not refused")
         lab.must("export", "--surviving", "t", "left.npy"), expect(np.array_equal(np.load("left.npy")[["id", "a"]].tolist(), np.c_[left, left]), "the export is wrong")
     return f"three wrong orders were refused, {len(lost)} records failed as lost, also after a rebuild and a failover, and the others were right"
+
+
+def lose_the_last_two(lab):
+    """Of four nodes, two are paused until the others are alone. Those die for good, the first two wake, and two are added."""
+    members = lab.map().members
+    lab.pause(*members[2:]), wait_for("two are active", lambda: len(lab.map().active) == 2), sleep(1)
+    lab.kill(*members[:2]), lab.resume(*members[2:]), lab.start(4), lab.start(5), sleep(5)
+    return members[:2]
+
+
+@check("D102")
+def salvage_of_a_small_cluster():
+    with cluster(4) as (lab, client, table):
+        dead = lose_the_last_two(lab)
+        expect((client.export(table) == numbered(1000)).all(), "the records are wrong before the salvage")
+        if lab.run("update", "t", "0.b=1", seconds=5)[0] != 0:
+            expect((answer := lab.salvage(*dead))[0] == 0, answer)
+        expect((client.export(table)["a"] == np.arange(1000)).all() and client.update(Update().add(0, table.field("b"), 1)), "records were lost")
+    return "after the last two active nodes of four were lost, reads went on, and a salvage lost nothing"
 
 
 @check("D87")
@@ -584,6 +768,26 @@ def replicas_differ():
 
 # Security.
 
+@check("D93")
+def replaced_files():
+    entries = [(1, 6, -1), (2, 4, 65534), (4, 0, -1), (16, 4, -1), (32, 0, -1)]  # the owner may write, and one other user may read
+    access, name = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries), "system.posix_acl_access"
+    with cluster() as (lab, _, _):
+        for path, owner in [("mine.csv", 0), ("theirs.csv", 65534)]:
+            Path(path).write_text("old"), os.chown(path, owner, 0), os.chmod(path, 0o664)
+        os.chown("mine.csv", 0, os.getgid()), os.setxattr("mine.csv", name, access)
+        before = os.stat("mine.csv")
+        lab.must("export", "t", "mine.csv"), lab.must("export", "t", "theirs.csv")
+        after = os.stat("mine.csv")
+        expect(after.st_size > 3 and (after.st_mode, after.st_gid, os.getxattr("mine.csv", name)) == (before.st_mode, before.st_gid, access), "the user's own file lost its access")
+        expect(not os.stat("theirs.csv").st_mode & 0o77, "the file in place of another user's is not private")
+        os.mkdir("sticky"), os.chmod("sticky", 0o1777), Path("sticky/file.csv").write_text("old"), os.mkfifo("sticky/pipe.csv"), os.symlink("../mine.csv", "sticky/link.csv")
+        for path in list(Path("sticky").iterdir()):
+            os.lchown(path, 65534, 65534)
+            expect((answer := lab.run("export", "t", path, seconds=10))[0] == 1 and path.lstat().st_uid == 65534, path, answer)
+    return "an export kept its older file's mode and access list, stayed private in place of another user's, and was refused that user's file, pipe and link in a sticky folder"
+
+
 @check("D56 D60")
 def capture():
     for mode, other in [("on", "off"), ("off", "on")]:
@@ -620,11 +824,73 @@ def etcd_by_https_only():
     return f"all {len(firsts)} calls to an etcd that answers in plain HTTP began with TLS"
 
 
+# Where a document promises less than the brief. These are judged by the brief's words, and run only when they are named.
+
+@check("B7 W8")
+def small_cluster_needs_no_operator():
+    with cluster(4) as (lab, _, _):
+        lose_the_last_two(lab)
+        expect((answer := lab.run("update", "t", "0.b=1", seconds=10))[0] == 0, "four machines ran, and an update got", answer[1])
+    return "updates went on by themselves after the last two active nodes of four were lost"
+
+
+@check("W14")
+def resent_late():
+    with cluster() as (lab, client, table), farline.Client(lab.cluster, resend_after_pause=True) as writer:
+        pending = writer.submit_update_each(Update().add([0], table.field("b"), 1))
+        sleep(3)
+        early = client.read(table, [0])["b"][0]
+        pending.result()
+        expect((late := client.read(table, [0])["b"][0]) == early, f"a record was {early} after 3 s of the writer's pause, and {late} once it had woken")
+    return "the update did not appear late"
+
+
+@check("B5 W15")
+def hidden_pause_among_strangers():
+    with cluster(5) as (lab, _, _):
+        def replace_witnesses():
+            for number in lab.map().members:
+                lab.kill(number), whole(lab), lab.start(number), whole(lab)
+        pause_unseen(lab, replace_witnesses, lambda: None)
+    return "a hidden pause was found though every node had been replaced since the writer last worked"
+
+
+@check("W16")
+def false_statement():
+    """The holders of shard 0 are paused, and the operator says that they have ended. They wake cut off from the other nodes and the configuration store."""
+    with cluster(6, proxied=True) as (lab, _, _), farline.Client(lab.cluster, timeout_seconds=3) as old:
+        table, before = old.open_table("t"), lab.map()
+        far = before.holders[0]
+        id = before.id_in(next(shard for shard, holders in enumerate(before.serving) if holders[0] in far and set(holders) - set(far)))
+        old.read(table, [id]), lab.pause(*far), sleep(6)
+        if (answer := lab.salvage(*far))[0]:
+            raise CannotRun(answer)
+        lab.must("update", "t", f"{id}.b=1")
+        lab.network.is_cut = lambda caller, callee: caller in far if callee not in far else caller is not None and caller not in far
+        os.rename(f"{lab.cluster}/register", f"{lab.cluster}/away"), lab.resume(*far)
+        with contextlib.suppress(farline.Error):
+            expect(old.read(table, [id])["b"][0] == 1, "a client that had been idle read a record without an update that had been acknowledged")
+    return "no old record was read"
+
+
+@check("W17")
+def large_read():
+    record = np.dtype([("a", "i8"), ("rest", "V4088")])
+    with cluster() as (lab, client, _):
+        wide = client.create_table("wide", record, 2**16, counters=["a"])
+        with workers(lab, 1, lambda client, *_: client.update(Update().add(np.random.randint(0, 2**16, 2), client.open_table("wide").field("a"), [1, -1]))):
+            sleep(1)
+            found = client.read(wide, np.arange(2**16))["a"]
+        expect(found.any() and not found.sum(), "a read of 256 MiB was mixed")
+        raises(farline.InvalidError, client.read, wide, np.zeros(2**21 + 1, "u8"))
+    return "a read of 256 MiB beside updates added up, and one of over 8 GiB was refused, so it gave nothing mixed"
+
+
 def main(wanted):
     sp.run(["ip", "link", "set", "lo", "up"], check=True)
     status = 0
     for rows, body in CHECKS:
-        if wanted and not {body.__name__, *rows.split()} & wanted:
+        if not {body.__name__, *rows.split()} & wanted if wanted else "W" in rows:
             continue
         with tempfile.TemporaryDirectory() as folder:
             try:
