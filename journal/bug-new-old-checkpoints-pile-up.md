@@ -13,4 +13,8 @@ the one in between. The mark keeps those names for when that one has been remove
 
 **Cost.** A new version of the protocol. The mark has further lines, which earlier builds pass over. What an earlier build has left behind may still have to be removed by hand.
 
+**A node that was away during two restores kept its old checkpoints for good.** Another tester found that. Once no member had a folder of a history, its name was forgotten, though a node outside the map still had one.
+The last 16 origins are now remembered whatever the members have, so a mark has up to 16 more lines. Older folders must still be removed by hand, since a mark cannot grow for ever.
+The test is `a_node_that_was_away_during_several_restores_has_its_old_checkpoint_replaced`. The test of the mark's size now allows those 16 lines, and has 16 more restores.
+
 **It removed more than its ancestors after a forced restore**, and the mark could grow. That was [bug 125](bug-125-forced-restore-costs-a-checkpoint.md).

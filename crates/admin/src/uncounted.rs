@@ -18,6 +18,9 @@ use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+/// How many origins are remembered though no member has a folder of their history. A node that is away may have one.
+const ORIGINS_REMEMBERED: usize = 16;
+
 /// A folder, with the member that has it.
 type Held = (Member, Folder);
 
@@ -71,13 +74,17 @@ impl Listing {
         self.folders.iter().map(|(_, folder)| folder.state).max_by_key(|state| state.unix_milliseconds)
     }
 
-    /// Pairs each checkpoint with its [origins](StateId::origins), except those whose history has left nothing to remove.
+    /// Pairs each checkpoint with its [origins](StateId::origins), except old ones whose history has left nothing to remove.
     pub fn lineage(&self) -> Vec<(StateId, StateId)> {
         let histories = BTreeSet::from_iter(self.folders.iter().map(|(_, folder)| folder.state.history));
         let pairs = self.folders.iter().flat_map(|(_, folder)| {
             folder.restored_from.iter().chain(&folder.earlier_origins).map(|&origin| (folder.state, origin))
         });
-        let needed = pairs.filter(|(_, origin)| !self.is_complete || histories.contains(&origin.history));
+        let origins = BTreeSet::from_iter(pairs.clone().map(|(_, it)| (it.unix_milliseconds, it)));
+        let latest = Vec::from_iter(origins.into_iter().rev().take(ORIGINS_REMEMBERED).map(|(_, it)| it));
+        let needed = pairs.filter(|(_, origin)| {
+            !self.is_complete || histories.contains(&origin.history) || latest.contains(origin)
+        });
         Vec::from_iter(BTreeSet::from_iter(needed))
     }
 

@@ -89,11 +89,32 @@ fn tables_that_were_made_after_a_restore_was_given_up_replace_no_checkpoint() {
 fn checkpoints_and_forced_restores_in_turn_leave_one_checkpoint_with_a_short_mark() {
     let lab = Lab::new(3);
     let mut last = lab.full_checkpoint();
-    for _ in 0..5 {
+    // It remembers the last 16 origins.
+    for _ in 0..5 + 16 {
         force(&lab, &last);
         last = lab.full_checkpoint();
         assert_kept(&lab, &[&last]);
     }
     let mark = fs::read_to_string(lab.file(0, &last, "confirmed")).unwrap();
-    assert!(mark.lines().count() <= 2, "{mark}");
+    assert!(mark.lines().count() <= 2 + 16, "{mark}");
+}
+
+#[test]
+fn a_node_that_was_away_during_several_restores_has_its_old_checkpoint_replaced() {
+    let lab = Lab::new(4);
+    let first = lab.full_checkpoint();
+    lab.cut_power();
+    let away = lab.sandbox.path("away");
+    fs::rename(lab.disk(3), &away).unwrap();
+    for _ in 0..3 {
+        cut_power_and_restore(&lab);
+        lab.full_checkpoint();
+    }
+    lab.cut_power();
+    fs::rename(away, lab.disk(3)).unwrap();
+    assert_eq!(lab.folders(3), [first]);
+    lab.up(4);
+    succeed(&mut lab.farline("restore"));
+    let last = [lab.full_checkpoint()];
+    wait_until("only the last is left", || (0..4).all(|node| lab.folders(node) == last));
 }
