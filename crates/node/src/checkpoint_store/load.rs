@@ -15,9 +15,13 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 /// A loader mostly waits for its commits, so there are several.
 const LOADERS: usize = 4;
+/// Every loader is sent all the schemas, and again with each new map. That can starve the nodes, which makes more maps.
+/// So a further one is started only if the last has connected within this time.
+const QUICK_CONNECTION: Duration = Duration::from_millis(500);
 
 /// Each loader is a writer, and all nodes load at once. They take at most half of the writer ids, since nodes outside
 /// the map may load too.
@@ -85,14 +89,8 @@ pub fn check(parts: &[Part], tracker: &Tracker) -> Result<Vec<(ShardId, String)>
 /// Succeeds only when every update has been acknowledged, so none can land after the restore has ended.
 pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) -> Result<()> {
     let (wanted, next) = (wanted(parts, tracker)?, AtomicUsize::new(0));
-    let work = |number| -> Result<()> {
-        // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
-        let mut client =
-            Client::connect_with(cluster, Options { resend_after_pause: true, ..Options::default() })?;
+    let work = |mut client: Client| -> Result<()> {
         let known = client.tables()?;
-        if number >= loaders_per_node(client.description().map.members.len()) {
-            return Ok(());
-        }
         let tables: Vec<_> =
             names.iter().map(|name| known.iter().find(|table| table.name() == name)).collect();
         while let Some(wanted) = wanted.get(next.fetch_add(1, Relaxed)) {
@@ -103,13 +101,27 @@ pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) 
         }
         Ok(())
     };
-    let loader = |number| work(number).inspect_err(|_| next.store(wanted.len(), Relaxed));
+    let loader = |client| work(client).inspect_err(|_| next.store(wanted.len(), Relaxed));
     std::thread::scope(|scope| {
-        let mut starts = (0..LOADERS.min(wanted.len()))
-            .map(|number| std::thread::Builder::new().spawn_scoped(scope, move || loader(number)));
-        // The first can do all the work.
-        let first = starts.next().transpose().context("cannot start a thread")?;
-        let loaders: Vec<_> = first.into_iter().chain(starts.flatten()).collect();
+        let mut loaders = Vec::new();
+        while next.load(Relaxed) < wanted.len() {
+            let started = Instant::now();
+            // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
+            let options = Options { resend_after_pause: true, ..Options::default() };
+            let start =
+                Client::connect_with(cluster, options).map_err(anyhow::Error::from).and_then(|client| {
+                    let most = loaders_per_node(client.description().map.members.len());
+                    let thread = std::thread::Builder::new().spawn_scoped(scope, move || loader(client));
+                    loaders.push(thread.context("cannot start a thread")?);
+                    Ok(loaders.len() < most && started.elapsed() < QUICK_CONNECTION)
+                });
+            match start {
+                Ok(true) => {}
+                Err(error) if loaders.is_empty() => return Err(error),
+                // The first can do all the work.
+                _ => break,
+            }
+        }
         loaders.into_iter().try_for_each(|loader| loader.join().expect("a loader does not panic"))
     })
 }

@@ -1,0 +1,15 @@
+# Bug 126: a restore with large schemas failed on a starved machine
+
+A test found it, and a tester narrowed it down: `the_largest_schemas_are_restored_from_many_disks` failed whenever it had about one core. It is fixed down to half a core.
+
+**How it showed.** The restore ended with exit status 4, since a loader could not connect in 30 s. No data was lost, and it could be run again.
+
+**Cause.** Nine nodes started four loaders each, all at once. Every loader is sent all 4 MB of schemas, by several nodes, and again with each new map. That starved the nodes, which made more maps.
+
+**Fix.** A node connects its loaders one after another, and starts a further one only if the last has connected within 0.5 s.
+
+**Test.** That test is unchanged. On one core it failed before, and now passed six times of six. On half a core it passed twice of twice. With more cores it passes either way.
+
+**Cost.** A node that is slow to connect loads with fewer loaders for the whole restore. That was not measured.
+
+**What stays.** On a third of a core, two runs of three still ended with exit status 4 and "the node is not the sequencer". The likely cause is that the last order, which names the tables, ran out of its 30 s. A longer wait there has not been tested.
