@@ -35,16 +35,18 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     }
     client.ask(Some(address), &Request::Drain)?;
     // Others may have been asked at the same moment, and the next map decides between them.
-    let started = Instant::now();
+    let (started, mut was_refused) = (Instant::now(), false);
     loop {
         client.tables().map_err(Error::into_partial)?;
-        let doubt = match stage(node, &client.description().map.members) {
+        let map = &client.description().map;
+        was_refused |= map.refuses_drain(node.id).is_some();
+        let doubt = match stage(node, &map.members, was_refused) {
             Stage::Draining | Stage::Ended => return Ok(()),
             Stage::Replaced => {
                 return Err(Error::Partial(format!("{address} has been started again, and is a member")));
             }
             // It is not asked again, since a node outside the map agrees even if the cluster cannot spare it.
-            Stage::LeftOut => "has been left out of the map without ending, so it may join again",
+            Stage::LeftOut => "has been left out of the map and may not have ended, so it may join again",
             Stage::Asked => {
                 let again = client.ask_each_within(SILENCE_LIMIT, [(address, Request::Drain)]).remove(0);
                 if let Ok(Response::Rejected(Rejection::Invalid(reason))) = again {
@@ -61,13 +63,14 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
 }
 
 /// A node with no shards may be drained between two looks, and the map then lacks it just as it lacks one that was lost.
-/// But only the drained one goes on to end.
-fn stage(node: &Member, members: &[Member]) -> Stage {
+/// But only the drained one goes on to end. A firewall can feign that, which matters if the drain `was_refused` by some
+/// map. Otherwise the node still has its wish, and ends when it hears that it has been left out.
+fn stage(node: &Member, members: &[Member], was_refused: bool) -> Stage {
     match members.iter().find(|member| member.address == node.address) {
         Some(member) if member.id != node.id => Stage::Replaced,
         Some(member) if member.draining => Stage::Draining,
         Some(_) => Stage::Asked,
-        None if has_ended(node.address) => Stage::Ended,
+        None if !was_refused && has_ended(node.address) => Stage::Ended,
         None => Stage::LeftOut,
     }
 }
@@ -92,13 +95,18 @@ mod tests {
     #[test]
     fn a_node_that_the_map_lacks_has_left_only_if_it_has_ended() {
         let paused = TcpListener::bind("127.0.0.1:0").unwrap();
-        assert_eq!(stage(&node_at(paused.local_addr().unwrap()), &[]), Stage::LeftOut);
-        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[]), Stage::Ended);
+        assert_eq!(stage(&node_at(paused.local_addr().unwrap()), &[], false), Stage::LeftOut);
+        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], false), Stage::Ended);
+    }
+
+    #[test]
+    fn a_node_whose_drain_was_refused_has_not_left_though_its_address_refuses_connections() {
+        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], true), Stage::LeftOut);
     }
 
     #[test]
     fn a_node_that_has_been_started_again_has_not_left() {
         let node = node_at("127.0.0.1:1".parse().unwrap());
-        assert_eq!(stage(&node, &[Member { id: NodeId(2), ..node.clone() }]), Stage::Replaced);
+        assert_eq!(stage(&node, &[Member { id: NodeId(2), ..node.clone() }], false), Stage::Replaced);
     }
 }
