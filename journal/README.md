@@ -236,6 +236,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 125: after a forced restore, a checkpoint removed those of the data that was given up](bug-125-forced-restore-costs-a-checkpoint.md)
 - [Bug 126: a restore with large schemas failed on a starved machine](bug-126-starved-restore.md)
 - [Bug 127: a node behind a firewall that rejects was said to have left, and joined again](bug-127-drain-behind-a-firewall.md)
+- [Bug 128: in Python, updates that waited for room held up those of healthy shards](bug-128-parked-updates-fill-the-window.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)

@@ -3,6 +3,7 @@
 use crate::client::Snapshot;
 use crate::error::{UpdateId, exception_like};
 use crate::steps::ArrayStep;
+use farline::rpc::Rpc;
 use farline::{Completion, Error, Outcome, RecordId, Records, Result, Update};
 use numpy::PyArray1;
 use parking_lot::Mutex;
@@ -14,6 +15,10 @@ use std::time::Duration;
 
 /// The most operations in flight. A longer array of updates is fed in as room appears.
 const WINDOW: usize = 1 << 14;
+/// So many updates may wait for a closed shard outside the window. It is half of what a client takes.
+const PARKED_MAX: usize = 1 << 19;
+/// No completion tells that updates have been parked, so a wait for room looks again after this time.
+const ROOM_INTERVAL: Duration = Duration::from_millis(20);
 /// To build a whole window of wide rows would take so long that the client would seem paused.
 const WORDS_BETWEEN_POLLS: usize = 1 << 18;
 
@@ -172,11 +177,13 @@ impl Flights {
             if row > 0 && rows_at_once < WINDOW {
                 self.poll(Duration::ZERO);
             }
-            self.wait_until(|flights| flights.client.in_flight() < WINDOW);
+            while self.room() == 0 {
+                self.poll(ROOM_INTERVAL);
+            }
             if array.0.lock().failure.is_some() {
                 break;
             }
-            let (start, end) = (row, count.min(row + rows_at_once.min(WINDOW - self.client.in_flight())));
+            let (start, end) = (row, count.min(row + rows_at_once.min(self.room())));
             // No lock is held here, since the client may take the GIL to look for signals.
             let submitted = (start..end).try_for_each(|_| {
                 let mut update = Update::new();
@@ -194,6 +201,10 @@ impl Flights {
             outcomes.failure = submitted.err();
         }
         Ok(())
+    }
+
+    fn room(&self) -> usize {
+        (WINDOW + self.client.parked_updates().min(PARKED_MAX)).saturating_sub(self.client.in_flight())
     }
 
     /// Every operation has a deadline, and ends at once after Ctrl-C.

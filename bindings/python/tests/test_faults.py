@@ -204,3 +204,38 @@ def test_updates_that_are_left_alone_for_too_long_happen_only_if_that_was_asked_
                 pending.result()
             assert isinstance(raised.value.__cause__, farline.PausedError)
         assert sleeper.read(graph, 0)["label"] == (7 if resends else 0)
+
+
+@pytest.fixture
+def cramped_cluster(tmp_path):
+    """If it loses a node, the others have no room for that one's shards, and their logs soon fill."""
+    name = f"--cluster={tmp_path / 'lab'}"
+    subprocess.run([PROGRAM, "up", "--nodes=4", "--memory=16MiB", "--log=1MiB", name], check=True)
+    yield tmp_path / "lab"
+    subprocess.run([PROGRAM, "down", name], check=True)
+
+
+def test_updates_that_wait_for_room_keep_no_others_out_of_the_window(cramped_cluster):
+    records, shards, rounds = 300_000, 64, 4000
+    with farline.Client(cramped_cluster, timeout_seconds=90, resend_after_pause=True) as client:
+        table = client.create_table("t", np.dtype([("n", "i8")]), records, counters=["n"])
+        os.kill(client.status()["nodes"][3]["pid"], signal.SIGKILL)
+
+        def adding(ids):
+            return farline.Update().add(ids, table.field("n"), 1)
+
+        def is_a_shard_closed():
+            try:
+                with farline.Client(cramped_cluster, timeout_seconds=2) as filler:
+                    filler.update_each(adding(random.integers(shards, records, size=8000)))
+            except farline.Error as error:
+                return "no node has room" in str(error)
+            return False
+
+        random = np.random.default_rng(1)
+        wait_until(is_a_shard_closed)
+        # Some of these records are in shards that still have three replicas.
+        ids = np.arange(shards)
+        pending = client.submit_update_each(adding(np.tile(ids, rounds)))
+        wait_until(lambda: client.read(table, ids)["n"].max() == rounds)
+        assert not pending.is_over()

@@ -58,6 +58,9 @@ pub trait Rpc {
 
     /// See [`Options::is_interrupted`].
     fn is_interrupted(&mut self) -> bool;
+
+    /// How many updates wait because they touch a shard for which no node has room.
+    fn parked_updates(&self) -> usize;
 }
 
 impl Rpc for Client {
@@ -115,6 +118,10 @@ impl Rpc for Client {
 
     fn config_store(&self) -> ConfigStore {
         self.connection.name.config_store()
+    }
+
+    fn parked_updates(&self) -> usize {
+        self.connection.engine.parked_updates()
     }
 
     fn timeout(&self) -> Duration {

@@ -336,6 +336,11 @@ impl ClientEngine {
         !self.reader.is_idle()
     }
 
+    /// How many updates wait for a closed shard.
+    pub fn parked_updates(&self) -> usize {
+        self.writer.parked_updates()
+    }
+
     /// Whether it has updates that wait for a session.
     pub fn is_settling(&self) -> bool {
         self.writer.needs_session()

@@ -98,6 +98,10 @@ impl Writer {
         self.queues.updates() + self.batches.iter().map(Batch::updates).sum::<usize>()
     }
 
+    pub fn parked_updates(&self) -> usize {
+        self.queues.parked.len()
+    }
+
     pub fn steps_begun(&mut self) -> impl Iterator<Item = CommitStep> {
         self.steps_begun.drain(..)
     }
