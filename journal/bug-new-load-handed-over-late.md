@@ -30,3 +30,6 @@ A further tester found two gaps in that. The watch began only after the check of
 Both are closed, and `a_stop_before_a_call_had_its_turn_adds_up_with_the_next` in `farline/src/handover.rs` shows the second.
 
 **Cost.** Each Python load starts a thread. A `farline load` that is suspended for over 1.1 s during its check must be run again.
+
+The last tester found that stops of 0.1 to 0.25 s beside a pause did not count there, though they do once a call has its turn. After stops of 0.9 s and eight times 0.2 s, a load or `update_each` overwrote a newer update.
+The wait had a rule of its own, and now uses the client's too. The test is `test_short_stops_beside_a_pause_end_a_load_that_converts_its_arguments` in Python. The cost is that such calls end as `Paused`.

@@ -24,7 +24,7 @@ impl Preparation {
     pub fn so_far(&self) -> Queueing {
         let mut queueing = self.queueing.lock();
         queueing.note();
-        *queueing
+        queueing.clone()
     }
 }
 

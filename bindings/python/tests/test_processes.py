@@ -195,3 +195,34 @@ except farline.PausedError:
     # The conversion itself is no pause, however long it takes.
     assert subprocess.run([*command, "runs"], capture_output=True, text=True, check=True).stdout == ""
     assert client.read(graph, 0)["label"] == 1
+
+
+def test_short_stops_beside_a_pause_end_a_load_that_converts_its_arguments(
+    cluster: farline.LocalCluster, client: farline.Client, graph: farline.Table
+) -> None:
+    program = """
+import sys, farline, numpy
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+class Records:
+    def __array__(self, *_, **__):
+        print("converting", flush=True)
+        sys.stdin.read()
+        return numpy.ones(1, graph.dtype)
+try:
+    client.load(graph, 0, Records())
+except farline.PausedError:
+    print("paused")
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as loader:
+        assert loader.stdout is not None
+        assert loader.stdout.readline() == "converting\n"
+        for seconds in [0.9] + 8 * [0.18]:
+            loader.send_signal(signal.SIGSTOP)
+            time.sleep(seconds)
+            loader.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+        assert client.update(farline.Update().set(0, graph.field("label"), 2))
+        assert loader.communicate()[0].endswith("paused\n")
+    assert client.read(graph, 0)["label"] == 2

@@ -24,11 +24,11 @@ pub struct Handover {
 
 /// For the bindings: a thread's wait for its turn at a client that it shares. The wait is no pause, but a stop in it is.
 #[doc(hidden)]
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Queueing {
     /// This and the next two are since the machine's boot.
     began: Option<Duration>,
-    last_seen: Duration,
+    attendance: Attendance,
     first_stop: Option<Duration>,
     stopped_for: Duration,
 }
@@ -37,16 +37,28 @@ impl Queueing {
     /// The wait begins now.
     pub fn begin() -> Queueing {
         let now = clock::since_boot();
-        Queueing { began: Some(now), last_seen: now, ..Queueing::default() }
+        let attendance = Attendance { last_seen: now, ..Attendance::default() };
+        Queueing { began: Some(now), attendance, ..Queueing::default() }
     }
 
     /// Notes that the thread runs. It must do so many times a second.
     pub fn note(&mut self) {
-        let before = std::mem::replace(&mut self.last_seen, clock::since_boot());
-        if self.last_seen > before + PAUSE_MIN {
+        let (before, now) = (self.attendance.last_seen, clock::since_boot());
+        self.attendance.note(now);
+        if now > before + PAUSE_MIN {
             self.first_stop.get_or_insert(before);
-            self.stopped_for += self.last_seen - before;
+            self.stopped_for += now - before;
         }
+    }
+
+    /// Whether the stops so far end a load. Shorter ones count beside a pause, as they do once it has its turn.
+    fn is_paused(&self) -> bool {
+        self.stopped_for > PAUSE_MAX || self.attendance.paused_from.is_some()
+    }
+
+    /// The length of its pauses, or of its latest stops of any length if that is more.
+    fn lost(&self) -> Duration {
+        self.stopped_for.max(self.attendance.absences.iter().map(|&(_, length)| length).sum())
     }
 
     /// By a clock that started at `origin`.
@@ -61,7 +73,7 @@ impl Queueing {
 }
 
 /// When a client last ran, and when it was last away for too long.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Attendance {
     pub last_seen: Time,
     /// The sum of its absences of over [`ABSENCE_MIN`].
@@ -146,12 +158,11 @@ impl Client {
     pub fn hand_over(&mut self) -> Handover {
         let now = self.connection.hand_over(self.connection.now());
         // The client has seen such a stop too, but perhaps as part of an absence that began before the call.
-        let stopped_for = self.connection.queueing.stopped_for;
-        if stopped_for > PAUSE_MAX {
+        if self.connection.queueing.is_paused() {
             return Handover { at: Time::ZERO, ..now };
         }
         if let Some(first_stop) = self.connection.stop_in_queue() {
-            self.connection.attendance.count_from_now(first_stop, stopped_for);
+            self.connection.attendance.count_from_now(first_stop, self.connection.queueing.lost());
         }
         now
     }
