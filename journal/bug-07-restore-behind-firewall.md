@@ -54,7 +54,7 @@ It still did so 20 s after the link had been mended, since a healthy cluster nev
 
 **Fix.** No read or update succeeds without all the witnesses, so one of them that stops is enough. Witnesses that are all paused, or cut off from the store too, hear from nobody. To stop those would take a lease from the store, and a cluster is promised to serve without that.
 
-- So if no witness answers or is known to have ended, even a forced restore is refused, until the operator states with `--confirm-ended` that they have ended. A salvage has the same rule. The C and Python libraries have no such option, so there it takes the command.
+- So if no witness answers or is known to have ended, even a forced restore is refused, until the operator states with `--confirm-ended` that they have ended. A salvage has the same rule. The C and Python libraries have had that option since [bug 115](bug-115-clone-passes-for-a-successor.md).
 - In case that statement is wrong, each witness has a *lookout* (`crates/node/src/lookout.rs`), which reads the store once a second. If the cluster has been given up, it has the node read the store too, and the node then drops everything.
   The lookout has its own thread and connection, and is outside the state machine, so it cannot hold up a swap as polling once did (bug 41).
 
@@ -73,13 +73,15 @@ Found by a tester. Nodes on a second machine had the same etcd and secret, and t
 
 **Tests.** `twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run` and `nodes_at_the_members_addresses_on_another_machine_or_boot_take_the_operators_word`, in `firewalls.rs`. The first is the script from `checks/known`, with the members paused as well.
 
-**Cost.** After a power cut, or when containers had been made anew, every restore took `--confirm-ended`, until [the next fix](#a-plain-restore-after-a-power-cut). A local cluster is not affected. No format changed.
+**Cost.** After a power cut, or when containers had been made anew, every restore takes `--confirm-ended`. [The next fix](#a-plain-restore-after-a-power-cut) spared that for a while. A local cluster is not affected. No format changed.
 
 **Not taken.** A roll call that the witnesses' lookouts answer would have spared the operator that word. But a cluster that is paused, or cut off from the store, would not have answered, and would have been lost.
 
-**Assumed.** That two running kernels do not have both the same boot id and the same address, as copies of one running virtual machine can. A member keeps 32 bits of its boot id.
+**Assumed.** That two running kernels do not have both the same boot id and the same address, as copies of one running virtual machine can. A member keeps 32 bits of its boot id. [Bug 115](bug-115-clone-passes-for-a-successor.md) has narrowed that.
 
 ## A plain restore after a power cut
+
+**This fix has been undone**, with its code and its first test, since a clone of a disk could lose data through it ([bug 115](bug-115-clone-passes-for-a-successor.md)). What follows is the account of the time.
 
 The fix for twins caused this, and a review of its cost found it. The most ordinary recovery, with the nodes started again at their addresses with the same `--data`, was refused without `--confirm-ended`.
 The C and Python libraries have no such option, and so could not do it at all.

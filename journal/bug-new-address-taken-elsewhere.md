@@ -21,4 +21,4 @@ That includes two machines that were rebooted, and two containers that were made
 
 **What was not taken.** The machine's name would have spared the operator after a reboot. But a replacement is often given the name together with the address, and then looks just like a machine that was rebooted.
 
-**What is left.** A copy of a running machine, with its memory, name and address, still passes for that machine. A restore has a rule of its own for successors, which is [bug 7](bug-07-restore-behind-firewall.md).
+**What is left.** A copy of a running machine, with its memory, name and address, still passes for that machine. That is [bug 115](bug-115-clone-passes-for-a-successor.md).

@@ -101,6 +101,9 @@ typedef struct FarlineRestore {
   size_t nodes;
   // Give up what the cluster holds, even if it is serving or could still recover.
   bool force;
+  // State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
+  // after their machines have been restarted, and with `force` if they hold every replica of shard 0.
+  bool confirm_ended;
 } FarlineRestore;
 
 // One record of one table.

@@ -25,6 +25,9 @@ pub struct FarlineRestore {
     pub nodes: usize,
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
+    /// State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
+    /// after their machines have been restarted, and with `force` if they hold every replica of shard 0.
+    pub confirm_ended: bool,
 }
 
 fn report<T: serde::Serialize>(
@@ -111,7 +114,8 @@ pub unsafe extern "C" fn farline_restore(
     json: Option<&mut MaybeUninit<*mut c_char>>,
 ) -> FarlineError {
     report(json, || {
-        let &FarlineRestore { checkpoint, from, from_count, nodes, force } = given("restore", restore)?;
+        let &FarlineRestore { checkpoint, from, from_count, nodes, force, confirm_ended } =
+            given("restore", restore)?;
         // SAFETY: by the header's rules each pointer passed to this is text.
         let text = |name, start| unsafe { text(name, start) };
         // SAFETY: by the header's rules it is an array of that length.
@@ -124,7 +128,7 @@ pub unsafe extern "C" fn farline_restore(
             from: from.iter().map(|&path| text("from[]", path).map(Into::into)).collect::<Result<_>>()?,
             nodes: (nodes > 0).then_some(nodes),
             force,
-            confirm_ended: false,
+            confirm_ended,
         };
         farline_admin::restore(text("cluster", cluster)?, &restore, observer(observe, context))
     })

@@ -188,6 +188,8 @@ def test_a_checkpoint_is_restored(cluster, client, graph):
     client.update(farline.Update().set(EVERY_ID, graph.field("label"), 0))
     with pytest.raises(farline.FailedError, match="forced"):
         farline.restore(cluster)
+    with pytest.raises(farline.FailedError, match="forced"):
+        farline.restore(cluster, confirm_ended=True)
     assert farline.restore(cluster, force=True)["checkpoint"] == checkpoint["name"]
     assert np.array_equal(client.export(client.open_table(graph.name)), before)
 

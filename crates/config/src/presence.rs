@@ -8,10 +8,15 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::{self, UnixDatagram};
+use std::path::Path;
 
 use crate::ClusterName;
+
+/// Machines that were started from one snapshot have the same boot id. So the first node on each leaves a random mark, in
+/// the first of these places that takes it. If that is removed, later nodes only fail to show that earlier ones have ended.
+const MARKS: [&str; 2] = ["/dev/shm/.farline-mark", "/tmp/.farline-mark"];
 
 /// Shows that a node runs, for as long as it is kept.
 #[derive(Debug)]
@@ -36,21 +41,21 @@ impl Presence {
         knock(node).is_ok()
     }
 
-    /// Stands for this network namespace in this boot, or is 0. A namespace's number is reused only after all its
-    /// processes have ended.
+    /// Stands for this network namespace in this boot of this machine, or is 0. A namespace's number is reused only
+    /// after all its processes have ended.
     pub fn network() -> u64 {
         let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
-        let (Ok(boot), Ok(namespace)) = (boot, std::fs::metadata("/proc/thread-self/ns/net")) else {
-            return 0;
-        };
-        u64::from(crc32fast::hash(&boot)) << 32 | u64::from(namespace.ino() as u32)
+        let mark = MARKS.into_iter().find_map(|path| mark(Path::new(path)));
+        let namespace = std::fs::metadata("/proc/thread-self/ns/net");
+        let (Ok(boot), Some(mark), Ok(namespace)) = (boot, mark, namespace) else { return 0 };
+        u64::from(crc32fast::hash(&[boot, mark].concat())) << 32 | u64::from(namespace.ino() as u32)
     }
 }
 
 impl ClusterName {
     /// Whether the node with this id, address and [`Presence::network`] ran on this machine, and no longer does.
     pub fn has_ended_here(&self, node: u64, address: SocketAddr, network: u64) -> bool {
-        // Machines that were started from one snapshot have the same boot id, so the address must agree too.
+        // A copy of a machine that has run a node has the same network, so the address must agree too.
         let ran_here = network != 0 && network == Presence::network() && self.is_this_machine(address);
         ran_here && knock(node).is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
     }
@@ -65,6 +70,12 @@ impl ClusterName {
         };
         matches!(self, Self::Etcd { endpoints, .. } if endpoints.iter().all(is_loopback))
     }
+}
+
+/// It is a link that leads nowhere, since that is made in one step, by one process only, and every user can read it.
+fn mark(path: &Path) -> Option<Vec<u8>> {
+    _ = symlink(format!("{:016x}", getrandom::u64().ok()?), path);
+    Some(path.read_link().ok()?.into_os_string().into_encoded_bytes())
 }
 
 fn knock(node: u64) -> io::Result<()> {

@@ -133,13 +133,11 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
-    let predecessors = checkpoint_store.pass_to(me.id);
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     endpoint.take_ferries_at(&agent);
     let host = Host {
         agent,
         id: me.id,
-        predecessors,
         machine: me.machine.clone(),
         introduced: None,
         called_back: Vec::new(),
@@ -169,7 +167,6 @@ fn own_neighbours(map: &Map, machine: &str, is_held_up: bool) -> Neighbours {
 
 struct Host {
     id: NodeId,
-    predecessors: Vec<NodeId>,
     machine: String,
     /// The map whose members the agent has been told of, and whether the node was held up then.
     introduced: Option<(Epoch, bool)>,
@@ -280,7 +277,6 @@ impl Host {
         let agent = self.agent.counters();
         Report {
             node: self.id,
-            predecessors: self.predecessors.clone(),
             cpu_seconds: machine::cpu_seconds_used(),
             wire_bytes: agent.wire_bytes,
             untouched_bytes: self.prefaulter.untouched_bytes(),

@@ -6,7 +6,6 @@ mod checkpoint_store;
 mod config_client;
 mod fail_stop;
 mod host;
-mod lineage;
 mod log_queue;
 mod lookout;
 mod metrics;

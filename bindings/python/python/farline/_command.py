@@ -33,13 +33,15 @@ def restore(
     directories: list[str | os.PathLike[str]] | None = None,
     nodes: int | None = None,
     force: bool = False,
+    confirm_ended: bool = False,
 ) -> Restored:
     """Runs `farline restore`, whose `--from` is `directories`. Tables must be opened again afterwards."""
     command = [str(PROGRAM), "restore", "--json", f"--cluster={cluster_name(cluster)}"]
     options = [("checkpoint", checkpoint), ("nodes", nodes), *(("from", path) for path in directories or ())]
     command += [f"--{name}={value}" for name, value in options if value is not None]
+    command += ["--force"] * force + ["--confirm-ended"] * confirm_ended
     try:
-        ended = subprocess.run(command + ["--force"] * force, capture_output=True, text=True)
+        ended = subprocess.run(command, capture_output=True, text=True)
     except KeyboardInterrupt as interruption:
         raise interruption from PartialError("the restore may have begun, and can be run again")
     if ended.returncode != 0:

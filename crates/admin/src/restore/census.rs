@@ -11,7 +11,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result, Route};
 use farline_config::ClusterName;
 use farline_protocol::map::{COPIES, Map, Member};
-use farline_protocol::model::ids::{Epoch, MemberIndex, NodeId};
+use farline_protocol::model::ids::{Epoch, MemberIndex};
 use farline_protocol::timing::{POLL_INTERVAL, PROBE_INTERVAL, PROMISED_FAILOVER, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Probe, Report, Request, Response, Status};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,8 +45,6 @@ pub enum Finding {
 struct Count {
     statuses: BTreeMap<SocketAddr, Status>,
     refused: BTreeSet<SocketAddr>,
-    /// For each new node at a member's address, those that had its data directory before.
-    predecessors: BTreeMap<NodeId, Vec<NodeId>>,
     /// See [`Restore::confirm_ended`].
     confirm_ended: bool,
 }
@@ -210,14 +208,7 @@ impl Count {
                 _ => {}
             }
         }
-        let mut count = Count { statuses, refused, predecessors: BTreeMap::new(), confirm_ended };
-        let succeeded = map.members.iter().filter(|member| count.answers_as(member) == Some(false));
-        for response in client.ask_each(succeeded.map(|member| (member.address, Request::Report))) {
-            if let Ok(Response::Reported(report)) = response {
-                count.predecessors.insert(report.node, report.predecessors);
-            }
-        }
-        Ok(count)
+        Ok(Count { statuses, refused, confirm_ended })
     }
 
     /// Whether it is the member that answers at its address, if anybody does.
@@ -239,9 +230,7 @@ impl Count {
     /// Whether it answers itself, or its successor does.
     fn is_in_place(&self, member: &Member) -> bool {
         self.statuses.get(&member.address).is_some_and(|it| {
-            let predecessors = self.predecessors.get(&it.member.id).map_or(&[][..], Vec::as_slice);
-            it.member.id == member.id
-                || endings::has_taken_the_place(&it.member, predecessors, member, self.confirm_ended)
+            it.member.id == member.id || endings::has_taken_the_place(&it.member, member, self.confirm_ended)
         })
     }
 

@@ -1,25 +1,17 @@
 //! What shows that a member's process has ended.
 //!
-//! Over the network only a successor does, and only if it runs where the member did, or has its data directory. Otherwise
-//! only a command on the member's own machine can tell.
+//! Over the network only a successor does, and only if it runs where the member did. Otherwise only a command on the
+//! member's own machine can tell.
 
 use farline_config::{ClusterName, Presence};
 use farline_protocol::map::Member;
-use farline_protocol::model::ids::NodeId;
 
-/// Whether `other`, which answers at the address of `member`, has the very port or data directory that that one had.
+/// Whether `other`, which answers at the address of `member`, has the very port that that one had.
 ///
-/// Two machines may have the same address and the same name. So a process on another machine, or on the same one after a
-/// reboot, shows nothing unless the member is among its `predecessors`, or the operator `has_confirmed` the end.
-pub fn has_taken_the_place(
-    other: &Member,
-    predecessors: &[NodeId],
-    member: &Member,
-    has_confirmed: bool,
-) -> bool {
-    let runs_where_it_ran = member.network != 0 && other.network == member.network;
-    (runs_where_it_ran || predecessors.contains(&member.id) || has_confirmed)
-        && !Presence::is_shown(member.id.0)
+/// Two machines may have the same address, the same name, and disks that are alike in every byte. So a process on another
+/// machine, or on the same one after a reboot, shows nothing unless the operator `has_confirmed` the end.
+pub fn has_taken_the_place(other: &Member, member: &Member, has_confirmed: bool) -> bool {
+    (other.succeeds(member) || has_confirmed) && !Presence::is_shown(member.id.0)
 }
 
 pub fn is_proven(cluster: &ClusterName, member: &Member) -> bool {

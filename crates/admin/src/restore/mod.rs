@@ -42,9 +42,9 @@ pub struct Restore {
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
     /// States that the members which are out of reach have ended. A forced restore needs that if they hold every replica
-    /// of shard 0. A plain one needs it if their machines or containers have been restarted and the new nodes there lack
-    /// their data directories, since those look like nodes of other machines with the same addresses. Should it be untrue,
-    /// the old records are lost, and clients beside them may go on with those for a while.
+    /// of shard 0. A plain one needs it if their machines or containers have been restarted, since the new nodes there look
+    /// like those of other machines with the same addresses. Should it be untrue, the old records are lost, and clients beside
+    /// them may go on with those for a while.
     pub confirm_ended: bool,
 }
 
@@ -180,9 +180,9 @@ fn serving_cluster(
             let lacks_only_a_word = !restore.confirm_ended && holders.iter().all(|it| succeeded.contains(it));
             if has_survivors && !restore.force && lacks_only_a_word {
                 return Err(Error::Invalid(format!(
-                    "the nodes {holders:?} may still hold records: new ones answer at their addresses, but cannot \
-                     show that they have their data directories, and another machine could have those addresses too; \
-                     make sure that the old ones have ended, and say so (--confirm-ended)"
+                    "the nodes {holders:?} may still hold records: new ones answer at their addresses, as after a \
+                     reboot, but another machine could have those addresses too; make sure that the old ones have \
+                     ended, and say so (--confirm-ended)"
                 )));
             }
             if has_survivors && !restore.force {

@@ -2,6 +2,7 @@
 //!
 //! In place of the firewall, the configuration store names addresses at which nothing listens.
 
+use std::net::Ipv4Addr;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -169,20 +170,23 @@ fn twins_do_not_pass_for_the_successors_of_members_that_are_seen_to_run() {
     assert_eq!(map(&scene.name), before);
 }
 
+/// A clone of a disk is alike in every byte, so the members' own directories stand for clones. That is also all that is
+/// left after a power cut.
 #[test]
-fn nodes_that_have_the_members_data_directories_show_their_end_after_a_reboot() {
+fn nodes_on_clones_of_the_members_disks_do_not_show_their_end() {
     let etcd = EtcdServer::start();
     let mut scene = Scene::in_etcd(&etcd);
     scene.end_members_elsewhere();
-    // The power fails a second time before anybody has restored.
-    let disks = ["old-0", "old-1", "old-2"].map(|name| scene.sandbox.path(name));
-    let record_bytes = |disk| rustix::fs::getxattr(disk, "user.farline.nodes", &mut [0u8; 64]).unwrap();
-    let before = disks.each_ref().map(|disk| (disk, record_bytes(disk)));
     scene.start_at_members_addresses("");
-    wait_until("they have recorded themselves", || before.iter().all(|it| record_bytes(it.0) > it.1));
+    let before = map(&scene.name);
+    fail(&mut scene.farline("restore"), "--confirm-ended");
+    fail(&mut scene.farline("restore --force"), "--confirm-ended");
+    assert_eq!(map(&scene.name), before);
+
+    // The power fails a second time before anybody has restored.
     scene.end_nodes();
     scene.start_at_members_addresses("");
-    succeed(&mut scene.farline("restore"));
+    succeed(&mut scene.farline("restore --confirm-ended"));
     assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
 }
 
@@ -241,29 +245,56 @@ fn a_cluster_that_a_forced_restore_cannot_reach_is_spared_or_else_stops_serving(
     assert_eq!(succeed(&mut scene.farline("get t 0")).trim(), "0: x=0");
 }
 
+/// Starts a node that founds a cluster by itself, by way of `launcher`, and returns how it describes itself.
+fn found_cluster(launcher: &[&str], place: &str) -> (Scene, Member) {
+    let sandbox = Sandbox::new();
+    std::fs::create_dir(sandbox.path("lab")).unwrap();
+    let name = sandbox.path("lab").to_str().unwrap().to_owned();
+    let mut scene = Scene { name, sandbox, members: Vec::new(), nodes: Vec::new() };
+    succeed(&mut scene.farline("secret"));
+    let node = scene.farline(&format!("node --nodes 1 --agent-threads 1 --memory 64MiB {place}"));
+    let mut launch = Command::new("env");
+    launch.args(launcher).arg(node.get_program()).args(node.get_args()).current_dir(scene.sandbox.path(""));
+    for (name, value) in node.get_envs() {
+        match value {
+            Some(value) => launch.env(name, value),
+            None => launch.env_remove(name),
+        };
+    }
+    scene.nodes.push(launch.stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let mut store = scene.name.parse::<ClusterName>().unwrap().config_store();
+    let mut member = None;
+    wait_until("the node has opened a map", || {
+        let stored = store.read().unwrap().map(|(_, bytes)| Configuration::from_stored(&bytes).unwrap());
+        member = stored.and_then(|it| Some(it.map()?.members[0].clone()));
+        member.is_some()
+    });
+    (scene, member.unwrap())
+}
+
 /// The second node listens on another port, as if the first one's address were forwarded to it.
 #[test]
 fn a_node_that_advertises_the_address_of_one_that_runs_beside_it_is_not_its_successor() {
-    let found_cluster = |place: &str| {
-        let sandbox = Sandbox::new();
-        std::fs::create_dir(sandbox.path("lab")).unwrap();
-        let name = sandbox.path("lab").to_str().unwrap().to_owned();
-        let mut scene = Scene { name, sandbox, members: Vec::new(), nodes: Vec::new() };
-        succeed(&mut scene.farline("secret"));
-        let mut node = scene.farline(&format!("node --nodes 1 --agent-threads 1 --memory 64MiB {place}"));
-        scene.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
-        let mut store = scene.name.parse::<ClusterName>().unwrap().config_store();
-        let mut member = None;
-        wait_until("the node has opened a map", || {
-            let stored = store.read().unwrap().map(|(_, bytes)| Configuration::from_stored(&bytes).unwrap());
-            member = stored.and_then(|it| Some(it.map()?.members[0].clone()));
-            member.is_some()
-        });
-        (scene, member.unwrap())
-    };
-    let (mut scene, first) = found_cluster("--listen 127.0.0.1:0");
+    let (mut scene, first) = found_cluster(&[], "--listen 127.0.0.1:0");
     let forwarded = format!("--listen 127.0.0.1:0 --advertise {}", first.address);
-    assert!(!found_cluster(&forwarded).1.succeeds(&first));
+    assert!(!found_cluster(&[], &forwarded).1.succeeds(&first));
     scene.end_nodes();
-    assert!(found_cluster(&forwarded).1.succeeds(&first));
+    assert!(found_cluster(&[], &forwarded).1.succeeds(&first));
+}
+
+/// Such a machine has the same boot id, network namespace and name, but none of the files that were made since.
+#[test]
+fn nor_is_one_on_another_machine_that_was_started_from_the_same_snapshot() {
+    let script = "mount -t tmpfs none /dev/shm && exec \"$@\"";
+    let elsewhere = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"];
+    let can_mount = Command::new("env").args(elsewhere).arg("true").status().is_ok_and(|it| it.success());
+    if !can_mount || std::env::temp_dir().starts_with("/dev/shm") {
+        return eprintln!("skipped, since it needs to hide /dev/shm in a mount namespace");
+    }
+    // No other test claims this address, even in another run.
+    let address = Ipv4Addr::from_bits(127 << 24 | 1 << 23 | std::process::id());
+    let place = &format!("--listen 127.0.0.1:0 --advertise {address}:7400");
+    let first = found_cluster(&[], place).1;
+    assert!(!found_cluster(&elsewhere, place).1.succeeds(&first));
+    assert!(found_cluster(&[], place).1.succeeds(&first));
 }

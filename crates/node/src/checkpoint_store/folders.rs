@@ -9,8 +9,8 @@
 //! name of a checkpoint that was restored on the way to this one.
 
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
+use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
-use crate::{lineage, predecessor};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
@@ -53,11 +53,6 @@ impl DataDirectory {
             anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle) })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
-    }
-
-    /// Records that `node` has this directory now, and returns those that had it before.
-    pub fn pass_to(&self, node: NodeId) -> Vec<NodeId> {
-        self.lock().try_clone().map(|handle| lineage::succeed(handle, node)).unwrap_or_default()
     }
 
     fn lock(&self) -> MutexGuard<'_, File> {

@@ -12,7 +12,7 @@ pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
-use farline_protocol::model::ids::{JobId, NodeId};
+use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, StateId, UNKNOWN_JOB};
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
@@ -76,11 +76,6 @@ impl CheckpointStore {
     pub fn new(cluster: Whereabouts, data: Option<&Path>) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None })
-    }
-
-    /// Records that `node` has the data directory now, and returns those that had it before, and so have ended.
-    pub fn pass_to(&self, node: NodeId) -> Vec<NodeId> {
-        self.data.as_ref().map(|data| data.pass_to(node)).unwrap_or_default()
     }
 
     pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {

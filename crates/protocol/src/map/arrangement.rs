@@ -35,7 +35,7 @@ impl Member {
     /// it has the claim on that address, in the same boot of the same machine. An address can be given to another
     /// machine while `former` runs on, and keeps the links that it has.
     pub fn succeeds(&self, former: &Member) -> bool {
-        // Machines that were started from one snapshot have the same network, but share no loopback address.
+        // A copy of a machine that has run a node has the same network, but the two share no loopback address.
         let is_same_machine = self.machine == former.machine || former.address.ip().is_loopback();
         is_same_machine && self.network == former.network && self.network != 0
     }

@@ -481,8 +481,6 @@ impl ClientMetadata {
 pub struct Report {
     /// Who it is, since a new process may answer at a member's address.
     pub node: NodeId,
-    /// The last nodes that had its data directory. They have ended, since it holds the lock on that.
-    pub predecessors: Vec<NodeId>,
     /// The processor time that all its threads have used.
     pub cpu_seconds: f64,
     /// The bytes that its agent has received and sent.
