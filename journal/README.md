@@ -169,6 +169,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 108, still open: a client waits for 7.5 s if most nodes that it knows were left behind](bug-108-most-nodes-left-behind.md)
 - [Bug 111, still open: one stalled connection sets a healthy member aside](bug-111-stalled-connection-of-a-witness.md)
 - [Bug 115, partly open: a node on a clone passed for the successor of one that still ran](bug-115-clone-passes-for-a-successor.md)
+- [Bug 116: a salvage said that the cluster was serving, while most updates waited](bug-116-salvage-says-serving.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
 - [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result};
 use farline::Client;
+use farline::rpc::Rpc;
 use farline_admin::{Admin, Fate, Shortfall, Status, StrandedShard};
 use farline_workers::println;
 use serde::Serialize;
@@ -43,8 +44,10 @@ impl Arguments {
 struct Salvaged {
     /// By table.
     lost_records: BTreeMap<String, u64>,
-    /// Whether three machines are left for every shard.
+    /// Whether every shard has three machines with room for its updates.
     takes_updates: bool,
+    #[serde(skip)]
+    why_updates_wait: Option<String>,
 }
 
 pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result<()> {
@@ -57,11 +60,10 @@ pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result
     let salvaged = count_losses(&cluster)
         .map_err(farline::Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;
-    reporting.print(&salvaged, |Salvaged { lost_records, takes_updates }| {
-        if *takes_updates {
-            println!("the cluster is serving again");
-        } else {
-            println!("the cluster is serving reads again; updates wait until you add nodes");
+    reporting.print(&salvaged, |Salvaged { lost_records, why_updates_wait, .. }| {
+        match why_updates_wait {
+            None => println!("the cluster is serving again"),
+            Some(reason) => println!("the cluster is serving reads again, but not all updates: {reason}"),
         }
         print_losses(lost_records);
     })
@@ -69,11 +71,13 @@ pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result
 
 fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
     let mut client = Client::connect(cluster)?;
-    let Status { nodes, mut lost_records, .. } = client.status()?;
+    let Status { mut lost_records, .. } = client.status()?;
     for table in client.tables()? {
         lost_records.entry(table.name().to_owned()).or_insert(0);
     }
-    Ok(Salvaged { lost_records, takes_updates: nodes.iter().any(|node| node.activity.takes_updates) })
+    // This is the map under which the tables were just listed. A single node may still have the one before.
+    let why_updates_wait = client.description().why_updates_wait();
+    Ok(Salvaged { lost_records, takes_updates: why_updates_wait.is_none(), why_updates_wait })
 }
 
 pub fn print_losses(lost_records: &BTreeMap<String, u64>) {

@@ -10,13 +10,14 @@ use farline_admin::local::{LocalCluster, Plan};
 use farline_admin::{Admin, Fate};
 use farline_protocol::map::{Base, Cause, Map, Member, Position};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
+use farline_protocol::model::table::Shape;
 use farline_protocol::wire::layout;
 use rustix::process::Signal;
 
 use crate::common::wire::Wire;
 use crate::common::{PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
-use crate::rig::{farline, kill, pids, share_processors, stop_every_replica, wait_until_whole};
+use crate::rig::{cause, farline, kill, pids, share_processors, stop_every_replica, wait_until_whole};
 use crate::tally::{LARGE, Tally, patient_client, patient_options};
 use crate::throttle::{Throttle, cluster_behind};
 
@@ -39,14 +40,17 @@ impl Tally {
         assert_eq!(text.lines().map(without_rest).collect::<Vec<_>>(), expected);
     }
 
+    fn shape(&self, cluster: &LocalCluster, member: &Member) -> Shape {
+        Wire::to(&cluster.name().parse().unwrap()).shape(member.address, self.table.name())
+    }
+
     /// The records whose shards have no complete replica but on `gone`.
     fn stranded(&self, cluster: &LocalCluster, map: &Map, gone: &[Member]) -> BTreeSet<u64> {
         let is_left = |member: MemberIndex| !gone.contains(&map.members[member.index()]);
         let shards: BTreeSet<_> =
             map.shard_ids().filter(|&shard| !map.complete_replicas(shard).any(is_left)).collect();
         let living = map.active().find(|&member| is_left(member)).unwrap();
-        let shape =
-            Wire::to(&cluster.name().parse().unwrap()).shape(map.members[living.index()].address, "tally");
+        let shape = self.shape(cluster, &map.members[living.index()]);
         (0..shape.record_count).filter(|&id| shards.contains(&shape.place(id).shard())).collect()
     }
 }
@@ -236,6 +240,49 @@ fn a_new_node_stands_in_if_no_member_has_room_for_the_rescued_records() {
     assert!(after.indexes().all(|member| after.shards_of(member).count() <= SHARDS_EACH), "{after:?}");
     let lost = tally.check(&mut client);
     assert!((0..UPDATES).flat_map(|number| tally.pair(number)).all(|id| !lost.contains(&id)));
+}
+
+/// Six nodes are full, and so is the log of one that has become a spare. Two more crashes leave it one of three.
+#[test]
+fn a_salvage_does_not_say_that_updates_go_on_while_some_shards_have_no_room_for_them() {
+    // Each has 64, of 128 shards of 256 KiB.
+    let (memory_bytes, log_bytes) = (Some(64 * (256 << 10)), Some(1 << 20));
+    let plan = Plan { nodes: 6, memory_bytes, log_bytes, ..Plan::default() };
+    let (_turn, cluster) = (share_processors(), cluster_with(plan));
+    let mut client = patient_client(&cluster);
+    let tally = Tally::create(&mut client, LARGE / 4);
+    let first = wait_until_whole(cluster.name(), 6);
+    let shard = first.placement(ShardId(0));
+    let dead = Vec::from_iter(shard.holders.iter().map(|member| first.members[member.index()].clone()));
+    let (stranded, shape) =
+        (tally.stranded(&cluster, &first, &dead), tally.shape(&cluster, &first.members[0]));
+    kill(&[dead[0].pid]);
+    let mut second = first;
+    wait_until("it is lost", || {
+        second = map(cluster.name());
+        cause(&second, dead[0].pid) == Some(Cause::Lost) && second.active().count() == 5
+    });
+
+    // Nothing is changed that the salvage would need room to rescue.
+    let fills_a_survivor = |id: &u64| {
+        let spares = second.placement(shape.place(*id).shard()).spares();
+        spares.iter().any(|spare| !dead.contains(&second.members[spare.index()])) && !stranded.contains(id)
+    };
+    for id in (0..shape.record_count).filter(fills_a_survivor) {
+        let mut update = Update::new();
+        update.add(id, tally.total, 1);
+        client.submit_update(id, update).unwrap();
+    }
+    wait_until("some shards are closed", || {
+        client.poll(Duration::from_millis(50));
+        while client.next_completion().is_some() {}
+        map(cluster.name()).has_closed_shards()
+    });
+    kill(&[dead[1].pid, dead[2].pid]);
+
+    let report = give_up(&cluster, &dead, &["--confirm-ended"]);
+    assert!(map(cluster.name()).has_closed_shards());
+    assert_eq!(report["takes_updates"], false);
 }
 
 #[test]

@@ -449,6 +449,12 @@ pub struct ClientMetadata {
 }
 
 impl ClientMetadata {
+    /// Why all updates wait under its map, or those of some shards, if they do.
+    pub fn why_updates_wait(&self) -> Option<String> {
+        let closed = || self.map.has_closed_shards().then(|| SHARDS_ARE_CLOSED.into());
+        if self.map.takes_updates() { closed() } else { Some(why_no_updates(&self.map)) }
+    }
+
     pub(crate) fn new(map: &Arc<Map>, metadata: &Metadata) -> ClientMetadata {
         let tables = metadata.tables.values().cloned().collect();
         let (version, rescued) = ((map.epoch, metadata.table_changes), metadata.rescued.clone());
