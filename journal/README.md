@@ -166,7 +166,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 93: a pause that a hypervisor hides from the writer's clock](bug-93-hidden-pause.md)
 - [Bug 94: a short pause during a failover ends updates as `Paused`](bug-94-short-pause-in-a-failover.md)
 - [Bug 107, still open: after a reboot of the last active machines, updates wait for an operator](bug-107-reboot-of-the-last-active.md)
-- [Bug 108, still open: a client waits for 7.5 s if most nodes that it knows were left behind](bug-108-most-nodes-left-behind.md)
+- [Bug 108: a client waited for 7.5 s if most nodes that it knows were left behind](bug-108-most-nodes-left-behind.md)
 - [Bug 111, still open: one stalled connection sets a healthy member aside](bug-111-stalled-connection-of-a-witness.md)
 - [Bug 115, partly open: a node on a clone passed for the successor of one that still ran](bug-115-clone-passes-for-a-successor.md)
 - [Bug 116: a salvage said that the cluster was serving, while most updates waited](bug-116-salvage-says-serving.md)

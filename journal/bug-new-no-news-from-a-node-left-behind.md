@@ -11,7 +11,7 @@ While some node answers, an address that the store confirms keeps its record of 
 
 **Test.** `a_client_asks_the_store_though_a_node_that_was_left_behind_tells_it_that_nothing_has_changed` in `protocol/tests/stories/cluster/takeovers.rs`.
 
-**Cost.** A client that is kept waiting while some members do not answer now reads the store now and then: every 1.5 s, divided by the share of those members. The same time passes before it finds a cluster that has moved, which can be over 5 s ([bug 108](bug-108-most-nodes-left-behind.md)).
+**Cost.** A client that is kept waiting while some members do not answer now reads the store now and then: every 1.5 s, divided by the share of those members. The same time passed before it found a cluster that had moved, which could be over 5 s ([bug 108](bug-108-most-nodes-left-behind.md)).
 
 **What was not taken.** To count every such answer as vain would be simpler. But then every client of an overloaded cluster would read the whole map from etcd every 1.5 s.
 

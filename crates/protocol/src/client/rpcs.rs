@@ -13,12 +13,14 @@ use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retr
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// After asking for the view so long in vain, a client needs to be told again where the nodes are.
 const ASKING_IN_VAIN_MAX: Duration = Duration::from_millis(1500);
+/// So it does after asking for this long, however many nodes have no news, if one that might have some does not say.
+const ASKING_MAX: Duration = Duration::from_secs(3);
 /// Every node that is asked by a client with no view sends it the whole map, so it waits for so many at most.
 const FIRST_DESCRIBES_MAX: usize = 8;
 /// While so many wait for a pin, later ones gather.
@@ -93,6 +95,10 @@ pub struct Rpcs {
     last_pause: Duration,
     /// For how long it has asked for the view since any node last answered.
     heard_nobody: Duration,
+    /// When it began to ask for the view, since it was last told the addresses or took a break.
+    untold_since: Option<Time>,
+    /// Those that would know of a later map, and when each was first asked in vain since then.
+    awaited: BTreeMap<usize, Time>,
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     pub first_contact: FirstContact,
@@ -162,6 +168,7 @@ impl Rpcs {
 
     fn set_addresses(&mut self, addresses: Vec<SocketAddr>, stays: impl Fn(usize) -> bool) {
         self.asked_in_vain = Duration::ZERO;
+        self.untold_since = None;
         if !addresses.is_empty() {
             let is_kept = |index: usize| self.addresses.get(index) == addresses.get(index) && stays(index);
             self.silences.renumber(addresses.len(), is_kept);
@@ -262,6 +269,7 @@ impl Rpcs {
             // A node that the others have left behind has no news either. So an answer makes up for no other's silence.
             if label.purpose == purpose::DESCRIBE {
                 self.asked_in_vain = self.asked_in_vain.saturating_sub(self.last_pause);
+                self.awaited.remove(&label.part);
             }
             self.heard_nobody = Duration::ZERO;
             shared.obstacle = None;
@@ -373,6 +381,7 @@ impl Rpcs {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
             self.silences.forget_failures();
             self.asking_since = shared.now;
+            self.untold_since = None;
         }
         shared.is_view_stale = false;
         // A member that this client cannot reach is found only by going round them all, which must not take long.
@@ -386,6 +395,7 @@ impl Rpcs {
         let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
         let Some(index) = next.checked_rem(self.addresses.len()) else { return };
         self.last_asked = Some(index);
+        view.inspect(|view| self.await_news(shared.now, view, index));
         // A member must not be complained of for a reset or two, only because its turn comes round so seldom.
         let mut asked = std::mem::take(&mut self.broken);
         asked.retain(|&index| view.is_some_and(|view| may_complain_of(view, self.addresses[index])));
@@ -405,6 +415,21 @@ impl Rpcs {
         }
         if let Some(view) = view {
             self.complain(shared, view, outbox);
+        }
+    }
+
+    /// Notes that the node at `index` is being asked. A map that makes cuts is followed only once an active member has been
+    /// sealed, which then never again says that there is no news. Any member may take over from one that makes none.
+    fn await_news(&mut self, now: Time, view: &View, index: usize) {
+        if self.untold_since.is_none() {
+            self.awaited.clear();
+        }
+        let is_long = now >= *self.untold_since.get_or_insert(now) + ASKING_MAX;
+        if may_complain_of(view, self.addresses[index]) || !view.map().makes_cuts() {
+            self.awaited.entry(index).or_insert(now);
+        }
+        if is_long && self.awaited.values().any(|&since| now >= since + SILENCE_LIMIT) {
+            self.asked_in_vain = ASKING_IN_VAIN_MAX;
         }
     }
 

@@ -339,33 +339,36 @@ fn updates_go_on_with_no_operator_after_the_last_active_member_has_been_rebooted
     rig.add(table);
 }
 
-/// Four of the five nodes that the client knows are cut off from the rest, and tell it that there is no news.
+/// All but one of the nodes that the client knows are cut off from the rest at once, and tell it that there is no news.
+/// Only three have room for records, so the one that is left has them all.
 #[test]
-#[ignore = "bug 108 is open, so checks/known runs this and expects it to fail"]
 fn a_client_asks_the_store_in_time_though_most_nodes_that_it_knows_were_left_behind() {
-    let mut rig = Rig::new(3);
-    let table = rig.create(4);
-    [900, 901].into_iter().for_each(|node| rig.start(node));
-    rig.run(15_000);
-    rig.add(table);
-    let idle = change_client(&mut rig);
-    (4..=6).for_each(|node| rig.start(node));
-    let mut behind = Vec::new();
-    for nodes in [&[900, 901][..], &[1], &[2]] {
-        behind.extend(nodes);
+    for others in [2, 12] {
+        let mut rig = Rig::new(3);
+        let table = rig.create(4);
+        let mut behind = Vec::from_iter(900..900 + others);
+        behind.iter().for_each(|&node| rig.start_as(node, |it| it.memory_bytes = 0));
+        rig.run(15_000);
+        rig.add(table);
+        assert_eq!(rig.client.description().unwrap().map.members.len(), behind.len() + 3);
+        let idle = change_client(&mut rig);
+        behind.extend([1, 2]);
         rig.cut_off_from_store = behind.clone();
-        let behind = behind.clone();
         rig.hold(move |message| {
             let ends = [message.from, message.to];
             behind.contains(&ends[0]) != behind.contains(&ends[1]) && !ends.contains(&rig::CLIENT)
         });
+        (4..=6).for_each(|node| rig.start(node));
         rig.run(15_000);
-    }
-    rig.crash(3);
-    rig.run(15_000);
-    assert!(rig.map().takes_updates());
+        rig.crash(3);
+        rig.run(15_000);
+        assert!(rig.map().takes_updates());
 
-    return_to_client(&mut rig, idle);
-    rig.begin_adding(table, 0..4);
-    rig.run_until(FAILOVER_MS - 1000, |rig| rig.client.needs_introduction());
+        return_to_client(&mut rig, idle);
+        rig.begin_adding(table, 0..4);
+        rig.run_until(FAILOVER_MS - 1000, |rig| rig.client.needs_introduction());
+        rig.client.introduce(rig.configuration.addresses());
+        rig.await_commit();
+        rig.assert_reads(table, 2);
+    }
 }
