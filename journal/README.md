@@ -232,7 +232,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A client that missed several members had the first of them set aside](bug-new-first-complaint-names-one.md)
 - [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bug-98-no-connection-either-way.md)
 - [Bug 99: workers on the shared route waited for 6 to 9 s while a ferry linked the nodes](bug-99-shared-route-beside-a-ferry.md)
-- [Bug 100, still open: two machines that can open no connection still have healthy members set aside](bug-100-complaints-after-a-return.md)
+- [Bug 100: two machines that could open no connection still had healthy members set aside](bug-100-complaints-after-a-return.md)
 - [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bug-new-nodes-take-no-bridge.md)
 - [Short checkpoints and power cuts in turn left old checkpoints for good](bug-new-old-checkpoints-pile-up.md)
 - [Bug 125: after a forced restore, a checkpoint removed those of the data that was given up](bug-125-forced-restore-costs-a-checkpoint.md)

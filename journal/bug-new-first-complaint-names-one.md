@@ -12,6 +12,6 @@ So its first complaint names them all, and its own machine's node is the one to 
 
 **Test.** The story `a_client_beside_a_member_names_both_of_the_two_that_it_misses_at_once` in `complaints.rs`.
 
-**What stays.** That scenario still mostly fails. Once the faulty node has come back, its machine again names one member alone, which is [bug 100](bug-100-complaints-after-a-return.md).
+**What stayed.** That scenario still mostly failed. Once the faulty node had come back, its machine again named one member alone, which was [bug 100](bug-100-complaints-after-a-return.md).
 
 **Cost.** A complaint may come up to one round later, which is half a second, if a second member is silent. A client that misses two members and finds no bridge now waits, as the design says. Before, it was served at the cost of those two.

@@ -14,7 +14,7 @@ A monitor calls back whoever cannot call it, as before. That is needed where two
 **Tests.** `a_bridge_blames_an_agent_for_taking_no_new_links_only_while_another_takes_them` in `crates/transport/tests/transport/bridges.rs`, the story
 `two_machines_that_can_open_no_link_have_nobody_set_aside_and_are_called_back` in `complaints.rs`, and the audit's scenario.
 That also needed [a fix to the clients' complaints](bug-new-first-complaint-names-one.md). With both it had 5 maps, and no healthy member was set aside.
-But that was luck: for a tester it failed in four runs of five. What remains is [bug 100](bug-100-complaints-after-a-return.md), and the scenario is now expected to fail.
+But that was luck: for a tester it failed in four runs of five. What remained was [bug 100](bug-100-complaints-after-a-return.md).
 
 **Cost.** The protocol's version has gone up. A relay that knocks in vain makes four more calls a second. A shut member is found 0.3 s later for each control that goes to another such member first.
 

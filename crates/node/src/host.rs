@@ -17,7 +17,9 @@ use farline_protocol::model::limits::MEMBERS_MAX;
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Agent, AgentOptions, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker};
+use farline_transport::{
+    Agent, AgentOptions, Controls, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker,
+};
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -129,6 +131,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
+    let controls = Controls::new(secret.clone());
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
@@ -149,6 +152,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,
+        controls,
         rpcs: HashMap::new(),
         last_rpc: 0,
     };
@@ -175,6 +179,7 @@ struct Host {
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
+    controls: Controls,
     config_client: ConfigClient,
     lookout: Lookout,
     prefaulter: Prefaulter,
@@ -196,6 +201,7 @@ impl Host {
             }
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
             self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
+            self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             if self.lookout.calls(self.node.map()) {
                 self.node.read_config_store();

@@ -9,6 +9,7 @@ mod agent;
 mod call_backs;
 mod checksum;
 mod connection;
+mod controls;
 mod crawl_detector;
 mod denials;
 mod disorder;
@@ -30,6 +31,7 @@ mod trial;
 mod waker;
 
 pub use agent::{Agent, AgentCounters, AgentOptions, Rpc};
+pub use controls::Controls;
 pub use denials::Denials;
 pub use disorder::Disorder;
 pub use endpoint::{Endpoint, FORMER_RELAY_SILENCE_LIMIT, RELAY_RETRY_AFTER, RelayHealth};

@@ -117,6 +117,10 @@ impl Observed {
         self.status.as_ref().is_some_and(|status| status.is_starved)
     }
 
+    fn is_complained_of(&self, now: Time) -> bool {
+        self.complained_of_at.is_some_and(|moment| now < moment + PROBATION)
+    }
+
     pub fn has_lately_stalled(&self, now: Time) -> bool {
         self.stalled_at.is_some_and(|moment| now < moment + PROBATION)
     }
@@ -314,12 +318,27 @@ impl FailureDetector {
         }
     }
 
-    /// The members that this node or its clients cannot reach.
-    pub fn unreachable(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
-        let missed = Vec::from_iter(self.missed(now, me));
+    /// While its clients complain, the active members on other machines of which they do not.
+    pub fn controls(&self, shared: &Shared) -> Vec<SocketAddr> {
+        let is_complained_of = |observed: &Observed| observed.is_complained_of(shared.clock.now);
+        if !self.nodes.iter().any(is_complained_of) {
+            return Vec::new();
+        }
+        let active = self.map.active().map(|member| &self.nodes[member.index()]);
+        let others = active.filter(|it| it.member.machine != shared.me.machine && !is_complained_of(it));
+        others.map(|observed| observed.member.address).collect()
+    }
+
+    /// The members that this node or its clients cannot reach. If this machine can open no link, its clients only happen
+    /// to have links to the members that they do not miss. So it names those too, and is the one to step aside.
+    pub fn unreachable(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+        let (now, controls) = (shared.clock.now, self.controls(shared));
+        let missed = Vec::from_iter(self.missed(now, shared.me.id));
+        let opens_links = if controls.is_empty() { Some(false) } else { shared.opens_links };
         let is_unreachable = move |observed: &&Observed| {
             missed.contains(&observed.member.id)
-                || observed.complained_of_at.is_some_and(|it| now < it + PROBATION)
+                || (opens_links.is_some() && observed.is_complained_of(now))
+                || (opens_links == Some(false) && controls.contains(&observed.member.address))
         };
         self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
     }

@@ -68,6 +68,7 @@ impl Node {
                 held_versions: BTreeMap::new(),
                 prefaulting: false,
                 unanswering: Vec::new(),
+                opens_links: Some(true),
                 shut: Vec::new(),
                 cluster_in_use: None,
                 is_for_restore: false,
@@ -116,6 +117,17 @@ impl Node {
     /// The members that say so of this node. The host is to call them, since they cannot call it.
     pub fn shut_to(&self) -> &[SocketAddr] {
         self.reconfig.shut_to()
+    }
+
+    /// While its clients complain of some members, the others. The host is to find out whether it can call any of these.
+    pub fn controls(&self) -> Vec<SocketAddr> {
+        self.reconfig.controls(&self.shared)
+    }
+
+    /// Says whether the host can open a new link to any of the [`controls`](Self::controls). While it does not know, the
+    /// complaints are held back. A host that never says is taken to be able to.
+    pub fn set_opens_links(&mut self, opens_links: Option<bool>) {
+        self.shared.opens_links = opens_links;
     }
 
     /// The last cut that it has made or been sent.

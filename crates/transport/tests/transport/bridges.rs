@@ -2,7 +2,7 @@
 
 use crate::gate::{Gated, client, write_in_the_end};
 use crate::rig::{Node, REGION, eventually, happens_within, listener, secret};
-use farline_transport::{AgentOptions, Disorder, Endpoint};
+use farline_transport::{AgentOptions, Controls, Disorder, Endpoint};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -188,4 +188,19 @@ fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
     write_in_the_end(&mut direct, 1);
     relayed.endpoint.set_relay(Some(local.address));
     write_in_the_end(&mut relayed, 2);
+}
+
+#[test]
+fn controls_find_that_links_can_be_opened_for_as_long_as_any_member_takes_one() {
+    let (deaf, member) = (listener(), Gated::start(&secret()));
+    let (mut controls, members) = (Controls::new(secret()), [deaf.local_addr().unwrap(), member.address]);
+    assert_eq!(controls.opens_links(&members), None);
+    for opens_links in [true, false, true] {
+        member.gate.refuses_others.store(!opens_links, SeqCst);
+        eventually("it is found out", || {
+            std::thread::sleep(Duration::from_millis(5));
+            controls.opens_links(&members) == Some(opens_links)
+        });
+    }
+    assert_eq!([&[][..], &members].map(|members| controls.opens_links(members)), [None, None]);
 }

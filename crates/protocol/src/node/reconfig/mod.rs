@@ -114,6 +114,10 @@ impl Reconfiguration {
         self.detector.as_ref().map_or(&[], |detector| &detector.shut_to)
     }
 
+    pub fn controls(&self, shared: &Shared) -> Vec<SocketAddr> {
+        self.detector.as_ref().map_or_else(Vec::new, |detector| detector.controls(shared))
+    }
+
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.store.on_response(configuration);
     }
@@ -146,11 +150,7 @@ impl Reconfiguration {
             has_metadata: replica.has_metadata(),
             log_percent: replica.log_percent(),
             is_full: replica.is_full(),
-            unreachable: self
-                .detector
-                .iter()
-                .flat_map(|detector| detector.unreachable(shared.clock.now, shared.me.id))
-                .collect(),
+            unreachable: self.detector.iter().flat_map(|detector| detector.unreachable(shared)).collect(),
             missed: self.detector.iter().flat_map(|it| it.missed(shared.clock.now, shared.me.id)).collect(),
             refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
             unanswering: members_at(&shared.unanswering),

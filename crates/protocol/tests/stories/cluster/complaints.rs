@@ -173,3 +173,26 @@ fn a_client_beside_a_member_names_both_of_the_two_that_it_misses_at_once() {
         }
     }
 }
+
+/// The client reaches the others by links that it had before, so the member that it misses is not to blame.
+#[test]
+fn a_machine_that_can_open_no_link_steps_aside_itself_though_its_client_misses_only_one_member() {
+    for (opens_links, set_aside) in [(false, 5), (true, 3)] {
+        let mut rig = Rig::new(5);
+        put_client_beside(&mut rig, 5);
+        let table = rig.create(4);
+        rig.host(5).node.set_opens_links(None);
+        assert_eq!(rig.host(5).node.controls(), []);
+        cut_client_from(&mut rig, &[3]);
+        rig.begin_adding(table, 0..4);
+        begin_reading(&mut rig, table);
+        rig.run_until(FAILOVER_MS, |rig| has_complained(rig));
+        rig.run(1000);
+        assert_eq!(rig.host(5).node.controls(), [1, 2, 4].map(|node| member(node).address));
+        assert!(rig.ever_trailed().is_empty(), "the controls have yet to show whose fault it is");
+
+        rig.host(5).node.set_opens_links(Some(opens_links));
+        rig.run(2 * FAILOVER_MS);
+        assert_eq!(rig.ever_trailed(), [set_aside]);
+    }
+}
