@@ -77,6 +77,8 @@ impl OfShard {
 pub struct Images {
     shards: BTreeMap<ShardId, OfShard>,
     pub in_place: InPlace,
+    /// What was at rest when the map last began to say that this member is full.
+    pub rested_when_filled: u64,
 }
 
 impl Images {

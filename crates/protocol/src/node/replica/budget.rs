@@ -29,6 +29,9 @@ impl Membership {
 
     pub(super) fn note_resting(&mut self) {
         self.images.note_resting(|shard| rests(&self.role, shard));
+        if !self.is_said_to_be_full() {
+            self.images.rested_when_filled = self.resting_bytes();
+        }
     }
 }
 
@@ -39,8 +42,9 @@ impl Replica {
         if !membership.is_said_to_be_full() {
             return 100 * membership.log_bytes() / budget.max(1);
         }
-        // Each change of map may put more images to rest, so there must be an end to that too.
-        let apart = membership.resting_bytes().min(budget.saturating_mul(2));
+        // A burst may have overshot the budget. Each later map may put more images to rest, so there must be an end to that.
+        let most = membership.images.rested_when_filled.max(budget).saturating_add(budget);
+        let apart = membership.resting_bytes().min(most);
         100 * (membership.log_bytes() - apart) / (budget / REMAINDER_DIVISOR).max(1)
     }
 

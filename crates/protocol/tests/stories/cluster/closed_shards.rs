@@ -24,8 +24,13 @@ struct Full {
     whole: Vec<u64>,
 }
 
-/// Every node has just the memory for its shards. One has crashed, and records of one of its shards have been changed.
 fn fill_a_log() -> Full {
+    fill_a_log_after_a_burst(0)
+}
+
+/// Every node has just the memory for its shards. One has crashed, and records of one of its shards have been changed.
+/// Before that, one update has changed every record in `burst` more of the shards that have the same spare.
+fn fill_a_log_after_a_burst(burst: usize) -> Full {
     let settings = Settings { log_bytes: LOG_BYTES, ..Settings::default() };
     let mut rig = Rig::with_many_shards_in(NODES, settings, 77 * SHARD_BYTES);
     let table = rig.create(1 << 15);
@@ -39,6 +44,14 @@ fn fill_a_log() -> Full {
     let shard = map.shard_ids().find(|&shard| !map.placement(shard).spares().is_empty()).unwrap();
     let spare = map.members[map.placement(shard).spares()[0].index()].address.port();
     let mut counts = vec![1; table.record_count as usize];
+    let is_alike =
+        |&other: &_| other != shard && map.placement(other).spares() == map.placement(shard).spares();
+    let shards = Vec::from_iter(map.shard_ids().filter(is_alike).take(burst));
+    let ids = Vec::from_iter((0..table.record_count).filter(|&id| shards.contains(&table.place(id).shard())));
+    if !ids.is_empty() {
+        ids.iter().for_each(|&id| counts[id as usize] += 1);
+        add_to(&mut rig, table, ids);
+    }
     let mut ids = (0..table.record_count).filter(|&id| table.place(id).shard() == shard);
     while rig.activity(spare).log_bytes < LOG_BYTES {
         let id = ids.next().unwrap();
@@ -83,6 +96,18 @@ fn the_updates_of_whole_shards_go_on_beside_one_that_waits_for_room() {
     full.assert_reads();
     let map = Arc::clone(full.rig.map());
     assert!(map.short_shards() == 0 && map.standings.iter().all(|it| !it.is_full));
+}
+
+#[test]
+fn so_they_do_after_one_update_has_filled_the_log_many_times_over() {
+    let mut full = fill_a_log_after_a_burst(4);
+    assert!(full.rig.activity(full.spare).log_bytes > 3 * LOG_BYTES);
+    let others = full.whole.clone();
+    for _ in 0..5 {
+        full.rig.run(300);
+        full.add_to(&others[..100]);
+    }
+    full.assert_reads();
 }
 
 #[test]
