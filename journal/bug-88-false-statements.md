@@ -7,3 +7,8 @@ and gives an added node its `--data`. `farline verify` gives the same advice as 
 
 A node still accepts a loopback address to advertise while it listens on another, since a cluster on one machine may do that.
 The tests run the page's examples, but none shows that these sentences were false. The corrections cost nothing.
+
+## The last reading
+
+A tester followed the page on operations once more, and found three steps that failed as they were written. `farline salvage --confirm-ended` also needs `--give-up`. A restore with `--nodes` also needs `--force` if a member's machine has not come back.
+And `--nodes` is needed with fewer nodes than their own `--nodes`, as after a drain, and not only with fewer than before. The page, the README and two error messages now say so. Only words changed, so there is no test.

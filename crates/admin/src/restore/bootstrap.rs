@@ -103,7 +103,8 @@ pub fn await_founders(
             swap(config_store, version, &configuration)?;
         } else if started.elapsed() > BOOTSTRAP_TIMEOUT {
             return Err(Error::Failed(format!(
-                "only {count} nodes have come to bootstrap the cluster anew: start more, or say how many will do"
+                "only {count} nodes have come to bootstrap the cluster anew: start more, or say how many \
+                 will do (--nodes)"
             )));
         }
         std::thread::sleep(Duration::from_millis(50));

@@ -131,7 +131,7 @@ pub fn await_replicas(client: &mut Client) -> Result<()> {
         if started.elapsed() > client.timeout() && !client.description().map.unsealed.is_empty() {
             return Err(Error::Failed(
                 "nodes that were passed over may still serve reads, so nothing was restored; \
-                 start them again, or use `farline salvage --confirm-ended`"
+                 start them again, or use `farline salvage` with --give-up and --confirm-ended"
                     .into(),
             ));
         }
