@@ -14,4 +14,13 @@ With a firewall from the start, or with no fifth node, the exit status was 4, as
 
 **Cost.** A drain that is first refused, then admitted, and too quick to be seen, ends with exit status 4.
 
-**What stays.** A command that sees none of the maps which refuse the drain, because it is paused, can still be misled.
+## A command that missed the maps which refused the drain
+
+A tester who attacked the fix found this, in six runs of six. The command waited for a second for the node, whose packets were being dropped, and meanwhile the maps that refused the drain came and went.
+
+**Fix.** A refused connection now counts only if the command has seen every map since it asked, and none of them refused the drain. Otherwise it takes the node's own word, which a drained node gives in the 0.3 s before it ends:
+that it still has its wish under a map that lacks it. With neither, the command ends with exit status 4.
+
+**Test.** `a_wish_is_known_to_stand_only_if_every_map_was_seen_and_none_refused_it`, in the same file.
+
+**Cost.** A command that misses the whole of a drain, and those 0.3 s too, ends with exit status 4 though the node has left.

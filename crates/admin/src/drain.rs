@@ -1,10 +1,12 @@
 //! Asks a node to drain, and finds out whether it does.
 
+use crate::restore::census::probe;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
-use farline_protocol::map::Member;
+use farline_protocol::map::{Map, Member};
+use farline_protocol::model::ids::Epoch;
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
-use farline_protocol::wire::message::{Rejection, Request, Response};
+use farline_protocol::wire::message::{Rejection, Request, Response, Status};
 use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
@@ -23,6 +25,20 @@ enum Stage {
     Replaced,
 }
 
+/// Whether a node is known to have kept its wish to drain, up to some map. It drops that under any map which refuses it.
+struct Wish {
+    stands: bool,
+    epoch: Epoch,
+}
+
+impl Wish {
+    /// A map that was not seen may have refused it too.
+    fn note(&mut self, epoch: Epoch, is_refused: bool) {
+        self.stands &= !is_refused && epoch <= self.epoch.next();
+        self.epoch = epoch;
+    }
+}
+
 pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     // Whether a member can be spared must be judged by a map that is known to be current.
     client.tables()?;
@@ -35,16 +51,17 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
     }
     client.ask(Some(address), &Request::Drain)?;
     // Others may have been asked at the same moment, and the next map decides between them.
-    let (started, mut was_refused) = (Instant::now(), false);
+    let (started, mut wish) = (Instant::now(), Wish { stands: true, epoch: map.epoch });
     loop {
         client.tables().map_err(Error::into_partial)?;
-        let map = &client.description().map;
-        was_refused |= map.refuses_drain(node.id).is_some();
-        let doubt = match stage(node, &map.members, was_refused) {
+        let map = Arc::clone(&client.description().map);
+        wish.note(map.epoch, map.refuses_drain(node.id).is_some());
+        let doubt = match stage(node, &map.members, wish.stands) {
             Stage::Draining | Stage::Ended => return Ok(()),
             Stage::Replaced => {
                 return Err(Error::Partial(format!("{address} has been started again, and is a member")));
             }
+            Stage::LeftOut if says_that_it_leaves(client, node, &map) => return Ok(()),
             // It is not asked again, since a node outside the map agrees even if the cluster cannot spare it.
             Stage::LeftOut => "has been left out of the map and may not have ended, so it may join again",
             Stage::Asked => {
@@ -63,16 +80,25 @@ pub(crate) fn drain(client: &mut Client, address: SocketAddr) -> Result<()> {
 }
 
 /// A node with no shards may be drained between two looks, and the map then lacks it just as it lacks one that was lost.
-/// But only the drained one goes on to end. A firewall can feign that, which matters if the drain `was_refused` by some
-/// map. Otherwise the node still has its wish, and ends when it hears that it has been left out.
-fn stage(node: &Member, members: &[Member], was_refused: bool) -> Stage {
+/// But only the drained one goes on to end. A firewall can feign that, which does not matter if its `wish_stands`, since
+/// it then ends when it hears that it has been left out.
+fn stage(node: &Member, members: &[Member], wish_stands: bool) -> Stage {
     match members.iter().find(|member| member.address == node.address) {
         Some(member) if member.id != node.id => Stage::Replaced,
         Some(member) if member.draining => Stage::Draining,
         Some(_) => Stage::Asked,
-        None if !was_refused && has_ended(node.address) => Stage::Ended,
+        None if wish_stands && has_ended(node.address) => Stage::Ended,
         None => Stage::LeftOut,
     }
+}
+
+/// Whether a node that `map` lacks has its wish under that map or a later one. It says so for a moment before it ends.
+fn says_that_it_leaves(client: &mut Client, node: &Member, map: &Map) -> bool {
+    let response = client.ask_each_within(SILENCE_LIMIT, [(node.address, probe((0, Epoch(0))))]).remove(0);
+    let Ok(Response::Status(Status { member, map: Some((cluster, epoch)), .. })) = response else {
+        return false;
+    };
+    member.id == node.id && member.draining && cluster == map.cluster && epoch >= map.epoch
 }
 
 /// The kernel takes connections for a process that is paused, and a machine that is cut off says nothing.
@@ -95,18 +121,30 @@ mod tests {
     #[test]
     fn a_node_that_the_map_lacks_has_left_only_if_it_has_ended() {
         let paused = TcpListener::bind("127.0.0.1:0").unwrap();
-        assert_eq!(stage(&node_at(paused.local_addr().unwrap()), &[], false), Stage::LeftOut);
-        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], false), Stage::Ended);
+        assert_eq!(stage(&node_at(paused.local_addr().unwrap()), &[], true), Stage::LeftOut);
+        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], true), Stage::Ended);
     }
 
     #[test]
     fn a_node_whose_drain_was_refused_has_not_left_though_its_address_refuses_connections() {
-        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], true), Stage::LeftOut);
+        assert_eq!(stage(&node_at("127.0.0.1:1".parse().unwrap()), &[], false), Stage::LeftOut);
+    }
+
+    #[test]
+    fn a_wish_is_known_to_stand_only_if_every_map_was_seen_and_none_refused_it() {
+        let stands_after = |maps: &[(u32, bool)]| {
+            let mut wish = Wish { stands: true, epoch: Epoch(1) };
+            maps.iter().for_each(|&(epoch, is_refused)| wish.note(Epoch(epoch), is_refused));
+            wish.stands
+        };
+        assert!(stands_after(&[(1, false), (2, false), (2, false), (3, false)]));
+        assert!(!stands_after(&[(2, true), (3, false)]));
+        assert!(!stands_after(&[(5, false), (6, false)]));
     }
 
     #[test]
     fn a_node_that_has_been_started_again_has_not_left() {
         let node = node_at("127.0.0.1:1".parse().unwrap());
-        assert_eq!(stage(&node, &[Member { id: NodeId(2), ..node.clone() }], false), Stage::Replaced);
+        assert_eq!(stage(&node, &[Member { id: NodeId(2), ..node.clone() }], true), Stage::Replaced);
     }
 }

@@ -155,7 +155,7 @@ pub fn draining(client: &mut Client, nodes: &BTreeSet<SocketAddr>) -> Vec<Socket
     nodes.iter().zip(responses).filter(|(_, response)| is_draining(response)).map(|(&node, _)| node).collect()
 }
 
-fn probe(map: (u64, Epoch)) -> Request {
+pub fn probe(map: (u64, Epoch)) -> Request {
     Request::Probe(Probe {
         map,
         is_witness: false,

@@ -6,7 +6,7 @@
 //! names, and take their real ones in another cut.
 
 mod bootstrap;
-mod census;
+pub(crate) mod census;
 mod endings;
 mod sources;
 
