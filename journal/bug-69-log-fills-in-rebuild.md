@@ -93,7 +93,8 @@ An update that times out there now ends as `TimedOut`, with the reason, where it
 There is one more change of map when a log fills, and one when it has room. While a shard is closed, a writer looks through its waiting updates before each batch, and parked ones count among its operations in flight.
 
 **A burst could still stop every shard.** A tester found it. With `--log 1MiB`, one update of 50,000 records left 3 MiB of images on each spare. Only twice the budget was counted apart, so the rest kept the log full for good.
-The limit is now one budget more than was at rest when the map first called the member full. The story is `so_they_do_after_one_update_has_filled_the_log_many_times_over`.
+A first fix raised that limit by what was there when the map first called the member full. Another tester then stopped every shard with a second burst, which came while one more node was failing.
+The limit now rises by whatever a burst has overshot, under any map. The stories are `so_they_do_after_one_update_has_filled_the_log_many_times_over` and the one after it. Each failed before its fix.
 The cost is that a node which has overshot its budget may take 1.25 times `--log` on top of that, where it took no more.
 
 **What was rejected.** A full spare could hand its shards to another member with room in its log. But the updates that it holds would then be given up if that member crashed with the two replicas, since

@@ -77,8 +77,8 @@ impl OfShard {
 pub struct Images {
     shards: BTreeMap<ShardId, OfShard>,
     pub in_place: InPlace,
-    /// What was at rest when the map last began to say that this member is full.
-    pub rested_when_filled: u64,
+    /// By how many bytes bursts have taken the log past its limit, before that could hold updates back.
+    pub overshoot: u64,
 }
 
 impl Images {

@@ -27,25 +27,31 @@ impl Membership {
         self.images.resting_bytes(|shard| rests(&self.role, shard))
     }
 
-    pub(super) fn note_resting(&mut self) {
-        self.images.note_resting(|shard| rests(&self.role, shard));
+    /// The bytes of the log that count, and how many may.
+    fn usage(&self, budget: u64) -> (u64, u64) {
         if !self.is_said_to_be_full() {
-            self.images.rested_when_filled = self.resting_bytes();
+            return (self.log_bytes(), budget);
         }
+        // Each change of map may put more images to rest, so there must be an end to that too.
+        let most = budget.saturating_mul(2).saturating_add(self.images.overshoot);
+        (self.log_bytes() - self.resting_bytes().min(most), budget / REMAINDER_DIVISOR)
+    }
+
+    /// Notes, as an epoch ends, what has been at rest in it, and how far a burst has taken the log past its limit.
+    pub(super) fn note_resting(&mut self, budget: u64) {
+        let (used, limit) = self.usage(budget);
+        let overshoot = self.images.overshoot + used.saturating_sub(limit);
+        self.images.overshoot = overshoot.min(self.log_bytes().saturating_sub(budget));
+        self.images.note_resting(|shard| rests(&self.role, shard));
     }
 }
 
 impl Replica {
     /// How much of its budget for the log is used, in hundredths.
     pub fn log_percent(&self) -> u64 {
-        let (Some(membership), budget) = (&self.membership, self.settings.log_bytes) else { return 0 };
-        if !membership.is_said_to_be_full() {
-            return 100 * membership.log_bytes() / budget.max(1);
-        }
-        // A burst may have overshot the budget. Each later map may put more images to rest, so there must be an end to that.
-        let most = membership.images.rested_when_filled.max(budget).saturating_add(budget);
-        let apart = membership.resting_bytes().min(most);
-        100 * (membership.log_bytes() - apart) / (budget / REMAINDER_DIVISOR).max(1)
+        let Some(membership) = &self.membership else { return 0 };
+        let (used, limit) = membership.usage(self.settings.log_bytes);
+        100 * used / limit.max(1)
     }
 
     /// Whether the map should say that this member is full. It then does so until the images leave the remainder free.

@@ -156,7 +156,7 @@ impl Replica {
             Some(mut old) => {
                 let applied =
                     old.end_epoch(shared, endings.iter().find(|it| it.epoch == old.role.map.epoch))?;
-                old.note_resting();
+                old.note_resting(self.settings.log_bytes);
                 (Some(old.role), applied, old.applier, old.log, old.images, old.recovery)
             }
             None => {

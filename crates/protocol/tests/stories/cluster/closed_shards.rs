@@ -111,6 +111,25 @@ fn so_they_do_after_one_update_has_filled_the_log_many_times_over() {
 }
 
 #[test]
+fn and_after_such_an_update_has_come_on_top_of_a_full_log_while_a_second_node_fails() {
+    let mut full = fill_a_log();
+    let (map, table) = (Arc::clone(full.rig.map()), full.table);
+    let other = (1..NODES).find(|&node| node != full.spare).unwrap();
+    let is_other = |member: &MemberIndex| map.members[member.index()].address.port() == other;
+    let (short, whole): (Vec<u64>, Vec<u64>) = (full.whole.iter())
+        .partition(|&&id| map.placement(table.place(id).shard()).holders.iter().any(is_other));
+    full.rig.run(1000);
+    full.rig.freeze(other);
+    full.rig.run_until(FAILOVER_MS, |rig| !rig.is_active(other));
+    full.add_to(&short);
+    assert!(full.rig.activity(full.spare).log_bytes > 4 * LOG_BYTES);
+    full.rig.crash(other);
+    full.rig.run(10_000);
+    full.add_to(&whole[..100]);
+    full.assert_reads();
+}
+
+#[test]
 fn so_do_those_of_short_shards_whose_spares_have_room_and_they_outlast_a_pause_and_a_second_crash() {
     let mut full = fill_a_log();
     let (map, table) = (Arc::clone(full.rig.map()), full.table);
