@@ -33,3 +33,7 @@ Both are closed, and `a_stop_before_a_call_had_its_turn_adds_up_with_the_next` i
 
 The last tester found that stops of 0.1 to 0.25 s beside a pause did not count there, though they do once a call has its turn. After stops of 0.9 s and eight times 0.2 s, a load or `update_each` overwrote a newer update.
 The wait had a rule of its own, and now uses the client's too. The test is `test_short_stops_beside_a_pause_end_a_load_that_converts_its_arguments` in Python. The cost is that such calls end as `Paused`.
+
+A tester who attacked that found a sibling. A single `update` that waited for its turn counted from its first *pause*, so shorter stops before that were lost, and it wrote 2.5 s after the first of them.
+The wait now finds its first stop by the engine's own rule, and looks every 10 ms, so that it sees the same gaps. The test is `short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop` in `farline/src/handover.rs`.
+The cost is that a waiting thread wakes five times as often. `update_each` goes by the rule for loads, which the guide now says.

@@ -8,10 +8,6 @@ use parking_lot::{Mutex, ReentrantMutex};
 use pyo3::prelude::*;
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::Duration;
-
-/// How often a thread that waits for its turn looks for Ctrl-C.
-const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A value that one thread of one process uses at a time, until it is closed.
 pub struct Guarded<T> {
@@ -73,7 +69,7 @@ impl<T: Send> Guarded<T> {
         python.detach(|| {
             let mut queueing = Queueing::begin();
             loop {
-                let turn = value.try_lock_for(SIGNAL_INTERVAL);
+                let turn = value.try_lock_for(Queueing::LOOK_INTERVAL);
                 queueing.note();
                 match turn {
                     Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?, queueing),

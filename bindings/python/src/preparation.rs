@@ -7,9 +7,6 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::time::Duration;
-
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Lasts from when it is made until it is ended.
 #[pyclass(module = "farline._native", frozen)]
@@ -35,7 +32,7 @@ impl Preparation {
         let (queueing, (lifeline, ending)) = (Arc::new(Mutex::new(Queueing::begin())), mpsc::channel());
         let watched = Arc::clone(&queueing);
         std::thread::Builder::new().name("farline-prepare".into()).spawn(move || {
-            while ending.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            while ending.recv_timeout(Queueing::LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 watched.lock().note();
             }
         })?;

@@ -100,7 +100,7 @@ pub(crate) struct Connection {
     ferry: Ferry,
     interrupt: Option<Interrupt>,
     outbox: Outbox,
-    clock: Clock,
+    pub clock: Clock,
     /// The map for which the relay was chosen.
     routed_epoch: Option<Epoch>,
     /// Whether this machine had a member when the relay was chosen.

@@ -3,6 +3,7 @@
 
 use crate::{Client, clock};
 use farline_protocol::Time;
+use farline_protocol::client::Pauses;
 use farline_protocol::timing::{PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_MAX};
 use std::time::Duration;
 
@@ -26,27 +27,42 @@ pub struct Handover {
 #[doc(hidden)]
 #[derive(Clone, Debug, Default)]
 pub struct Queueing {
-    /// This and the next two are since the machine's boot.
+    /// All its moments are since the machine's boot.
     began: Option<Duration>,
+    /// The stops as the engine counts them for one update, and as a client does for work of many.
+    pauses: Pauses,
     attendance: Attendance,
     first_stop: Option<Duration>,
+    latest_pause: Option<Duration>,
     stopped_for: Duration,
 }
 
 impl Queueing {
+    /// Short enough that the thread's own sleep is no gap.
+    pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
     /// The wait begins now.
     pub fn begin() -> Queueing {
-        let now = clock::since_boot();
-        let attendance = Attendance { last_seen: now, ..Attendance::default() };
-        Queueing { began: Some(now), attendance, ..Queueing::default() }
+        Queueing::begin_at(clock::since_boot())
     }
 
-    /// Notes that the thread runs. It must do so many times a second.
+    fn begin_at(now: Duration) -> Queueing {
+        let attendance = Attendance { last_seen: now, ..Attendance::default() };
+        Queueing { began: Some(now), pauses: Pauses::starting_at(now), attendance, ..Queueing::default() }
+    }
+
+    /// Notes that the thread runs. It must do so after each [`LOOK_INTERVAL`](Self::LOOK_INTERVAL).
     pub fn note(&mut self) {
-        let (before, now) = (self.attendance.last_seen, clock::since_boot());
+        self.note_at(clock::since_boot());
+    }
+
+    fn note_at(&mut self, now: Duration) {
+        let before = self.attendance.last_seen;
+        self.pauses.attend(now);
         self.attendance.note(now);
         if now > before + PAUSE_MIN {
-            self.first_stop.get_or_insert(before);
+            self.first_stop = self.first_stop.or_else(|| self.pauses.first_stop(now, || self.began));
+            self.latest_pause = Some(before);
             self.stopped_for += now - before;
         }
     }
@@ -113,9 +129,9 @@ impl Attendance {
     }
 
     /// Has a recent stop add up with the next for the work that is handed over now. It replaces the absences that held it.
-    fn count_from_now(&mut self, first_stop: Time, length: Duration) {
-        if self.last_seen < first_stop + PROMISED_SETTLING {
-            self.absences.retain(|&(start, length)| start + length <= first_stop);
+    fn count_from_now(&mut self, stop: Time, length: Duration) {
+        if self.last_seen < stop + PROMISED_SETTLING {
+            self.absences.retain(|&(start, length)| start + length <= stop);
             self.absences.push((self.last_seen, length));
         }
     }
@@ -161,8 +177,9 @@ impl Client {
         if self.connection.queueing.is_paused() {
             return Handover { at: Time::ZERO, ..now };
         }
-        if let Some(first_stop) = self.connection.stop_in_queue() {
-            self.connection.attendance.count_from_now(first_stop, self.connection.queueing.lost());
+        if let Some(pause) = self.connection.queueing.latest_pause {
+            let pause = pause.saturating_sub(self.connection.clock.origin());
+            self.connection.attendance.count_from_now(pause, self.connection.queueing.lost());
         }
         now
     }
@@ -226,6 +243,22 @@ mod tests {
             attendance.note(Time::from_millis(11_000 + second_ms));
             assert_eq!(attendance.has_paused_since(handover), is_ended);
         }
+    }
+
+    #[test]
+    fn short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop() {
+        let first_stop = |gaps: &[u64]| {
+            let mut now = Time::from_secs(10);
+            let mut queueing = Queueing::begin_at(now);
+            for &gap in gaps {
+                now += Duration::from_millis(gap);
+                queueing.note_at(now);
+            }
+            queueing.first_stop(Duration::ZERO).map(|stop| stop.as_millis())
+        };
+        assert_eq!(first_stop(&[10, 70, 180, 700]), Some(10_010));
+        assert_eq!(first_stop(&[10, 10, 700]), Some(10_020));
+        assert_eq!(first_stop(&[180; 8]), None);
     }
 
     fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {

@@ -19,6 +19,7 @@ mod silences;
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
 pub use operation::{Counters, Done, Failure, Token};
+pub use pauses::Pauses;
 
 use crate::Time;
 use crate::model::table::Place;
@@ -44,7 +45,7 @@ pub struct ClientEngine {
     reader: read::Reader,
     writer: commit::Writer,
     next_expiry: Time,
-    pauses: pauses::Pauses,
+    pauses: Pauses,
     /// The updates that were handed over before this moment have been ended, or marked as lapsed.
     lapsed_before: Time,
     hidden_pause_found_at: Option<Time>,
@@ -77,7 +78,7 @@ impl ClientEngine {
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
             next_expiry: Time::ZERO,
-            pauses: pauses::Pauses::default(),
+            pauses: Pauses::default(),
             lapsed_before: Time::ZERO,
             hidden_pause_found_at: None,
             resends_after_pause: false,

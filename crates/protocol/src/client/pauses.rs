@@ -9,7 +9,7 @@ use crate::timing::{GAP_MIN, PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_
 use std::collections::VecDeque;
 use std::ops::Range;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Gap {
     start: Time,
     end: Time,
@@ -17,7 +17,8 @@ struct Gap {
     is_stop: bool,
 }
 
-#[derive(Debug, Default)]
+/// The gaps between the turns of one thread.
+#[derive(Clone, Debug, Default)]
 pub struct Pauses {
     last_seen: Time,
     /// The latest gaps, oldest first, as far back as it takes for them to add up to the limit.
@@ -29,6 +30,11 @@ pub struct Pauses {
 }
 
 impl Pauses {
+    /// For a thread that is watched from `now` on.
+    pub fn starting_at(now: Time) -> Pauses {
+        Pauses { last_seen: now, ..Pauses::default() }
+    }
+
     /// Notes that the client runs.
     #[inline]
     pub fn attend(&mut self, now: Time) {
