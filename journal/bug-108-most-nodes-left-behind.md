@@ -18,3 +18,13 @@ Its update was done within 1 s, and the story failed only because the client had
 A client asks one node every 25 ms at most, so in a cluster of over 80 it may take longer than 3 s to come to the member that matters: up to 4.2 s with 128, and 7.4 s with 256.
 
 **The script that an earlier try upset.** That try changed what a client forgets of silent members when it has read the store ([its account](bug-new-no-news-from-a-node-left-behind.md)). This fix leaves that alone, and `failed-once/2100229060.ron` passes as it is.
+
+## A client that rests between its tries
+
+A tester who attacked the fix found this. A client with a timeout of 1 or 2 s, which rested for 0.3 s after each failure, still waited for 7.8 s with 4 nodes of 5 left behind, and for up to 18.9 s with 8 of 9.
+
+**Cause.** Any break of over 0.25 s began the 3 s anew.
+
+**Fix.** A break does so only if no member's answer is still awaited. The story is `so_does_one_that_gives_up_after_a_second_and_rests_before_it_tries_again`.
+
+**Cost.** A client that went idle while an answer was due may read the store once when it next has to ask.

@@ -95,7 +95,7 @@ pub struct Rpcs {
     last_pause: Duration,
     /// For how long it has asked for the view since any node last answered.
     heard_nobody: Duration,
-    /// When it began to ask for the view, since it was last told the addresses or took a break.
+    /// When it began to ask for the view, since it was last told the addresses, or took a break with nobody awaited.
     untold_since: Option<Time>,
     /// Those that would know of a later map, and when each was first asked in vain since then.
     awaited: BTreeMap<usize, Time>,
@@ -381,7 +381,7 @@ impl Rpcs {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
             self.silences.forget_failures();
             self.asking_since = shared.now;
-            self.untold_since = None;
+            self.untold_since.take_if(|_| self.awaited.is_empty());
         }
         shared.is_view_stale = false;
         // A member that this client cannot reach is found only by going round them all, which must not take long.

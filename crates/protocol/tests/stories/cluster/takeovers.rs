@@ -5,6 +5,7 @@ use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
 use farline_protocol::map::Member;
+use std::time::Duration;
 
 /// Nodes 1 and 2 go on alone, with one update made, while all the others are paused.
 fn down_to_two(nodes: u16) -> (Rig, Shape) {
@@ -341,34 +342,52 @@ fn updates_go_on_with_no_operator_after_the_last_active_member_has_been_rebooted
 
 /// All but one of the nodes that the client knows are cut off from the rest at once, and tell it that there is no news.
 /// Only three have room for records, so the one that is left has them all.
+fn leave_most_nodes_behind(others: u16) -> (Rig, Shape) {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    let mut behind = Vec::from_iter(900..900 + others);
+    behind.iter().for_each(|&node| rig.start_as(node, |it| it.memory_bytes = 0));
+    rig.run(15_000);
+    rig.add(table);
+    assert_eq!(rig.client.description().unwrap().map.members.len(), behind.len() + 3);
+    let idle = change_client(&mut rig);
+    behind.extend([1, 2]);
+    rig.cut_off_from_store = behind.clone();
+    rig.hold(move |message| {
+        let ends = [message.from, message.to];
+        behind.contains(&ends[0]) != behind.contains(&ends[1]) && !ends.contains(&rig::CLIENT)
+    });
+    (4..=6).for_each(|node| rig.start(node));
+    rig.run(15_000);
+    rig.crash(3);
+    rig.run(15_000);
+    assert!(rig.map().takes_updates());
+
+    return_to_client(&mut rig, idle);
+    (rig, table)
+}
+
 #[test]
 fn a_client_asks_the_store_in_time_though_most_nodes_that_it_knows_were_left_behind() {
     for others in [2, 12] {
-        let mut rig = Rig::new(3);
-        let table = rig.create(4);
-        let mut behind = Vec::from_iter(900..900 + others);
-        behind.iter().for_each(|&node| rig.start_as(node, |it| it.memory_bytes = 0));
-        rig.run(15_000);
-        rig.add(table);
-        assert_eq!(rig.client.description().unwrap().map.members.len(), behind.len() + 3);
-        let idle = change_client(&mut rig);
-        behind.extend([1, 2]);
-        rig.cut_off_from_store = behind.clone();
-        rig.hold(move |message| {
-            let ends = [message.from, message.to];
-            behind.contains(&ends[0]) != behind.contains(&ends[1]) && !ends.contains(&rig::CLIENT)
-        });
-        (4..=6).for_each(|node| rig.start(node));
-        rig.run(15_000);
-        rig.crash(3);
-        rig.run(15_000);
-        assert!(rig.map().takes_updates());
-
-        return_to_client(&mut rig, idle);
+        let (mut rig, table) = leave_most_nodes_behind(others);
         rig.begin_adding(table, 0..4);
         rig.run_until(FAILOVER_MS - 1000, |rig| rig.client.needs_introduction());
         rig.client.introduce(rig.configuration.addresses());
         rig.await_commit();
         rig.assert_reads(table, 2);
     }
+}
+
+#[test]
+fn so_does_one_that_gives_up_after_a_second_and_rests_before_it_tries_again() {
+    let (mut rig, table) = leave_most_nodes_behind(12);
+    for _ in 0..2 {
+        rig.begin_adding_until(table, 0..4, rig.client_now() + Duration::from_secs(1));
+        rig.run_until(1100, |rig| rig.client.has_done());
+        rig.client.next_done();
+        rig.run(400);
+    }
+    rig.begin_adding(table, 0..4);
+    rig.run_until(1000, |rig| rig.client.needs_introduction());
 }
