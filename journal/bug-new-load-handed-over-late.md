@@ -37,3 +37,17 @@ The wait had a rule of its own, and now uses the client's too. The test is `test
 A tester who attacked that found a sibling. A single `update` that waited for its turn counted from its first *pause*, so shorter stops before that were lost, and it wrote 2.5 s after the first of them.
 The wait now finds its first stop by the engine's own rule, and looks every 10 ms, so that it sees the same gaps. The test is `short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop` in `farline/src/handover.rs`.
 The cost is that a waiting thread wakes five times as often. `update_each` goes by the rule for loads, which the guide now says.
+
+## While the command connects
+
+A tester found this.
+
+**How it showed.** `farline update` and `farline load` were stopped for 5 s while they waited out a failover. On waking they overwrote a newer value, and ended with exit status 0.
+
+**Cause.** They handed their work over only once they had connected and opened the table, and that is where a command does its waiting.
+
+**Fix.** The thread that watches a Python load is now in the library (`farline/src/stop_watcher.rs`), and both commands start one first of all.
+
+**Test.** `an_update_or_a_load_that_is_paused_while_it_connects_changes_nothing` in `crates/cli/tests/operating/endings.rs`.
+
+**Cost.** Each of the two commands has one more thread, and must be run again if it was suspended while it connected.

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::{Error, Schema};
+use farline::{Error, Schema, StopWatcher};
 use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
@@ -31,6 +31,8 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
+    // Connecting may take a whole failover. A stop in it is a pause of the load.
+    let watcher = StopWatcher::begin()?;
     let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
     // Signals end the load with an error, and not the process, so that it can say how far it came.
     let interrupted = interruption::by_any_signal()?;
@@ -39,7 +41,8 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
     let bar = progress::records("checking", limit);
 
-    // The check can take minutes. A stop in it is a pause of the load, so the client is seen to run meanwhile.
+    // So is one in the check, which can take minutes, so the client is seen to run meanwhile.
+    client.take_turn_after(watcher.so_far());
     let handover = client.hand_over();
     let mut hashes = VecDeque::new();
     let mut check = || {

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use farline::{Comparison, Field, Outcome, Table, Untyped, Update};
+use farline::{Comparison, Field, Outcome, StopWatcher, Table, Untyped, Update};
 use farline_workers::println;
 
 use crate::cluster::ClusterArguments;
@@ -44,6 +44,8 @@ pub struct Arguments {
 }
 
 pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Result<ExitCode> {
+    // Connecting may take a whole failover. A stop in it is a pause of the update.
+    let watcher = StopWatcher::begin()?;
     let mut client = cluster.connect_for_change()?;
     let (table, mut update) = (client.open_table(&table)?, Update::new());
     for text in &conditions {
@@ -63,6 +65,7 @@ pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Resu
             }
         };
     }
+    client.take_turn_after(watcher.so_far());
     match client.update(update)? {
         Outcome::Committed => println!("committed"),
         Outcome::Refused { condition } => {

@@ -322,7 +322,7 @@ impl Client {
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
-        if self.connection.attendance.has_paused_since(handover)
+        if (self.connection.attendance.has_paused_since(handover) || self.connection.queueing.is_paused())
             && !self.connection.options.resend_after_pause
         {
             return Err(Error::Paused);

@@ -68,7 +68,7 @@ impl Queueing {
     }
 
     /// Whether the stops so far end a load. Shorter ones count beside a pause, as they do once it has its turn.
-    fn is_paused(&self) -> bool {
+    pub(crate) fn is_paused(&self) -> bool {
         self.stopped_for > PAUSE_MAX || self.attendance.paused_from.is_some()
     }
 

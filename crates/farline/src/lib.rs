@@ -45,6 +45,7 @@ mod route;
 #[doc(hidden)]
 pub mod rpc;
 mod snapshot;
+mod stop_watcher;
 mod table;
 mod transaction;
 mod update;
@@ -61,6 +62,7 @@ pub use own_work::OwnWork;
 pub use records::Records;
 pub use route::{ROUTE_VARIABLE, Route};
 pub use snapshot::Snapshot;
+pub use stop_watcher::StopWatcher;
 pub use table::{RecordId, Table};
 pub use transaction::Transaction;
 pub use update::Update;

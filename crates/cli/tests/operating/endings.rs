@@ -136,6 +136,30 @@ fn a_load_that_is_paused_while_it_checks_its_file_goes_no_further() {
 }
 
 #[test]
+fn an_update_or_a_load_that_is_paused_while_it_connects_changes_nothing() {
+    let lab = Lab::new();
+    lab.run("table create late --records 1 a:u64");
+    fs::write(lab.sandbox.path("late.csv"), "a\n1\n").unwrap();
+    lab.cluster.pids().into_iter().for_each(stop);
+    let commands = ["update late 0.a=1", "load late late.csv"]
+        .map(|line| lab.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
+    for command in &commands {
+        wait_until("it has begun", || catches(command, Signal::TERM));
+        signal(command.id(), Signal::STOP);
+    }
+    lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    thread::sleep(Duration::from_millis(2500));
+    for command in commands {
+        signal(command.id(), Signal::CONT);
+        let ended = command.wait_with_output().unwrap();
+        assert!(String::from_utf8_lossy(&ended.stderr).contains("paused"), "{ended:?}");
+    }
+    let mut client = connect(&lab.cluster);
+    let table = client.open_table("late").unwrap();
+    assert_eq!(client.read(&table, &[0]).unwrap().bytes(0)[0], 0);
+}
+
+#[test]
 fn ctrl_c_in_an_update_says_how_that_went_and_still_stops_a_script() {
     let lab = Lab::new();
     lab.cluster.pids().into_iter().for_each(stop);
