@@ -386,7 +386,9 @@ fn so_does_one_that_gives_up_after_a_second_and_rests_before_it_tries_again() {
         rig.begin_adding_until(table, 0..4, rig.client_now() + Duration::from_secs(1));
         rig.run_until(1100, |rig| rig.client.has_done());
         rig.client.next_done();
+        let resting = change_client(&mut rig);
         rig.run(400);
+        return_to_client(&mut rig, resting);
     }
     rig.begin_adding(table, 0..4);
     rig.run_until(1000, |rig| rig.client.needs_introduction());
