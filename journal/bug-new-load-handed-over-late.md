@@ -36,7 +36,13 @@ The wait had a rule of its own, and now uses the client's too. The test is `test
 
 A tester who attacked that found a sibling. A single `update` that waited for its turn counted from its first *pause*, so shorter stops before that were lost, and it wrote 2.5 s after the first of them.
 The wait now finds its first stop by the engine's own rule, and looks every 10 ms, so that it sees the same gaps. The test is `short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop` in `farline/src/handover.rs`.
-The cost is that a waiting thread wakes five times as often. `update_each` goes by the rule for loads, which the guide now says.
+The cost is that a waiting thread wakes five times as often.
+
+Testers found two more of the kind.
+
+- Short stops in a load's conversion did not add up with a pause just after its turn, since only pauses were carried over. Now each recent stop is. The test is `so_do_short_ones_with_a_pause_but_not_with_another_short_one` in the same file.
+- An `update_each` of one row, which was stopped for 0.9 s in its wait for the client, committed 5 s later. Its rows were dated from their submission. Those of its first window now count from the stop, and the later ones go by the rule for loads.
+  The test is `test_a_short_pause_ends_an_update_whose_turn_at_the_client_comes_too_late` in Python.
 
 ## While the command connects
 

@@ -171,6 +171,7 @@ impl Flights {
         let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
         let handover = self.client.hand_over();
+        let for_first_window = self.client.for_first_parts(handover);
         let rows_at_once =
             WORDS_BETWEEN_POLLS.div_ceil(steps.iter().map(ArrayStep::words).sum::<usize>().max(1));
         while row < count {
@@ -188,6 +189,7 @@ impl Flights {
             let submitted = (start..end).try_for_each(|_| {
                 let mut update = Update::new();
                 steps.iter().for_each(|step| step.add_row_to(&mut update, row));
+                let handover = if row < WINDOW { for_first_window } else { handover };
                 self.client.submit_part(handover, first_tag + row as u64, update).map(|()| row += 1)
             });
             if row == 0 {

@@ -131,6 +131,40 @@ def test_a_signal_ends_a_load_whose_file_does_not_answer(cluster, graph, tmp_pat
 
 
 @pytest.mark.parametrize("call", ["update", "update_each"])
+def test_a_short_pause_ends_an_update_whose_turn_at_the_client_comes_too_late(cluster, client, graph, call):
+    program = """
+import sys, threading, time, farline
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+def write():
+    try:
+        getattr(client, sys.argv[3])(farline.Update().set([0], graph.field("label"), 1))
+    except (farline.PausedError, farline.IncompleteError):
+        print("paused")
+writer = threading.Thread(target=write)
+def sink(first_id, piece):
+    if first_id == 0:
+        writer.start()
+        time.sleep(2)
+        print("waiting", flush=True)
+        sys.stdin.read()
+client.export_to(graph, sink)
+writer.join()
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, call]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as writer:
+        assert writer.stdout is not None
+        assert writer.stdout.readline() == "waiting\n"
+        writer.send_signal(signal.SIGSTOP)
+        time.sleep(0.7)
+        writer.send_signal(signal.SIGCONT)
+        time.sleep(2)
+        assert client.update(farline.Update().set(0, graph.field("label"), 2))
+        assert writer.communicate()[0] == "paused\n"
+    assert client.read(graph, 0)["label"] == 2
+
+
+@pytest.mark.parametrize("call", ["update", "update_each"])
 def test_a_stop_ends_an_update_whose_thread_waits_for_its_turn_at_the_client(cluster, client, graph, call):
     program = """
 import os, signal, sys, threading, time, farline

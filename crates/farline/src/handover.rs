@@ -33,7 +33,6 @@ pub struct Queueing {
     pauses: Pauses,
     attendance: Attendance,
     first_stop: Option<Duration>,
-    latest_pause: Option<Duration>,
     stopped_for: Duration,
 }
 
@@ -62,7 +61,6 @@ impl Queueing {
         self.attendance.note(now);
         if now > before + PAUSE_MIN {
             self.first_stop = self.first_stop.or_else(|| self.pauses.first_stop(now, || self.began));
-            self.latest_pause = Some(before);
             self.stopped_for += now - before;
         }
     }
@@ -72,12 +70,16 @@ impl Queueing {
         self.stopped_for > PAUSE_MAX || self.attendance.paused_from.is_some()
     }
 
-    /// The length of its pauses, or of its latest stops of any length if that is more.
-    fn lost(&self) -> Duration {
-        self.stopped_for.max(self.attendance.absences.iter().map(|&(_, length)| length).sum())
+    /// The start and the length of each of its latest stops, by a clock that started at `origin`.
+    fn stops(&self, origin: Duration) -> Vec<(Time, Duration)> {
+        self.attendance
+            .absences
+            .iter()
+            .map(|&(start, length)| (start.saturating_sub(origin), length))
+            .collect()
     }
 
-    /// By a clock that started at `origin`.
+    /// By the same clock.
     pub(crate) fn first_stop(&self, origin: Duration) -> Option<Time> {
         self.first_stop.map(|stop| stop.saturating_sub(origin))
     }
@@ -128,11 +130,13 @@ impl Attendance {
         self.paused_from = self.paused_from.max(first.map(|&(start, _)| start));
     }
 
-    /// Has a recent stop add up with the next for the work that is handed over now. It replaces the absences that held it.
-    fn count_from_now(&mut self, stop: Time, length: Duration) {
-        if self.last_seen < stop + PROMISED_SETTLING {
-            self.absences.retain(|&(start, length)| start + length <= stop);
-            self.absences.push((self.last_seen, length));
+    /// Has the recent ones of these `stops` add up with the next for the work that is handed over now. They replace the
+    /// absences that held them.
+    fn count_from_now(&mut self, mut stops: Vec<(Time, Duration)>) {
+        stops.retain(|&(start, _)| self.last_seen < start + PROMISED_SETTLING);
+        if let Some(&(first, _)) = stops.first() {
+            self.absences.retain(|&(start, length)| start + length <= first);
+            self.absences.extend(stops.iter().map(|&(_, length)| (self.last_seen, length)));
         }
     }
 
@@ -177,11 +181,16 @@ impl Client {
         if self.connection.queueing.is_paused() {
             return Handover { at: Time::ZERO, ..now };
         }
-        if let Some(pause) = self.connection.queueing.latest_pause {
-            let pause = pause.saturating_sub(self.connection.clock.origin());
-            self.connection.attendance.count_from_now(pause, self.connection.queueing.lost());
-        }
+        let stops = self.connection.queueing.stops(self.connection.clock.origin());
+        self.connection.attendance.count_from_now(stops);
         now
+    }
+
+    /// For the bindings: the same handover for the first of its updates, which count from a stop in the wait for the client,
+    /// as a single update does.
+    #[doc(hidden)]
+    pub fn for_first_parts(&self, handover: Handover) -> Handover {
+        Handover { began: self.connection.stop_in_queue(), ..handover }
     }
 
     /// For an update that is yet to be worked out, and counts as handed over now.
@@ -239,8 +248,20 @@ mod tests {
         for (second_ms, is_ended) in [(50, false), (900, true)] {
             let mut attendance = Attendance::default();
             let handover = attendance.note(Time::from_millis(11_000));
-            attendance.count_from_now(Time::from_millis(10_000), Duration::from_millis(900));
+            attendance.count_from_now(vec![(Time::from_millis(10_000), Duration::from_millis(900))]);
             attendance.note(Time::from_millis(11_000 + second_ms));
+            assert_eq!(attendance.has_paused_since(handover), is_ended);
+        }
+    }
+
+    #[test]
+    fn so_do_short_ones_with_a_pause_but_not_with_another_short_one() {
+        for (last_ms, is_ended) in [(200, false), (850, true)] {
+            let mut attendance = Attendance::default();
+            let handover = attendance.note(Time::from_millis(11_600));
+            let stop = |index: u64| (Time::from_millis(10_000 + 190 * index), Duration::from_millis(180));
+            attendance.count_from_now((0..8).map(stop).collect());
+            attendance.note(Time::from_millis(11_600 + last_ms));
             assert_eq!(attendance.has_paused_since(handover), is_ended);
         }
     }
