@@ -677,15 +677,16 @@ def no_new_connections(lab, *rounds):
 
 
 @scenario("open-no-connections", [3, 4], [0, 1], standard=False)
-def open_no_connections(lab, *rounds):
+def open_no_connections(lab, *rounds, but_to_each_other=False):
     """Two hosts can open no connection to another node for 12 s, though they take them. A client starts on each, and another loses two links."""
     for number, ranks in enumerate(rounds):
         order, wait = lab.ranks(), lab.watch()
         hosts = [order[rank] for rank in ranks]
         healthy = [host for host in order if host not in hosts]
         with lab.excused(clients=on(*hosts)):
+            only_from = "ip saddr { " + ",".join(lab.ip[host] for host in healthy) + " } "
             for host in hosts:
-                lab.drop(host, "iif eth0 tcp sport 7400 tcp flags syn")
+                lab.drop(host, only_from * but_to_each_other + "iif eth0 tcp sport 7400 tcp flags syn")
             lab.cut(["c0"], healthy[:2])
             for host in hosts:
                 lab.client(host, f"rec{number}", "record")
@@ -693,6 +694,12 @@ def open_no_connections(lab, *rounds):
             blamed = [host for host in iter(lambda: wait("this node trails", 0.05), None) if host in healthy]
             lab.heal()
         lab.expect("D62", not blamed, f"= these healthy members were set aside: {blamed or 'none'}"), sleep(2), lab.whole(active=False)
+
+
+@scenario("open-connections-to-each-other", standard=False)
+def open_connections_to_each_other(lab):
+    """The same, but the two hosts can still call each other, as behind one firewall."""
+    open_no_connections(lab, [3, 4], [0, 2], but_to_each_other=True)
 
 
 @scenario("no-descriptors", standard=False)
