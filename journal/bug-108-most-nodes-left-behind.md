@@ -13,6 +13,7 @@ a map that makes cuts is followed only once an active member has been sealed, or
 
 The story of that name that was expected to fail was wrong, and has been replaced. It cut the nodes off one after another, so the last of them knew of the new machines, and told the client.
 Its update was done within 1 s, and the story failed only because the client had no need of the store. The new one cuts them off at once, has the same limit, and also requires that the update then commits.
+A tester ran both with and without the fix, and agreed: the old one fails either way, and the new one only without it.
 
 **Cost.** While an active member gives a waiting client no view for seconds on end, that client reads the store every 3 s. A member that trails does not cause that, so an overloaded cluster that is rebuilding puts no more load on etcd.
 A client asks one node every 25 ms at most, so in a cluster of over 80 it may take longer than 3 s to come to the member that matters: up to 4.2 s with 128, and 7.4 s with 256.

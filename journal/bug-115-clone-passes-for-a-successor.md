@@ -46,3 +46,6 @@ Always asking would help only where the copy has no living member in it. For tha
 To tell a copy from its original takes the hypervisor, and Linux passes its generation id on to no program.
 
 **Test.** `nor_does_a_node_on_a_copy_of_its_running_machine` in `protocol/tests/stories/cluster/takeovers.rs` makes the stale read, and is expected to fail.
+
+**Checked by a tester who did not write it.** Restarts in one boot, a power cut, a partial reboot, a removed mark and clones of the data directories all went as documented. The same tester read the replaced test,
+and found that the old one required the very restore that a clone makes unsafe, and that the new one is as strict.

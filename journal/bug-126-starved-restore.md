@@ -13,3 +13,5 @@ A test found it, and a tester narrowed it down: `the_largest_schemas_are_restore
 **Cost.** A node that is slow to connect loads with fewer loaders for the whole restore. That was not measured.
 
 **What stays.** On a third of a core, two runs of three still ended with exit status 4 and "the node is not the sequencer". The likely cause is that the last order, which names the tables, ran out of its 30 s. A longer wait there has not been tested.
+
+**Checked by a tester who did not write it.** 19 restores of 3 million records under faults were all exact, and so were three of the largest schemas into nine nodes on one core.

@@ -16,3 +16,5 @@ A developer found it, in following a doubt about [bug 69](bug-69-log-fills-in-re
 
 **A second doubt** was whether a spare's log exceeds 2.25 times `--log`. With `--log 1MiB`, bursts of 16,000 updates and a pause of each survivor in turn, the most that was seen was 1.43 times on four nodes, and 1.8 on six.
 A log is found full only after the batches that filled it, so a larger burst could overshoot a tiny budget by more. That was not tried.
+
+**Checked by a tester who did not write it.** With 500,000 and 1.2 million parked updates the counts were exact, and no other array took over 1.7 s.

@@ -20,3 +20,5 @@ is reached directly from then on, until that link fails. Clients beside a node a
 **What was tried first.** With a rest of 3 s, two runs of nine had a wait of 4.6 s. That is what it takes if the borrowed relay is on a node that crashes, so that the rest ends with the failover, and the next relay adds its 1.5 s.
 
 **What has not been explained.** In one of the tester's five runs with TLS, on cores that another cluster shared, direct clients waited for 6.2 s too. They waited for 3.2 s at most in 17 runs of the audit's scenario, which has no TLS.
+
+**Checked by a tester who did not write it.** Six runs with a ferry, one with TLS, and four random storms on the shared route all held. The longest wait was 4.7 s, on busy cores.
