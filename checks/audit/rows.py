@@ -200,6 +200,45 @@ def full_log():
     return f"beside a full log, the updates of all the shards with three replicas took {took:.2f} s, and /health was {answers}"
 
 
+def fill_logs(lab, client, table, before, victim, but=lambda shard: False):
+    """Kills a node whose shards find no room, and changes those until an update waits."""
+    lab.kill(victim), sleep(8)
+    rows, short = table.record_count // len(before.holders), [shard for shard, holders in enumerate(before.holders) if victim in holders and not but(shard)]
+    try:
+        for first in range(0, rows - 99, 100):
+            [client.update(Update().add([before.id_in(shard, first + row) for row in range(100)], table.field("b"), 1)) for shard in short]
+    except (farline.TimedOutError, farline.UnknownError):
+        return
+    raise CannotRun("no log became full")
+
+
+@check("D96 D108")
+def parked_updates():
+    """Beside a full log, a Python client has more updates parked than its window holds, and members are set aside in turn."""
+    with Lab(5, "--memory", "52MiB", "--log", "4MiB", "--agent-threads", "1") as lab, farline.Client(lab.cluster, timeout_seconds=6) as client:
+        table, before = client.create_table("t", PAIR, 1_280_000), lab.map()
+        fill_logs(lab, client, table, before, victim := before.members[-1])
+        longest = lambda: max(lab.metric(number, "log_bytes") for number in lab.nodes) / 2**22
+        ids = lambda is_short, rows: [before.id_in(shard, row) for row in range(rows) for shard, holders in enumerate(before.holders) if (victim in holders) == is_short]
+        first = longest()
+        client.set_timeout(30)
+        parked, others = client.submit_update_each(Update().add(ids(True, 1000), table.field("b"), 1)), ids(False, 20)
+        began = now()
+        client.update_each(Update().add(others, table.field("a"), 1))
+        expect((took := now() - began) < 5 and (client.read(table, others)["a"] == 1).all(), f"an array of updates to other shards took {took:.1f} s, or is wrong")
+        most, pending = longest(), [parked]
+
+        def keep_sending(seconds):
+            for _ in range(20 * seconds):
+                pending.append(client.submit_update_each(Update().add(np.random.randint(0, table.record_count, 500), table.field("b"), 1)))
+                client.poll(0.05)
+        for number in list(lab.nodes):
+            lab.pause(number), keep_sending(1), lab.resume(number), keep_sending(1)
+            most = max(most, longest())
+        expect(first <= 1.25 and most <= 2.25, f"a log had {first:.2f} times its budget, and later {most:.2f} times")
+    return f"beside parked updates, an array to other shards took {took:.2f} s, and the longest log had {first:.2f} times its budget, and later {most:.2f} times"
+
+
 @check("D68")
 def crowd():
     with cluster(5) as (lab, client, table), workers(lab, 100, lambda client, table, _: client.snapshot_of(table)):
@@ -620,6 +659,32 @@ def whose_checkpoints():
     return "a checkpoint replaced the one that its cluster was restored from, and those of a cluster that was started afresh kept the earlier cluster's"
 
 
+@check("D99 D104")
+def forced_restore():
+    """The disks have checkpoints of two unrelated clusters. Each is restored over the other, in a cluster that serves."""
+    names = lambda: {path.name for path in Path(lab.folder).glob("data-*/checkpoint-*")}
+    force = lambda name: lab.must("restore", "--force", "--checkpoint", name.removeprefix("checkpoint-"))
+
+    def checkpoint(mark):
+        before = names()
+        lab.must("update", "t", f"0.b={mark}"), lab.must("checkpoint")
+        return min(names() - before)
+    with cluster(5) as (lab, _, _):
+        first = checkpoint(1)
+        [victim.wait() for victim in lab.kill(*lab.nodes)], shutil.rmtree(f"{lab.cluster}/register"), [lab.start(number) for number in range(5)]
+        lab.must("table", "create", "t", "--records", 1, "b:i64")
+        given_up = checkpoint(2)
+        expect(given_up.removeprefix("checkpoint-") in (text := force(first)), "the restore did not name the other checkpoint:", text)
+        third = checkpoint(3)
+        expect(names() == {given_up, third}, "after a forced restore, a checkpoint left", names())
+        force(given_up), expect(first_b(lab) == 2, "the record that had been given up is wrong")
+        checkpoint(4)
+        last = checkpoint(5)
+        expect(names() == {third, last}, "after a second forced restore, checkpoints left", names())
+        force(third), expect(first_b(lab) == 3, "the record that had been given up is wrong")
+    return "after each of two forced restores, checkpoints replaced their ancestors, and what had been given up could still be restored"
+
+
 @check("D103")
 def restore_after_drains():
     with cluster(6, 20_000) as (lab, _, _):
@@ -681,6 +746,42 @@ def salvage_of_a_small_cluster():
             expect((answer := lab.salvage(*dead))[0] == 0, answer)
         expect((client.export(table)["a"] == np.arange(1000)).all() and client.update(Update().add(0, table.field("b"), 1)), "records were lost")
     return "after the last two active nodes of four were lost, reads went on, and a salvage lost nothing"
+
+
+@check("D102 D107")
+def salvage_as_printed():
+    with cluster(4) as (lab, client, table):
+        lose_the_last_two(lab)
+        if not (printed := re.findall(r"farline (salvage .*--give-up [^`\n]*)", (text := lab.run("salvage")[1]))):
+            raise Broken(f"it printed no command: {text}")
+        expect((answer := lab.run(*printed[-1].split(), *["--confirm-ended"] * ("--confirm-ended" not in printed[-1])))[0] == 0, answer)
+        expect((client.export(table) == numbered(1000)).all() and client.update(Update().add(0, table.field("b"), 1)), "records were lost")
+    return "the command that a salvage printed lost nothing, and updates went on"
+
+
+@check("D106")
+def salvage_without_room():
+    """Three holders of a shard are given up: with room left, with two machines left, and with spares whose logs are full."""
+    seen = []
+    for count, memory in [(6, "1GiB"), (5, "1GiB"), (6, "42MiB")]:
+        with Lab(count, "--memory", memory, "--log", "1MiB", "--agent-threads", "1") as lab, farline.Client(lab.cluster, timeout_seconds=5) as client:
+            table, before = client.create_table("t", PAIR, 1_280_000), lab.map()
+            dead = before.holders[0]
+            stranded = lambda shard: set(before.holders[shard]) <= set(dead)
+            if memory == "42MiB":
+                has_doomed_spare = lambda shard: lab.map().holders[shard][-1] in dead
+                fill_logs(lab, client, table, before, dead[0], lambda shard: stranded(shard) or has_doomed_spare(shard))
+            lab.kill(*(number for number in dead if number in lab.nodes)), sleep(6)
+            said = json.loads(lab.must("salvage", "--json", "--confirm-ended", "--give-up", *map(lab.address, dead)).splitlines()[-1])["takes_updates"]
+            try:
+                went_on = bool(client.update(Update().add([before.id_in(shard) for shard in range(len(before.holders)) if not stranded(shard)], table.field("b"), 1)))
+            except (farline.TimedOutError, farline.UnknownError):
+                went_on = False
+            expect(said == went_on, f"with {count} nodes of {memory}, `takes_updates` was {said}, but an update of every shard {'went on' if went_on else 'waited'}")
+            seen.append(said)
+    if seen != [True, False, False]:
+        raise CannotRun(f"not every case came about: {seen}")
+    return "`takes_updates` was true where updates went on, and false with two machines left, and with full logs"
 
 
 @check("D87")

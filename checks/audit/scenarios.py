@@ -738,6 +738,21 @@ def ferry_on_shared_route(lab):
                     within(lab, "D70", 5, "longest wait on the shared route", clients="c1-rec"))
 
 
+@scenario("left-behind", nodes=3, later=5, ballast=0, rate=2000, exports=False, local_clients=False, hasty=False, envelope=False, standard=False)
+def left_behind(lab):
+    """While c0's clients are stopped, four nodes of five are cut off from all but them. The fifth hands over to three new ones, and loses power."""
+    (*behind, last), empty, new = lab.order, lab.later[:2], lab.later[2:]
+    memory_mib, lab.memory_mib = lab.memory_mib, 0  # so that each of the first three keeps every shard
+    lab.start(*empty), lab.until(lambda status: sum(node["state"] == "active" for node in status["nodes"]) == 5, "five are active")
+    lab.memory_mib, behind = memory_mib, behind + empty
+    lab.client("c0", "rec0", "record"), sleep(2)
+    with lab.excused():
+        lab.signal_clients("c0-", SIGSTOP), lab.cut(behind, lab.rest(behind + ["c0"])), lab.start(*new)
+        lab.whole(4), lab.power_off(last), lab.whole(3), lab.signal_clients("c0-", SIGCONT)
+    sleep(10), lab.kill(*behind), lab.heal(), lab.whole(3)
+    return lambda: within(lab, "D110", 5, "longest wait of the clients that woke", clients="c0")
+
+
 @scenario("threads-stop", standard=False)
 def threads_stop(lab):
     """Only some threads of a node stop, for 7 s: of a member, and then of the sequencer."""
@@ -890,14 +905,26 @@ def drain_and_join(lab):
 
 
 @scenario("restore")
-def restore(lab):
-    """A checkpoint is taken under load while a member trails. Then everything dies. What is restored must have held during the checkpoint."""
+@scenario("restore-after-reboot", 5, standard=False)
+@scenario("restore-after-reboot-of-four", 4, standard=False)
+def restore(lab, rebooted=0):
+    """A checkpoint is taken under load while a member trails. Then everything dies. What is restored must have held during the checkpoint.
+    In the other forms, five or four nodes come back with the same disks and an empty /dev/shm, as after a reboot or on machines from one snapshot."""
     lab.stop(lab.order[2]), sleep(0.5)
     start, _, end = now(), lab.note(lab.call("farline checkpoint")), now()
     with lab.excused():
         sleep(1), lab.signal_clients("", SIGKILL), lab.kill(*lab.members), lab.etcd["e"].kill(), sleep(0.5)
-        lab.start_etcd("e"), lab.start(*lab.members), sleep(2)
-        lab.note(lab.call("farline restore")), lab.whole()
+        lab.start_etcd("e")
+        if rebooted:
+            lab.start(*lab.members[:rebooted], program=f"""unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh {lab.farline}"""), sleep(2)
+            fewer = " --nodes 4 --force" * (rebooted == 4)
+            for options in ["--nodes 4", "--nodes 4 --force", "--nodes 4 --confirm-ended"] if fewer else ["", "--force"]:
+                text = lab.call(f"farline restore {options}")
+                lab.expect("D105", lab.code == 1, f"restore {options} ended with status {lab.code}: {text[:300]}")
+            text = lab.call(f"farline restore --confirm-ended{fewer}")
+            lab.expect("D105", lab.code == 0, text), lab.whole(rebooted)
+        else:
+            lab.start(*lab.members), sleep(2), lab.note(lab.call("farline restore")), lab.whole()
     text, lab.rolled_back = lab.call("audit final op-final"), True
     lab.expect("D45", '"adds_up":true' in text, text[:60])
     lab.expect("audit", "illegal" in lab.call(f"audit check {lab.dir}"), "as it happened, with the rollback, the history is illegal")

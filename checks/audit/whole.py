@@ -21,7 +21,7 @@ REVIEW = os.environ.get("AUDIT_REVIEW", "../shared/bugs")
 APART = "unshare --net --mount --pid --fork --mount-proc --kill-child sh -c 'ip link set lo up; {}; exit $?'"
 STORIES = "cargo test --locked -p farline-protocol --all-features --test stories"
 # The rows that each known bug breaks. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
-KNOWN = {"17": "B7 W9", "36": "D42 D94", "37": "D42", "67": "B7 W5", "69": "B7 D1 W7", "78": "D63", "84": "D67", "93": "B5 W15", "107": "B7 W8", "108": "B7 W21"}
+KNOWN = {"17": "B7 W9", "36": "D42 D94", "37": "D42", "67": "B7 W5", "69": "B7 D1 W7", "78": "D63", "84": "D67", "93": "B5 W15", "107": "B7 W8", "115": "B4 B8 W22"}
 # Scripts of the review, which exit with 1 if their bug shows.
 SCRIPTS = {
     "D85": "operator/restore-trusts-clock operator/interrupted-restore-loses-checkpoint",
@@ -39,6 +39,7 @@ SCRIPTS = {
 FOLLOW = {
     "D70": "B7 shared-route", "D71": "B7 bad-client-host",
     "D76": "B7 no-new-connections*", "D78": "B7 crawling-link* pause-nodes", "D101": "B7 no-descriptors*", "D63": "D34 trail-and-return",
+    "D109": "D62 open-no-connections", "D111": "D70 ferry-on-shared-route", "W21": "D110 left-behind",
     "W1": "B7 overload-*", "W2": "B7 kill-staggered held-faults*", "W3": "B7 slow-three stutter-three", "W4": "B7 power-with-etcd*",
     "W5": "B7 slow-*kill-two long-log-*", "W6": "B7 one-link* client-cut-* *shared-route", "W7": "B7 no-room", "W8": "B7 last-two-*",
     "W9": "B3 third-crash-in-rebuild", "W10": "B3 *trail-kill-two cut-off-kill-two", "W11": "B5 writer-*-pauses",
@@ -50,7 +51,6 @@ READ = {
     "B15": "Run `git ls-files crates`, and look at what is not Rust.",
     "W18": "As B12.",
     "W19": 'Read "The fabric" in docs/design.md, and how the agent and the applier change a line.',
-    "W22": 'Read the last paragraph of the README\'s "Known issues".',
 }
 
 
