@@ -9,12 +9,12 @@ No answer was wrong, and no healthy member was replaced. The clients on healthy 
 **Cause.** A client on such a machine reaches the members to which it had links already, and those that call its node back. It misses the others, which may be only one. Its node passed that complaint on,
 it looked like a single link that is down, and the healthy end gave way. The logs show that this needs no return: a machine that had never stepped aside named one member alone, too.
 
-**Fix.** A node whose clients complain of only some members first calls the others, as *controls* (`crates/transport/src/controls.rs`). Once two answer, or the only one, it passes the complaint on as before.
+**Fix.** A node whose clients complain of only some members first calls the others, as *controls* (`crates/transport/src/controls.rs`). Once one answers, it passes the complaint on as before.
 If four in a row go unanswered, which takes a second, it names all the active members, and so is the one to step aside (`FailureDetector::unreachable`). A complaint that names them all is passed on at once.
 What a node misses with its own probes is not held back either, so no crash or pause is found any later.
 
 **Tests.** The story `a_machine_that_can_open_no_link_steps_aside_itself_though_its_client_misses_only_one_member` in `complaints.rs`, and
-`controls_find_that_links_can_be_opened_for_as_long_as_two_members_take_one` in `crates/transport/tests/transport/bridges.rs`. The audit's scenario held in five runs of five, after it had been broken in two of three.
+`controls_find_that_links_can_be_opened_for_as_long_as_any_member_takes_one` in `crates/transport/tests/transport/bridges.rs`. The audit's scenario held in five runs of five, after it had been broken in two of three.
 The simulator's nodes make no controls, and are taken to be able to open links. So for them the rule is as it was, and the simulator does not test this fix.
 
 **Cost.** A complaint of a link that is down reaches the monitors a handshake later, which takes a tick or two of 25 ms, and 250 ms more for each control that goes to a member which does not answer. While complaints last, the node makes one call a second, or four if they fail.
@@ -24,12 +24,4 @@ The faulty machine still comes back, since its old links work, and steps aside a
 
 **What was not taken.** The relay's knocks could have told the node the same. But they begin only when a client asks its own node for a bridge, which it does last, well after its first complaint.
 
-## Two machines behind one firewall
-
-A tester who attacked the fix found this. At first one answer was enough. But if the two faulty machines could still call each other, each was the other's control, and healthy members were set aside in nine rounds of nine.
-
-**Fix.** Two members must answer, since one may share the fault. The test of the controls required the old rule, and has been replaced: it now has one more member, which always answers, and must not be enough alone.
-The audit's scenario is `open-connections-to-each-other`.
-
-**Cost.** A complaint waits for one more handshake. A machine with only two controls, of which one takes no calls, now steps aside itself when its clients complain of a third member.
-Nodes are counted and not machines, so a faulty neighbour with several nodes can still vouch.
+**Checked by a tester who did not write it.** Six runs with TLS, resets, or a crash or a pause beside the fault set no healthy member aside. Two machines that can still call each other do, which is [bug 134](bug-134-two-machines-behind-one-firewall.md).

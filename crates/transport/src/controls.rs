@@ -12,22 +12,18 @@ use crate::waker::wait_for;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// So many members must answer, if there are so many. One alone may be behind the same fault.
-const ANSWERS_MIN: usize = 2;
 /// After so many controls in a row have gone unanswered, it can open no link. They are counted and not timed, so that a
 /// pause of its own is no failure.
 const UNANSWERED_MAX: usize = 4;
-/// The pause after enough have been answered.
+/// The pause after a control that has been answered.
 const REST: Duration = Duration::from_secs(1);
 
 /// A node's controls. Nobody waits on their sockets, so they move on whenever they are asked about.
 #[derive(Debug)]
 pub struct Controls {
     secret: Secret,
-    /// Each with its member, and the time at which it was sent.
-    calls: Vec<(Link, SocketAddr, Instant)>,
-    /// The members that have answered, while they are too few.
-    answered: Vec<SocketAddr>,
+    /// Each with the time at which it was sent.
+    calls: Vec<(Link, Instant)>,
     next_call: Option<Instant>,
     /// Whose turn it is among the members.
     turn: usize,
@@ -39,48 +35,34 @@ impl Controls {
     /// It calls nobody yet.
     pub fn new(secret: Secret) -> Controls {
         let turn = fastrand::u16(..).into();
-        Controls {
-            secret,
-            calls: Vec::new(),
-            answered: Vec::new(),
-            next_call: None,
-            turn,
-            unanswered: 0,
-            finding: None,
-        }
+        Controls { secret, calls: Vec::new(), next_call: None, turn, unanswered: 0, finding: None }
     }
 
-    /// Whether new links can be opened to enough of `members`, once that is known. With none, it forgets what it has found.
+    /// Whether a new link can be opened to any of `members`, once that is known. With none, it forgets what it has found.
     pub fn opens_links(&mut self, members: &[SocketAddr]) -> Option<bool> {
         if members.is_empty() {
             self.begin_again(None, None);
             return None;
         }
         let now = Instant::now();
-        let mut found = wait_for(self.calls.iter().map(|(link, ..)| link.interest()), Duration::ZERO);
-        self.calls.retain_mut(|(link, member, sent)| {
+        let mut found = wait_for(self.calls.iter().map(|(link, _)| link.interest()), Duration::ZERO);
+        self.calls.retain_mut(|(link, sent)| {
             let is_alive = link.turn(found.next().unwrap_or_default(), |_, _| Ok(())).is_ok();
-            if is_alive && link.is_established() && !self.answered.contains(member) {
-                self.answered.push(*member);
-                (self.next_call, self.unanswered) = (None, 0);
-            }
-            is_alive && !link.is_established() && now < *sent + SILENCE_LIMIT
+            is_alive && now < *sent + SILENCE_LIMIT
         });
-        if self.answered.len() >= ANSWERS_MIN.min(members.len()) {
+        if self.calls.iter().any(|(link, _)| link.is_established()) {
             self.begin_again(Some(true), Some(now + REST));
         } else if self.next_call.is_none_or(|moment| now >= moment) {
             if self.unanswered >= UNANSWERED_MAX {
                 self.finding = Some(false);
             }
-            let others = Vec::from_iter(members.iter().filter(|member| !self.answered.contains(member)));
-            self.call(*others[self.turn % others.len()], now);
+            self.call(members[self.turn % members.len()], now);
         }
         self.finding
     }
 
     fn begin_again(&mut self, finding: Option<bool>, next_call: Option<Instant>) {
         self.calls.clear();
-        self.answered.clear();
         (self.finding, self.next_call, self.unanswered) = (finding, next_call, 0);
     }
 
@@ -90,7 +72,7 @@ impl Controls {
         self.unanswered += 1;
         if let Ok(mut link) = Link::open(member, &self.secret, Purpose::Serve) {
             link.send();
-            self.calls.push((link, member, now));
+            self.calls.push((link, now));
         }
     }
 }

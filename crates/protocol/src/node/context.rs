@@ -143,7 +143,7 @@ pub struct Shared {
     pub unanswering: Vec<SocketAddr>,
     /// Where it finds that no new link is taken, though others take one.
     pub shut: Vec<SocketAddr>,
-    /// Whether it can open links to the node's controls, once it knows.
+    /// Whether it can open a link to any of the node's controls, once it knows.
     pub opens_links: Option<bool>,
     /// The cluster that the configuration store was last seen to record as in use.
     pub cluster_in_use: Option<u64>,

@@ -119,12 +119,12 @@ impl Node {
         self.reconfig.shut_to()
     }
 
-    /// While its clients complain of some members, the others. The host is to find out whether it can call these.
+    /// While its clients complain of some members, the others. The host is to find out whether it can call any of these.
     pub fn controls(&self) -> Vec<SocketAddr> {
         self.reconfig.controls(&self.shared)
     }
 
-    /// Says whether the host can open new links to the [`controls`](Self::controls). While it does not know, the
+    /// Says whether the host can open a new link to any of the [`controls`](Self::controls). While it does not know, the
     /// complaints are held back. A host that never says is taken to be able to.
     pub fn set_opens_links(&mut self, opens_links: Option<bool>) {
         self.shared.opens_links = opens_links;

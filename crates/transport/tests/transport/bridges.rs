@@ -191,10 +191,9 @@ fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
 }
 
 #[test]
-fn controls_find_that_links_can_be_opened_for_as_long_as_two_members_take_one() {
-    let (deaf, member, neighbour) = (listener(), Gated::start(&secret()), Gated::start(&secret()));
-    let members = [deaf.local_addr().unwrap(), member.address, neighbour.address];
-    let mut controls = Controls::new(secret());
+fn controls_find_that_links_can_be_opened_for_as_long_as_any_member_takes_one() {
+    let (deaf, member) = (listener(), Gated::start(&secret()));
+    let (mut controls, members) = (Controls::new(secret()), [deaf.local_addr().unwrap(), member.address]);
     assert_eq!(controls.opens_links(&members), None);
     for opens_links in [true, false, true] {
         member.gate.refuses_others.store(!opens_links, SeqCst);
@@ -204,5 +203,4 @@ fn controls_find_that_links_can_be_opened_for_as_long_as_two_members_take_one() 
         });
     }
     assert_eq!([&[][..], &members].map(|members| controls.opens_links(members)), [None, None]);
-    eventually("the only member is enough", || controls.opens_links(&members[2..]) == Some(true));
 }
