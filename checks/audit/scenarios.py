@@ -188,7 +188,7 @@ def slow_kill_two(lab):
         sleep(2)
         dead = [[other for other in lab.ranks() if other != host][rank] for rank in ranks]
         lab.kill(*dead), sleep(4), lab.start(*dead), lab.whole(active=False)
-    lab.delay(host, 0)
+    lab.delay(host, 0), lab.whole()
     return survives(lab, "D9")
 
 
