@@ -184,6 +184,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A node that had been left behind kept a client from asking the configuration store](bug-new-no-news-from-a-node-left-behind.md)
 - [A node that joined again needed its addresses twice over](bug-new-addresses-twice-over.md)
 - [A client could answer for another client's update](bug-new-another-clients-update-id.md)
+- [Python took a buffer of bytes apart, and stored its last byte](bug-new-buffer-taken-apart.md)
 - [A caught panic in an export's sink left its reads to be taken for completions](bug-new-caught-panic-in-an-export.md)
 - [`farline chaos` copied logs to a name that other users could foresee](bug-new-chaos-logs-in-tmp.md)
 - [A checkpoint counted on nodes that were draining, and a drain did not mention checkpoints](bug-new-checkpoint-counts-a-draining-node.md)

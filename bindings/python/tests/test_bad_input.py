@@ -1,5 +1,7 @@
 """Each mistake gets an error that says what and where, and changes nothing."""
 
+import array
+import ctypes
 from collections import deque
 
 import numpy as np
@@ -81,6 +83,44 @@ def test_bytes_are_neither_cut_nor_added_to(client, name):
         farline.Update().set(0, tag, b"12345")
     with pytest.raises(farline.InvalidError, match="cannot be added to"):
         client.update(farline.Update().add(0, tag, b"1"))
+
+
+class Key(bytes):
+    """NumPy reads a subclass of bytes as the digits of a number."""
+
+
+@pytest.mark.parametrize("kind", ["S4", "u4"])
+@pytest.mark.parametrize(
+    "given",
+    [
+        ctypes.create_string_buffer(b"abcd", 4),
+        ctypes.create_string_buffer(0),
+        memoryview(b"abcd").cast("c"),
+        memoryview(b"abcd"),
+        bytearray(b"abcd"),
+        bytearray(),
+        Key(b"12"),
+        [Key(b"12")],
+    ],
+    ids=lambda given: type(given).__name__,
+)
+def test_a_buffer_of_bytes_is_not_taken_apart(client, name, kind, given):
+    field = client.create_table(name, [("x", kind)], 1).field("x")
+    for call in [
+        lambda: farline.Update().set(0, field, given),
+        lambda: farline.Update().require(0, field, "!=", given),
+        lambda: client.transact(lambda transaction: transaction.set(0, field, given)),
+        lambda: client.read(field.table, given),
+    ]:
+        with pytest.raises(farline.InvalidError, match="plain bytes"):
+            call()
+
+
+def test_an_array_of_single_bytes_is_a_row_of_values(client, name):
+    table = client.create_table(name, [("letter", "S1"), ("number", "u4")], 2)
+    update = farline.Update().set(np.arange(2, dtype="u1"), table.field("letter"), np.array([b"a", b"b"]))
+    client.update(update.set([0, 1], table.field("number"), array.array("B", [3, 4])))
+    assert client.export(table).tolist() == [(b"a", 3), (b"b", 4)]
 
 
 def test_no_cluster(tmp_path, monkeypatch, client):

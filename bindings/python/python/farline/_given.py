@@ -4,6 +4,7 @@ NumPy looks for one type that suits all the items. On the way it drops masks, ma
 integers and spells out numbers among bytes. So wherever it had a choice, its result is compared with them.
 """
 
+import array as standard
 from collections.abc import Sequence
 from typing import Any, TypeAlias
 
@@ -26,14 +27,41 @@ def flat(given: ArrayLike, what: str) -> Array:
         raise InvalidError(f"{what} must be of one type and have no gaps: {error}") from error
     if array.ndim > 1:
         raise InvalidError(f"{what} must have at most one dimension, not the shape {array.shape}")
+    refuse_misread_bytes(given, array, what)
     array = unmasked(array, what)
     for at, item in enumerate(converted_items(given, array)):
-        if not is_same(unmasked(np.asanyarray(item), what, at).item(), array.item(at)):
+        alone = np.asanyarray(item)
+        refuse_misread_bytes(item, alone, what)
+        if not is_same(unmasked(alone, what, at).item(), array.item(at)):
             raise InvalidError(
                 f"{what} must be of one type and have no gaps, "
                 f"but item {at} is {item!r}, and would become {array.item(at)!r}"
             )
     return array
+
+
+def refuse_misread_bytes(given: object, array: Array, what: str) -> None:
+    """NumPy makes an item of each byte of a buffer, and reads a subclass of bytes as a number's digits."""
+    if isinstance(given, bytes):
+        is_misread = array.dtype.kind != "S"
+    else:
+        is_misread = array.ndim == 1 and array.itemsize == 1 and is_bare_buffer(given)
+    if is_misread:
+        raise InvalidError(
+            f"{what} cannot be a {type(given).__name__}: give plain bytes for one value, "
+            "or a NumPy array for a row of them"
+        )
+
+
+def is_bare_buffer(given: Any) -> bool:
+    """Whether it offers its memory, and nothing says that this is a row of values."""
+    if hasattr(given, "__array__") or isinstance(given, standard.array):
+        return False
+    try:
+        memoryview(given).release()
+    except TypeError:
+        return False
+    return True
 
 
 def are_unsigned(items: Sequence[Any]) -> bool:
