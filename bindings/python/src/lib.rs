@@ -15,6 +15,7 @@ mod signals;
 mod steps;
 mod table;
 mod transaction;
+mod turn;
 
 use pyo3::prelude::*;
 
@@ -31,5 +32,6 @@ mod _native {
         receipt::Receipt,
         table::{Field, Table},
         transaction::Transaction,
+        turn::{set_turn_holder, turn_holder},
     };
 }

@@ -146,3 +146,42 @@ def test_callbacks_of_greenlets_never_overlap(cluster, client, graph):
         finally:
             waiting.switch()
     assert waiting.dead
+
+
+@pytest.mark.parametrize(
+    "beginning",
+    [
+        # As gevent's monkey patch does, this makes what belongs to a thread belong to a greenlet.
+        """
+import _thread, greenlet, threading
+class Local:
+    def __getattribute__(self, name):
+        return vars(greenlet.getcurrent()).get(name, getattr(type(self), name, None))
+    def __setattr__(self, name, value):
+        vars(greenlet.getcurrent())[name] = value
+threading.local = _thread._local = Local
+threading.get_ident = _thread.get_ident = lambda: id(greenlet.getcurrent())
+threading.main_thread()._ident = threading.get_ident()
+""",
+        "",
+    ],
+    ids=["threads are patched", "greenlet is imported in the closure"],
+)
+def test_greenlets_are_kept_apart_however_they_come_in(cluster, graph, beginning):
+    script = f"""{beginning}
+import farline
+client, other = (farline.Client({cluster.name!r}, resend_after_pause=True) for _ in range(2))
+label = client.open_table({graph.name!r}).field("label")
+def intrude():
+    try:
+        other.transact(lambda _: None)
+    except farline.InvalidError as error:
+        print(error)
+def body(transaction):
+    import greenlet
+    greenlet.greenlet(intrude).switch()
+    transaction.set(0, label, 7)
+client.transact(body)
+"""
+    ended = subprocess.run([sys.executable, "-c", script], stdout=subprocess.PIPE, check=True, timeout=60)
+    assert b"another greenlet" in ended.stdout

@@ -5,39 +5,39 @@ lies on its caller's stack, which is not there while another greenlet runs.
 """
 
 import sys
-import threading
 from collections.abc import Callable
 from typing import Any
 
+from . import _native
 from .errors import InvalidError
 
-
-class Turn(threading.local):
-    holder: object = None
-    """The greenlet that is in a callback."""
+FIRST_GREENLET = 0
+"""Stands for the greenlet with which a thread begins, which runs before the module is even imported."""
 
 
-TURN = Turn()
+def running_greenlet() -> int:
+    current = getattr(sys.modules.get("greenlet"), "getcurrent", None)
+    return FIRST_GREENLET if current is None or current().parent is None else id(current())
 
 
-def check_turn() -> object:
-    """Returns the greenlet that is running, if the program has any."""
-    greenlets = sys.modules.get("greenlet")
-    running = greenlets.getcurrent() if greenlets else None
-    if TURN.holder is not None and TURN.holder is not running:
-        raise InvalidError("another greenlet of this thread is in one of farline's callbacks; use threads")
-    return running
+def check_turn() -> None:
+    if _native.turn_holder() not in (None, running_greenlet()):
+        raise InvalidError(
+            "another greenlet of this thread is in one of farline's callbacks; "
+            "use the operating system's threads"
+        )
 
 
 def in_turn(callback: Callable[..., object]) -> Callable[..., object]:
     """For a callback that runs the caller's code, which may switch to another greenlet."""
-    running, outer = check_turn(), TURN.holder
+    check_turn()
+    running, outer = running_greenlet(), _native.turn_holder()
 
     def run(*arguments: Any) -> object:
         try:
-            TURN.holder = running
+            _native.set_turn_holder(running)
             return callback(*arguments)
         finally:
-            TURN.holder = outer
+            _native.set_turn_holder(outer)
 
     return run

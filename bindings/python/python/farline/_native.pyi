@@ -9,13 +9,16 @@ from .errors import Error
 
 __all__ = [
     "Client", "Field", "LocalCluster", "OwnWork", "Preparation", "Read", "Receipt", "Snapshot",
-    "Table", "Transaction", "UpdateArray", "UpdateId",
+    "Table", "Transaction", "UpdateArray", "UpdateId", "set_turn_holder", "turn_holder",
 ]  # fmt: skip
 
 _Ids: TypeAlias = NDArray[np.uint64]
 _Bytes: TypeAlias = NDArray[np.uint8]
 _Declaration: TypeAlias = tuple[str, str, bool]
 _Step: TypeAlias = tuple[str, Field, _Ids, _Bytes]
+
+def turn_holder() -> int | None: ...
+def set_turn_holder(greenlet: int | None) -> None: ...
 
 @final
 class UpdateId:
