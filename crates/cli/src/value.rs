@@ -50,7 +50,7 @@ pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
 }
 
 /// A fraction such as 0.1 has to become the nearest float. But no number may become infinite or zero, and an
-/// integer must stay as it is, or be the shortest way to write the float.
+/// integer must stay as it is. With `.0` it may also be the shortest way to write the float, as [`write()`] has it.
 fn refuse_changed(kind: Type, text: &str, float: impl Display, magnitude: f64) -> Result<()> {
     let unsigned = text.trim_start_matches(['+', '-']);
     let significand = || unsigned.bytes().take_while(|byte| !b"eE".contains(byte));
@@ -62,11 +62,12 @@ fn refuse_changed(kind: Type, text: &str, float: impl Display, magnitude: f64) -
         // Every float holds the integers of seven digits.
         1e7.. if whole.bytes().all(|byte| byte.is_ascii_digit()) => {
             let digits = whole.trim_start_matches('0');
-            digits == float.to_string().trim_start_matches('-') || digits == format!("{magnitude:.0}")
+            let is_shortest = || digits == float.to_string().trim_start_matches('-');
+            digits == format!("{magnitude:.0}") || (unsigned.contains('.') && is_shortest())
         }
         _ => true,
     };
-    ensure!(is_kept, "{text:?} does not fit in an {kind}, and would become {float}");
+    ensure!(is_kept, "{text:?} does not fit in an {kind}, and would become {float:.0}");
     Ok(())
 }
 

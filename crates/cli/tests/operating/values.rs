@@ -36,21 +36,25 @@ fn a_number_that_a_float_cannot_hold_is_refused() {
     fail(&mut lab.command("update t 0.x=1e39"), "would become inf");
     fail(&mut lab.command("update t --if 0.x<16777217 0.x=1"), "would become 16777216");
     assert_eq!(lab.run("get t 0"), "0: x=0.0 y=0.0\n");
-    // Other programs write 123456792 as 123456790, which is the shortest that is read back as that.
-    for text in [
-        "inf",
-        "-Infinity",
-        "NaN",
-        "-0",
-        "0.0e-99",
-        "0.1",
-        "1e-45",
-        "+0123456792",
-        "123456790",
-        "123456790.0",
-    ] {
+    // `export` and pandas write 123456792 as 123456790.0, which is the shortest that is read back as that.
+    for text in ["inf", "-Infinity", "NaN", "-0", "0.0e-99", "0.1", "1e-45", "+0123456792", "123456790.0"] {
         lab.run(&format!("update t 0.x={text}"));
     }
+}
+
+#[test]
+fn an_integer_is_refused_even_if_it_has_the_digits_with_which_a_float_is_printed() {
+    let lab = Lab::new();
+    lab.run("table create t --records 1 x:f32 y:f64");
+    for (row, nearest) in [("123456790,0", "123456792"), ("0,-9223372036854776000", "-9223372036854775808")] {
+        fs::write(lab.sandbox.path("t.csv"), format!("x,y\n{row}\n")).unwrap();
+        fail(&mut lab.command("load t t.csv"), &format!("would become {nearest}"));
+    }
+    lab.run("update t 0.x=123456792 0.y=-9223372036854775808");
+    lab.run("export t t.csv");
+    lab.run("update t 0.x=0 0.y=0");
+    lab.run("load t t.csv");
+    lab.run("update t --if 0.x==123456792 --if 0.y==-9223372036854775808 0.x=0");
 }
 
 #[test]
