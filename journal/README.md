@@ -231,6 +231,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A new client waited for as long as one node took no new connections](bug-new-node-takes-no-new-connections.md)
 - [Two machines that could open no connection had healthy members set aside](bug-new-machines-open-no-connections.md)
 - [A client that missed several members had the first of them set aside](bug-new-first-complaint-names-one.md)
+- [A Python worker that was forked during another thread's first call hung for ever](bug-new-fork-during-a-first-call.md)
 - [`load` took the integer 123456790 for an `f32`, and stored 123456792](bug-new-integer-that-looks-like-a-float.md)
 - [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bug-98-no-connection-either-way.md)
 - [Bug 99: workers on the shared route waited for 6 to 9 s while a ferry linked the nodes](bug-99-shared-route-beside-a-ferry.md)

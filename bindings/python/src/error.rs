@@ -4,20 +4,32 @@ use farline::Error;
 use pyo3::prelude::*;
 use pyo3::{PyTypeInfo, import_exception};
 
-import_exception!(farline.errors, BusyError);
-import_exception!(farline.errors, ConnectError);
-import_exception!(farline.errors, FailedError);
-import_exception!(farline.errors, ForkedError);
-import_exception!(farline.errors, InvalidError);
-import_exception!(farline.errors, LostError);
-import_exception!(farline.errors, NoSuchTableError);
-import_exception!(farline.errors, PartialError);
-import_exception!(farline.errors, PausedError);
-import_exception!(farline.errors, SnapshotTooOldError);
-import_exception!(farline.errors, TableExistsError);
-import_exception!(farline.errors, TimedOutError);
-import_exception!(farline.errors, TooLargeError);
-import_exception!(farline.errors, UnknownError);
+macro_rules! exceptions {
+    ($($name:ident),*) => {
+        $(import_exception!(farline.errors, $name);)*
+
+        pub fn look_up_exceptions(python: Python<'_>) {
+            $($name::type_object(python);)*
+        }
+    };
+}
+
+exceptions!(
+    BusyError,
+    ConnectError,
+    FailedError,
+    ForkedError,
+    InvalidError,
+    LostError,
+    NoSuchTableError,
+    PartialError,
+    PausedError,
+    SnapshotTooOldError,
+    TableExistsError,
+    TimedOutError,
+    TooLargeError,
+    UnknownError
+);
 
 /// Names an update whose outcome was unknown, to the client that sent it.
 #[pyclass(frozen, module = "farline._native")]

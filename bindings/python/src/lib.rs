@@ -8,6 +8,7 @@ mod error;
 mod flights;
 mod guarded;
 mod local;
+mod lookups;
 mod own_work;
 mod preparation;
 mod receipt;
@@ -34,4 +35,9 @@ mod _native {
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
     };
+
+    #[pymodule_init]
+    fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        super::lookups::make_all(module.py())
+    }
 }

@@ -99,7 +99,11 @@ fn stop(python: Python<'_>, own: RawFd, previous: RawFd) {
 }
 
 fn set_wakeup(python: Python<'_>, socket: RawFd) -> PyResult<RawFd> {
-    SET_WAKEUP.import(python, "signal", "set_wakeup_fd")?.call1((socket,))?.extract()
+    wakeup_setter(python)?.call1((socket,))?.extract()
+}
+
+pub fn wakeup_setter(python: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    SET_WAKEUP.import(python, "signal", "set_wakeup_fd")
 }
 
 pub fn is_main_thread() -> bool {

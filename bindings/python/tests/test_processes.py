@@ -260,3 +260,33 @@ except farline.PausedError:
         assert client.update(farline.Update().set(0, graph.field("label"), 2))
         assert loader.communicate()[0].endswith("paused\n")
     assert client.read(graph, 0)["label"] == 2
+
+
+def test_a_child_that_is_forked_during_another_threads_first_calls_can_work(cluster, graph):
+    program = """
+import contextlib, ctypes, os, signal, sys, threading, time, farline
+def work():
+    client = farline.Client(sys.argv[1], timeout_seconds=300, resend_after_pause=True)
+    graph = client.open_table(sys.argv[2])
+    client.read(graph, [0])
+    client.update_each(farline.Update().add([0], graph.field("total"), 1))
+    client.transact(lambda transaction: transaction.get(0, graph.field("label")))
+    with contextlib.suppress(farline.NoSuchTableError):
+        client.open_table("none")
+def fork():
+    # One child at a time, while the other thread waits for the GIL wherever it last gave that up.
+    if (child := os.fork()) == 0:
+        signal.alarm(30)
+        work()
+        os._exit(0)
+    status = ctypes.c_int()
+    assert holding_the_gil.waitpid(child, ctypes.byref(status), 0) == child and status.value == 0
+holding_the_gil, modules = ctypes.PyDLL(None), set(sys.modules)
+thread = threading.Thread(target=work, daemon=True)
+thread.start()
+while thread.is_alive():
+    fork()
+    time.sleep(0)
+assert set(sys.modules) == modules, "a call has imported something, under a lock that a child would inherit"
+"""
+    subprocess.run([sys.executable, "-c", program, os.fspath(cluster), graph.name], check=True)

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from typing import Any, TypeAlias
 
 import numpy as np
+import numpy.ma  # NumPy would import it during a call, under a lock that a forked child could inherit.
 from numpy.typing import ArrayLike, NDArray
 
 from .errors import InvalidError
