@@ -245,6 +245,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 134, still open: two machines that can call only each other have healthy members set aside](bug-134-two-machines-behind-one-firewall.md)
 - [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
+- [Python's padding of records counted as a pause](bug-new-padding-counts-as-a-pause.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
 - [Under gevent's monkey patch, greenlets still overlapped in transactions and crashed Python](bug-new-patched-threads-hide-greenlets.md)
 - [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)

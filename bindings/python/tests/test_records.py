@@ -1,6 +1,7 @@
 """Tables, reads, updates, snapshots and transactions."""
 
 import operator
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -175,3 +176,30 @@ def test_reports_have_the_keys_that_their_types_name(client, graph):
         client.verify(lambda *_: 1 / 0)
     with pytest.raises(farline.InvalidError, match="updates need 3"):
         client.drain(status["nodes"][0]["address"])
+
+
+@pytest.mark.parametrize("copy", ["padding", "gathering", "outcomes"])
+def test_the_packages_own_copies_of_long_arrays_are_no_pause(client, name, monkeypatch, copy):
+    rows = 2**16
+    table = client.create_table(name, [("small", "u1"), ("large", "u8")], rows)
+    packed, strided = np.ones(rows, [("small", "u1"), ("large", "u8")]), np.ones(2 * rows, table.dtype)[::2]
+    many = client.submit_update_each(farline.Update().add(np.arange(rows), table.field("small"), 1))
+    many.result()
+    function, work = {
+        "padding": ("zeros", lambda: client.load(table, 0, packed)),
+        "gathering": ("ascontiguousarray", lambda: client.load(table, 0, strided)),
+        "outcomes": ("zeros", many.result),
+    }[copy]
+
+    def slowly(*arguments):
+        """Takes as long as it would for many millions of records."""
+        monkeypatch.undo()
+        end = time.monotonic() + 1.5
+        while time.monotonic() < end:
+            pass
+        return getattr(np, function)(*arguments)
+
+    pending = client.submit_update_each(farline.Update().add([0], table.field("large"), 1))
+    monkeypatch.setattr(np, function, slowly)
+    work()
+    assert pending.result()["committed"].all()

@@ -19,7 +19,8 @@ from .errors import InvalidError
 def own_work(given: object) -> Iterator[None]:
     """Keeps the converting of much data from counting as a pause. Other types run the caller's code."""
     if isinstance(given, np.ndarray):
-        count = given.size
+        # A wide record is as much work as several.
+        count = max(given.size, given.nbytes // 128)
     elif isinstance(given, range):
         count = len(given[: 2**32])
     else:
@@ -110,4 +111,7 @@ def declarations(dtype: np.dtype[Any]) -> list[tuple[str, str]]:
 
 
 def raw(array: Array) -> NDArray[np.uint8]:
-    return np.ascontiguousarray(array).view(np.uint8)
+    if array.flags.c_contiguous:
+        return array.reshape(-1).view(np.uint8)
+    with own_work(array):
+        return np.ascontiguousarray(array).view(np.uint8)

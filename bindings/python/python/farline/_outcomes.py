@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, NoReturn
 import numpy as np
 
 from . import _native
+from ._arrays import own_work
 from ._changes import explain
 from ._given import Array
 from .errors import Error, IncompleteError
@@ -43,6 +44,7 @@ class PendingUpdates:
 
     def __init__(self, client: _native.Client, rows: int) -> None:
         self._client = client
+        self._rows = range(rows)
         self._array = _native.UpdateArray(rows)
 
     def is_over(self) -> bool:
@@ -83,16 +85,18 @@ class PendingUpdates:
         explain(raised, self._incomplete("interrupted"))
 
     def _outcomes(self) -> Array:
-        codes = self._array.codes()
-        outcomes = np.zeros(len(codes), OUTCOME)
-        outcomes["committed"] = codes == COMMITTED
-        outcomes["refused"] = codes >= 0
-        outcomes["unknown"] = codes == UNKNOWN
-        outcomes["condition"] = np.maximum(codes, -1)
+        with own_work(self._rows):
+            codes = self._array.codes()
+            outcomes = np.zeros(len(codes), OUTCOME)
+            outcomes["committed"] = codes == COMMITTED
+            outcomes["refused"] = codes >= 0
+            outcomes["unknown"] = codes == UNKNOWN
+            outcomes["condition"] = np.maximum(codes, -1)
         return outcomes
 
     def _incomplete(self, reason: str) -> IncompleteError:
         outcomes = self._outcomes()
-        counts = ", ".join(f"{outcomes[name].sum()} {name}" for name in ("committed", "refused", "unknown"))
-        message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
-        return IncompleteError(message, outcomes, dict(self._array.unknown()))
+        with own_work(self._rows):
+            counts = ", ".join(f"{outcomes[it].sum()} {it}" for it in ("committed", "refused", "unknown"))
+            message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
+            return IncompleteError(message, outcomes, dict(self._array.unknown()))

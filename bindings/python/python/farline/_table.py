@@ -57,9 +57,10 @@ class Table:
             raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")
         if records.dtype == self.dtype:
             return records
-        padded = np.zeros(records.shape, self.dtype)
-        for name, kind in wanted:
-            padded[name] = records[name].view(kind)
+        with _arrays.own_work(records):
+            padded = np.zeros(records.shape, self.dtype)
+            for name, kind in wanted:
+                padded[name] = records[name].view(kind)
         return padded
 
 
