@@ -233,6 +233,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A client that missed several members had the first of them set aside](bug-new-first-complaint-names-one.md)
 - [A Python worker that was forked during another thread's first call hung for ever](bug-new-fork-during-a-first-call.md)
 - [`load` took the integer 123456790 for an `f32`, and stored 123456792](bug-new-integer-that-looks-like-a-float.md)
+- [Under `ulimit -f`, Louvain died and left its draft and its tables](bug-new-louvain-dies-of-a-file-size-limit.md)
 - [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bug-98-no-connection-either-way.md)
 - [Bug 99: workers on the shared route waited for 6 to 9 s while a ferry linked the nodes](bug-99-shared-route-beside-a-ferry.md)
 - [Bug 100: two machines that could open no connection still had healthy members set aside](bug-100-complaints-after-a-return.md)

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use farline_workers::{eprintln, interruption, printing};
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
 /// A condition of an update did not hold.
 pub const REFUSED: u8 = 3;
@@ -25,6 +25,11 @@ Exit status:
   4  A change failed, but all or part of it may have happened";
 
 static HAS_HAD_CTRL_C: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// A limit on the size of files should fail a write, as a full disk does, and not end the process in mid-work.
+pub fn outlive_a_file_size_limit() -> io::Result<()> {
+    signal_hook::flag::register(SIGXFSZ, Arc::default()).map(drop)
+}
 
 /// For a short command that catches Ctrl-C. A shell stops its script only if the command dies of that.
 pub fn pass_on_ctrl_c() -> io::Result<()> {

@@ -5,14 +5,12 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Schema, Table, Type};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
-use signal_hook::consts::SIGXFSZ;
 
 use crate::arguments::TableFile;
 use crate::files::Format;
@@ -33,7 +31,6 @@ pub fn run(Arguments { target, surviving }: Arguments) -> Result<()> {
     let (format, TableFile { cluster, table, file, .. }) = (target.format()?, target);
     // Signals end the export with an error, and not the process, so that the draft is removed.
     let interrupted = interruption::by_any_signal()?;
-    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
 
     let export = || {
         let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;

@@ -123,6 +123,7 @@ impl Command {
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
+    exit::outlive_a_file_size_limit()?;
     let result = match command {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),

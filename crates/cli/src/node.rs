@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
 use farline_node::LogQueue;
-use signal_hook::consts::{SIGHUP, SIGXCPU, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGXCPU};
 use tracing_subscriber::EnvFilter;
 
 use crate::arguments::{Tuning, parse_bytes, resolve};
@@ -81,9 +81,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.detach {
         rustix::process::setsid().context("cannot leave the terminal")?;
     }
-    // A limit on the size of files should fail a checkpoint or a log line, as a full disk does, and not end the node.
-    // Nor should a terminal that closes or a soft limit on processor time, which may reach all nodes at once.
-    for signal in [SIGXFSZ, SIGHUP, SIGXCPU] {
+    // A terminal that closes, or a soft limit on processor time, may reach all nodes at once, and should end none.
+    for signal in [SIGHUP, SIGXCPU] {
         signal_hook::flag::register(signal, Arc::default())?;
     }
     let log = LogQueue::start()?;

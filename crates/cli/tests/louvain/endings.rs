@@ -64,6 +64,18 @@ fn a_run_does_not_need_its_standard_error() {
 }
 
 #[test]
+fn a_limit_on_the_size_of_files_fails_a_run_and_nothing_is_left() {
+    let scene = Scene::new();
+    for output in ["--out", "--write-graph"] {
+        let mut command = Command::new("bash");
+        command.args(["-c", "ulimit -f 4; exec \"$@\"", "bash", FARLINE, "louvain", "--vertices=3000"]);
+        command.arg(output).arg(scene.sandbox.path("out")).env("FARLINE_CLUSTER", scene.cluster.name());
+        common::fail(&mut command, "File too large");
+        assert_eq!((scene.sandbox.files(), scene.tables()), (vec![], vec![]));
+    }
+}
+
+#[test]
 fn a_run_under_nohup_outlives_a_hangup() {
     let scene = Scene::new();
     let mut command = Command::new("nohup");
