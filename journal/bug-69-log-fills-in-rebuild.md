@@ -113,6 +113,6 @@ Once all have changed, that is three copies of the table. If the survivors are a
 - An image of a record of 96 bytes counts as 272. Packed, nearly three times as many would fit. The test's records have only 8 bytes, so its table would then fit whole, though three copies of its slots take 55 MiB and its survivors are allowed 51.
 - A record of a closed shard that has an image already could be changed again at no cost. But a writer does not know which records those are.
 
-A narrower case can also fill a log: the images of a member that is only `late` have no new replica to move to, until half the log has it replaced.
+A narrower case can also fill a log: the images of a member that is only `late` have no new replica to move to, until half the log has it replaced. That they could hold updates up even after that was [bug 129](bug-129-images-of-former-spares.md).
 
 Merely lending the table's memory to the log was rejected: the allocator need not give it back when the copy begins, and a node could then run out of memory in the middle of a rebuild.

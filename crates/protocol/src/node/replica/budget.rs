@@ -4,6 +4,8 @@
 //! until an operator acts. If such images fill the budget, the map says so and closes their shards. They then grow no
 //! more and are counted apart, and the log of all other shards has a small budget of its own. When room is found
 //! their shards open, but they are still counted apart, since they go only when those have been copied.
+//!
+//! A former spare's images also wait for the copies. If they fill the budget it is called full too, which closes nothing.
 
 use super::{Membership, Replica};
 use crate::model::ids::ShardId;
@@ -61,6 +63,8 @@ impl Replica {
         if membership.is_said_to_be_full() {
             return resting >= budget - budget / REMAINDER_DIVISOR;
         }
-        resting >= budget && map.shard_ids().any(|shard| map.spares_without_room(shard).next().is_some())
+        // Otherwise the images are about to go, or the late member that they are kept for is about to be replaced.
+        let lacks_room = |shard| map.spares_without_room(shard).next().is_some();
+        resting >= budget && (map.is_rebuilding() || map.shard_ids().any(lacks_room))
     }
 }
