@@ -244,6 +244,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 127: a node behind a firewall that rejects was said to have left, and joined again](bug-127-drain-behind-a-firewall.md)
 - [Bug 128: in Python, updates that waited for room held up those of healthy shards](bug-128-parked-updates-fill-the-window.md)
 - [Bug 129: the images of former spares stopped every update, though there was room](bug-129-images-of-former-spares.md)
+- [Bug 130: closed shards waited for the probation of the member that had room for them](bug-130-closed-during-probation.md)
 - [Bug 134, still open: two machines that can call only each other have healthy members set aside](bug-134-two-machines-behind-one-firewall.md)
 - [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)

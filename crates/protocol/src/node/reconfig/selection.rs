@@ -98,15 +98,13 @@ impl<'a> View<'a> {
             || status.inventory.copies.iter().all(|copy| copy.is_caught_up || copy.base != Base::Complete);
         // One that is to leave comes back only while its shards have nowhere to go.
         let is_of_use = || !member.draining || self.map().is_irreplaceable(MemberIndex(node as u16));
+        // Keeping it out only saves the others time, which is no reason to let updates wait.
+        let is_due = || {
+            (!self.must_await_successors(node) && self.detector.has_served_probation(self.now, node))
+                || self.is_missed_by_a_closed_shard(node)
+        };
         match verdict {
-            Verdict::Prompt
-                if is_level
-                    && is_of_use()
-                    && !self.must_await_successors(node)
-                    && self.detector.has_served_probation(self.now, node) =>
-            {
-                Fitness::Wanted
-            }
+            Verdict::Prompt if is_level && is_of_use() && is_due() => Fitness::Wanted,
             Verdict::Prompt => Fitness::Reserve,
             _ => Fitness::LateOutsider,
         }
@@ -120,6 +118,13 @@ impl<'a> View<'a> {
         self.standing(node).is_some_and(|standing| standing.has_relapsed)
             && map.cause(member) == Some(Cause::Behind)
             && map.shards_of(member).any(has_successor)
+    }
+
+    /// Whether a member that trails has room for a closed shard, and would count as one of its replicas if it came back.
+    fn is_missed_by_a_closed_shard(&self, node: usize) -> bool {
+        let (map, member) = (self.map(), MemberIndex(node as u16));
+        let misses_it = |shard| map.is_closed(shard) && map.staying(shard).all(|other| other != member);
+        self.standing(node).is_some() && map.has_closed_shards() && map.shards_of(member).any(misses_it)
     }
 
     /// What the `chosen` nodes have. One that has not said is taken to have what the map says.

@@ -1,0 +1,19 @@
+# Bug 130: closed shards waited for the probation of the member that had room for them
+
+A tester found it. It is fixed.
+
+**How it showed.** The tables fitted on five nodes and not on four, with `--log 1MiB`. A member paused for 0.5 s, came back, and paused for 1 s. It was found `behind`, its spares filled, and their shards were
+[closed](bug-69-log-fills-in-rebuild.md#a-full-spare-stopped-every-shard). An update then waited for 6 s after the member had woken. There was no wrong answer.
+
+**Cause.** A member that has relapsed is kept out for 7 s, which is meant to save the others time. That took no account of shards which only its return could open.
+A sibling had no limit in time: such a member also stays out until its successors have been copied, and some of its shards may have a successor while others are closed.
+
+**Fix.** Both are waived for a member that has a replica of a closed shard and does not count as one while it trails (`is_missed_by_a_closed_shard` in `node/reconfig/selection.rs`).
+It must still have been prompt for 0.5 s, and it comes back in the usual way. No right answer depends on when it does.
+
+**What was rejected.** To waive them whenever any shard is closed was not tried. Shards may stay closed for hours after a node is lost, and a member that is slow under load would be tried again and again meanwhile, to no purpose.
+
+**Tests.** The stories in `crates/protocol/tests/stories/cluster/needed_for_room.rs`. In the first two an update waits for over 5 s without the fix. The third shows that a member which keeps pausing still stays out.
+The tester's case was run again on real processes. The wait was 5.9 s without the fix, and 0.3, 0.3 and 0.5 s with it. The simulator's nodes always have room, so it does not reach this.
+
+**Cost.** No format changed. In a cluster with no room for its shards, a member that keeps relapsing is tried again each time that those close. Each try costs the others changes of map, and may throw away its successors' copies.
