@@ -17,7 +17,7 @@ as after [bug 114](bug-114-room-stopped-every-update.md), and under the same lim
 - To prefer the present spare as the new replica would spread the copies less evenly, and would not help where that spare has no room or has been late itself.
 
 **Test.** The story in `crates/protocol/tests/stories/cluster/former_spares.rs`. Without the fix an update waits for over 5 s. It also checks that no log grows by more than a quarter of the budget, and reads every record after two more crashes.
-The tester's case was run again on real processes. The longest wait was 12.8 s without the fix, and 0.6, 1.0 and 1.1 s with it.
+The tester's case was run again on real processes. The longest wait was 12.8 s without the fix, and 0.6, 1.0 and 1.1 s with it. The simulator passed its tests and 450 new seeds.
 
 Its first draft went on updating for 8 s while no copy got on at all. The edits of the shards that were being copied then filled the remaining quarter, since a copy that gets no response has no interlude. That is so for any budget, and has not been changed.
 
