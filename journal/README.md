@@ -200,6 +200,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
 - [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
 - [Three drains at once of five nodes were all accepted, and none ended](bug-new-drains-at-once.md)
+- [A drained node that had to stay was said to be about to leave](bug-new-drained-node-that-must-stay.md)
 - [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
 - [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
 - [Louvain read a table with an empty field between tabs as another graph](bug-new-empty-field-between-tabs.md)

@@ -38,6 +38,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let status = client.status().map_err(Error::into_partial)?;
         let Some(node) = status.nodes.iter().find(|node| node.address == address) else {
             bar.finish_and_clear();
+            // While no node serves, the status is of the map in the store, which the client has yet to hear of.
+            if u64::from(client.description().map.epoch.0) < status.epoch {
+                client.tables().map_err(Error::into_partial)?;
+            }
             println!("{address} has left the cluster, which has {} nodes", status.nodes.len());
             println!(
                 "its copies of checkpoints have not moved, so keep its --data until you have taken a new checkpoint"
@@ -61,10 +65,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
             last_busy = Instant::now();
         }
         if last_busy.elapsed() > IDLE_LIMIT {
+            let held = match node.shards {
+                0 => "holds no shards, but the cluster may still need its log or its metadata, and nothing"
+                    .into(),
+                shards => format!("still holds {shards} shards, and none"),
+            };
             bail!(Error::Partial(format!(
-                "{address} still holds {} shards, and none is moving: the other nodes may trail, or have no room. \
-                 It goes on draining once they can take its shards",
-                node.shards
+                "{address} {held} is moving: the other nodes may be too few, may trail, or may have no room. \
+                 Leave it running. It goes on draining once they can take over from it"
             )));
         }
         thread::sleep(LOOK_INTERVAL);

@@ -79,7 +79,7 @@ fn explain(node: &NodeStatus) -> &'static str {
         Some("late") => "it was late, and comes back when it is prompt and has caught up",
         Some("behind") => "it fell too far behind, so its shards are being copied to others",
         Some("draining") => "it is being drained and still holds shards, so leave it running",
-        Some("drained") => "it has been drained, and is about to leave",
+        Some("drained") => "it holds no shards but may still be needed, so leave it running until it leaves",
         _ => "it is lost, and leaves when others have copied its shards",
     }
 }
