@@ -246,6 +246,9 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 128: in Python, updates that waited for room held up those of healthy shards](bug-128-parked-updates-fill-the-window.md)
 - [Bug 129: the images of former spares stopped every update, though there was room](bug-129-images-of-former-spares.md)
 - [Bug 130: closed shards waited for the probation of the member that had room for them](bug-130-closed-during-probation.md)
+- [Bug 131, open: a checkpoint that was never tidied up after leaves no room for the next](bug-131-untidied-checkpoint-fills-the-disk.md)
+- [Bug 132, open: a cluster with a smaller node refuses its own checkpoint after a change of map](bug-132-restore-after-shares-change.md)
+- [Bug 133, open: a pinned snapshot ends though no node is lost](bug-133-snapshot-loses-its-replicas.md)
 - [Bug 134, still open: two machines that can call only each other have healthy members set aside](bug-134-two-machines-behind-one-firewall.md)
 - [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
