@@ -139,3 +139,11 @@ The last still passes if the member forgets the names that it was sent for the m
 Seed 8,200,004,888 at 9224849 reported an update that was acknowledged on two machines. A trace showed it whole on two replicas and a spare at 16.0 s. Then a later spare and both replicas crashed, and a salvage gave the record up,
 as it must when it cannot tell whether the record changed again. The writer heard its outcome only after that, when the spare had dropped its image, and the audit looked only then. It already counted the memory of nodes that had died.
 It now also remembers the images that the spares have of the shards that a salvage gives up. A tester judged that right, and had it narrowed to those shards.
+
+## The simulator's count of crashes after a copy
+
+Seed 8,500,018,701 at e35ecf89 reported an update that was lost though only two of its holders had crashed. The trace showed three. The update was acknowledged on two replicas and a spare, and the shard's new replica, which had just finished its copy, replayed it.
+With three complete replicas the spare let its image go, as C5 allows. Those three then crashed, before any map could say that the copy was complete, and the audit went by the maps.
+With the new replica's crash taken out of the script, the update is kept.
+
+The audit now also counts a follower whose own copy was complete, and whose table had that very update. The script is in `failed-once`.

@@ -87,8 +87,8 @@ impl World {
     }
 
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
-    /// held its shard from then on. A complete replica that trailed counts only if it had replayed that very update, and so
-    /// had taken the spare's place.
+    /// held its shard from then on. A complete replica that trailed or had just been copied counts only if it had
+    /// replayed that very update, and so had taken the spare's place.
     fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
         for Operation { request, started, ending, .. } in self.history.operations() {
             let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
@@ -106,8 +106,9 @@ impl World {
                     self.maps[first..].iter().any(|(_, map)| {
                         let (placement, member) =
                             (map.placement(place.shard()), map.index_of(host.member.id));
-                        let follows =
-                            placement.followers.iter().any(|it| Some(it.member) == member && it.counts);
+                        let follows = placement.followers.iter().any(|it| {
+                            Some(it.member) == member && (it.counts || host.node.has_complete_copy(place))
+                        });
                         member.is_some_and(|it| placement.holders.contains(&it))
                             || (follows && self.has_in_table(host.id, cell, bit))
                     })

@@ -26,7 +26,7 @@ pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member};
+use crate::map::{Base, Configuration, Map, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Progress, RESTORING};
@@ -158,6 +158,15 @@ impl Node {
     /// For those who audit it: its image of the slot at `place`, if it has one.
     pub fn image(&self, place: Place) -> Option<Vec<u64>> {
         self.replica.image(place)
+    }
+
+    /// For those who audit it: whether it follows the shard of `place` with every record, which no map may say yet.
+    pub fn has_complete_copy(&self, place: Place) -> bool {
+        self.replica
+            .inventory()
+            .copies
+            .iter()
+            .any(|it| it.shard == place.shard() && it.base == Base::Complete)
     }
 
     /// The records that it knows to have been rescued, for those who audit it.
