@@ -187,7 +187,7 @@ def slow_kill_two(lab):
     for ranks in [(0, 1), (1, 3)]:
         sleep(2)
         dead = [[other for other in lab.ranks() if other != host][rank] for rank in ranks]
-        lab.kill(*dead), sleep(4), lab.start(*dead), lab.whole(active=False)
+        lab.kill(*dead), sleep(4), lab.start(*dead), lab.whole(active=False, slow=host)
     lab.delay(host, 0), lab.whole()
     return survives(lab, "D9")
 
