@@ -36,7 +36,7 @@ The wait had a rule of its own, and now uses the client's too. The test is `test
 
 A tester who attacked that found a sibling. A single `update` that waited for its turn counted from its first *pause*, so shorter stops before that were lost, and it wrote 2.5 s after the first of them.
 The wait now finds its first stop by the engine's own rule, and looks every 10 ms, so that it sees the same gaps. The test is `short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop` in `farline/src/handover.rs`.
-The cost is that a waiting thread wakes five times as often.
+The cost is those further looks.
 
 Testers found two more of the kind.
 

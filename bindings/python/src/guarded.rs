@@ -3,11 +3,15 @@
 use crate::callback::{attach, call_back};
 use crate::error::{ForkedError, InvalidError};
 use crate::signals;
-use farline::Queueing;
+use farline::{Queueing, StopWatcher};
 use parking_lot::{Mutex, ReentrantMutex};
 use pyo3::prelude::*;
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::time::Duration;
+
+/// How often a thread that waits for its turn looks for Ctrl-C.
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A value that one thread of one process uses at a time, until it is closed.
 pub struct Guarded<T> {
@@ -67,13 +71,14 @@ impl<T: Send> Guarded<T> {
         }
         let nested = |_| InvalidError::new_err(format!("the {noun} cannot be used inside its own call"));
         python.detach(|| {
-            let mut queueing = Queueing::begin();
+            if let Some(turn) = value.try_lock() {
+                return work(&mut *turn.try_borrow_mut().map_err(nested)?, Queueing::begin());
+            }
+            // This thread could not tell a stop from its own wait, in which it gives its core away.
+            let watcher = StopWatcher::begin()?;
             loop {
-                let turn = value.try_lock_for(Queueing::LOOK_INTERVAL);
-                queueing.note();
-                match turn {
-                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?, queueing),
-                    // Otherwise it keeps clear of the GIL, since a wait for that would look like a stop.
+                match value.try_lock_for(SIGNAL_INTERVAL) {
+                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?, watcher.end()),
                     None if signals::may_have_come() => call_back(|python| python.check_signals())?,
                     None => {}
                 }

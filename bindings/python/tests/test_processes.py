@@ -290,3 +290,33 @@ while thread.is_alive():
 assert set(sys.modules) == modules, "a call has imported something, under a lock that a child would inherit"
 """
     subprocess.run([sys.executable, "-c", program, os.fspath(cluster), graph.name], check=True)
+
+
+def test_a_thread_that_gives_its_core_away_while_it_waits_for_the_client_is_not_paused(
+    cluster, client, graph, tmp_path
+):
+    # Beside many busy processes, a thread that yields does not run again for a long time.
+    shim = (
+        "int usleep(int); int is_crowded; int sched_yield(void) { return is_crowded ? usleep(400000) : 0; }"
+    )
+    library = tmp_path / "crowded.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=shim, text=True, check=True)
+    program = """
+import ctypes, sys, threading, time, farline
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+is_crowded = ctypes.c_int.in_dll(ctypes.CDLL(sys.argv[3]), "is_crowded")
+writer = threading.Thread(target=lambda: client.update(farline.Update().set(0, graph.field("label"), 7)))
+def sink(first_id, piece):
+    if first_id == 0:
+        is_crowded.value = 1
+        writer.start()
+        time.sleep(2.5)
+        is_crowded.value = 0
+        time.sleep(0.5)
+client.export_to(graph, sink)
+writer.join()
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, library]
+    subprocess.run(command, env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
+    assert client.read(graph, 0)["label"] == 7

@@ -42,7 +42,7 @@ pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
     let bar = progress::records("checking", limit);
 
     // So is one in the check, which can take minutes, so the client is seen to run meanwhile.
-    client.take_turn_after(watcher.so_far());
+    client.take_turn_after(watcher.end());
     let handover = client.hand_over();
     let mut hashes = VecDeque::new();
     let mut check = || {

@@ -65,7 +65,7 @@ pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Resu
             }
         };
     }
-    client.take_turn_after(watcher.so_far());
+    client.take_turn_after(watcher.end());
     match client.update(update)? {
         Outcome::Committed => println!("committed"),
         Outcome::Refused { condition } => {

@@ -38,7 +38,7 @@ pub struct Queueing {
 
 impl Queueing {
     /// Short enough that the thread's own sleep is no gap.
-    pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+    pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
     /// The wait begins now.
     pub fn begin() -> Queueing {
@@ -51,7 +51,7 @@ impl Queueing {
     }
 
     /// Notes that the thread runs. It must do so after each [`LOOK_INTERVAL`](Self::LOOK_INTERVAL).
-    pub fn note(&mut self) {
+    pub(crate) fn note(&mut self) {
         self.note_at(clock::since_boot());
     }
 

@@ -32,4 +32,9 @@ impl StopWatcher {
         queueing.note();
         queueing.clone()
     }
+
+    /// The same, and the watch is over.
+    pub fn end(self) -> Queueing {
+        self.so_far()
+    }
 }
