@@ -54,3 +54,10 @@ Neither the models nor the simulator have an operator. The evidence is the stori
 
 A plain `--yes` would also give up a node that failed after the operator had looked. So `--give-up` takes the addresses, and every member that
 answers must miss exactly those. A node keeps no order: each starts one claim at most, and the claim is dropped if one of those nodes answers again.
+
+## The simulated operator repeats its order
+
+Seed 8,500,014,309 ended with "the cluster is stuck for good". The store was right. A node drops an order to salvage that comes while it reads the configuration store, and `farline salvage` repeats its order every 100 ms for that reason.
+The simulated operator gave it once in 5 s. A trace showed that each of the four orders that had time to act met a read, which takes about 15 ms in every 215.
+
+The operator now repeats the order every 100 ms, until the store changes or the cluster settles. That is no more than the command does, and it still has five looks, 5 s apart. The script is in `failed-once`. It ends at the salvage, since the seed's later steps then find nothing to strike.

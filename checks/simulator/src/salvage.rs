@@ -7,18 +7,22 @@ use super::network::paths::machine_of;
 use super::tables::Record;
 use super::world::World;
 use farline_history::{Operation, Reply};
+use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Cause, Map};
 use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::rescued::Rescued;
 use farline_protocol::model::table::Place;
 use farline_protocol::wire::message::Request;
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// The operator looks at the cluster this often, and so many times.
 const INTERVAL: Duration = Duration::from_secs(5);
 const TRIES_MAX: usize = 5;
+/// `farline salvage` repeats its order this often.
+const ORDER_INTERVAL: Duration = Duration::from_millis(100);
 
 impl World {
     /// A map with no under-replicated shard promises to survive any two crashes that it does not know of.
@@ -36,8 +40,11 @@ impl World {
     pub fn mend(&mut self) -> Result<bool, Violation> {
         self.require("healing", |world| world.remedies_due == 0)?;
         self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
+        let mut next_look = self.stage.now + INTERVAL;
         for _ in 0..TRIES_MAX {
-            let is_settled = self.run_until(INTERVAL, |world| world.outlook().is_settled)?;
+            let is_settled =
+                self.run_until(next_look - self.stage.now, |world| world.outlook().is_settled)?;
+            next_look = self.stage.now + INTERVAL;
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
                 let rescued = self.rescued();
@@ -63,12 +70,26 @@ impl World {
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
             let coordinator = &map.members[coordinator.index()];
             let order = Request::Salvage { node: coordinator.id, epoch: map.epoch, given_up };
-            let operator = *self.workers.keys().next().expect("every worker has been replaced");
-            self.direct(operator, |worker| worker.ask(Some(coordinator.address), order));
+            self.insist(coordinator.address, &order, next_look)?;
             self.stage.diary.count("operator: orders a salvage");
         }
         let crashed = &self.watch.crashed_since_whole;
         Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
+    }
+
+    /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
+    /// command does, but only until the store changes or the cluster settles.
+    fn insist(&mut self, coordinator: SocketAddr, order: &Request, until: Time) -> Result<(), Violation> {
+        let version = self.config_store.version;
+        let is_over = |world: &mut World| world.config_store.version != version || world.outlook().is_settled;
+        while self.stage.now + ORDER_INTERVAL <= until {
+            let operator = *self.workers.keys().next().expect("every worker has been replaced");
+            self.direct(operator, |worker| worker.ask(Some(coordinator), order.clone()));
+            if self.run_until(ORDER_INTERVAL, is_over)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// What the member that has come furthest knows to have been rescued. The last map may have yet to reach any.
