@@ -17,3 +17,6 @@ It must still have been prompt for 0.5 s, and it comes back in the usual way. No
 The tester's case was run again on real processes. The wait was 5.9 s without the fix, and 0.3, 0.3 and 0.5 s with it. The simulator's nodes always have room, so it does not reach this.
 
 **Cost.** No format changed. In a cluster with no room for its shards, a member that keeps relapsing is tried again each time that those close. Each try costs the others changes of map, and may throw away its successors' copies.
+
+**Checked by a tester who did not write it.** With a member that was draining, kept pausing, or had a narrow link, the longest waits fell from 6 to 27 s to 1.5 s at most. Each pause costs about three changes of map while shards are closed.
+Two waits of over 5 s on links of 8 and 60 Mbit/s were not traced. By the code, a member on probation still waits its 7 s if it has room for a closed shard but no replica of one. That was not shown on real processes.

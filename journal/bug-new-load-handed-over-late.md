@@ -57,3 +57,5 @@ A tester found this.
 **Test.** `an_update_or_a_load_that_is_paused_while_it_connects_changes_nothing` in `crates/cli/tests/operating/endings.rs`.
 
 **Cost.** Each of the two commands has one more thread, and must be run again if it was suspended while it connected.
+
+**Checked by a tester who did not write it.** Through failovers on crowded cores, none of 1,492 updates and 506 loads by the command ended as `Paused`. Python's waiting threads did, which was [another bug](bug-new-waiting-thread-yields.md).

@@ -61,3 +61,4 @@ Seed 8,500,014,309 ended with "the cluster is stuck for good". The store was rig
 The simulated operator gave it once in 5 s. A trace showed that each of the four orders that had time to act met a read, which takes about 15 ms in every 215.
 
 The operator now repeats the order every 100 ms, until the store changes or the cluster settles. That is no more than the command does, and it still has five looks, 5 s apart. The script is in `failed-once`. It ends at the salvage, since the seed's later steps then find nothing to strike.
+A developer who did not write that change read it, and found the limits and the audit as they were.
