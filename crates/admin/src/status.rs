@@ -157,9 +157,19 @@ impl Survey {
     /// The map that the nodes serve in, or else the last that was opened.
     fn map(&self, client: &Client) -> Result<Arc<Map>> {
         match self.description.as_ref().map(|description| Arc::clone(&description.map)) {
-            Some(map) if self.is_confirmed => Ok(map),
+            Some(map) if self.is_current(map.active().map(|it| &map.members[it.index()])) => Ok(map),
             known => salvage::opened_map(client).map(Arc::new).or_else(|error| known.ok_or(error)),
         }
+    }
+
+    /// Nodes that have been left behind know of nothing newer either. But a later map needs one of the `active` members.
+    fn is_current<'a>(&self, mut active: impl Iterator<Item = &'a Member>) -> bool {
+        let is_heard = |member: &Member| {
+            let is_its_own =
+                |it: &_| matches!(it, Ok(Response::Reported(report)) if report.node == member.id);
+            self.reports.get(&member.address).is_none_or(is_its_own)
+        };
+        self.is_confirmed && active.all(is_heard)
     }
 
     /// Fails if no node has answered. Being refused says more than silence does.
@@ -249,5 +259,27 @@ fn node_status(member: &Member, cause: Option<Cause>, shards: usize, report: Opt
         memory_bytes: member.memory_bytes,
         metrics: report.metrics,
         activity: *report.activity,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use farline_protocol::model::ids::NodeId;
+
+    #[test]
+    fn a_map_is_not_taken_for_current_on_the_word_of_only_some_of_its_active_members() {
+        let member = |port: u16| {
+            let (id, address, machine) = (NodeId(port.into()), ([127, 0, 0, 1], port).into(), "a".into());
+            Member { id, address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false }
+        };
+        let report = |id| Ok(Response::Reported(Report { node: NodeId(id), ..Report::default() }));
+        let is_current = |of_second| {
+            let active = [member(1), member(2)];
+            let reports = [(active[0].address, report(1)), (active[1].address, of_second)].into();
+            Survey { description: None, is_confirmed: true, reports }.is_current(active.iter())
+        };
+        let silence = Err(Error::TimedOut(String::new()));
+        assert_eq!([report(2), report(3), silence].map(is_current), [true, false, false]);
     }
 }

@@ -1,0 +1,13 @@
+# A client's `status` showed an old map, on the word of nodes that were left behind
+
+A tester found it, beside [bug 108](README.md#bugs).
+
+**How it showed.** While a client was idle, most of the nodes that it knew were cut off from the rest, and the cluster moved to other machines. Its `status()` then returned the old map at once. The command `farline status` starts from the configuration store, and was right.
+
+**Cause.** One node's word that it knew of nothing newer was enough.
+
+**Fix.** If any active member of that map does not answer, `status` takes the map from the store, as it already did while no node serves.
+
+**Test.** `a_map_is_not_taken_for_current_on_the_word_of_only_some_of_its_active_members` in `crates/admin/src/status.rs`.
+
+**Cost.** Each status reads the store once more while an active member is silent, and waits for that if etcd is down too.
