@@ -15,3 +15,6 @@ A test found it, and a tester narrowed it down: `the_largest_schemas_are_restore
 **What stays.** On a third of a core, two runs of three still ended with exit status 4 and "the node is not the sequencer". The likely cause is that the last order, which names the tables, ran out of its 30 s. A longer wait there has not been tested.
 
 **Checked by a tester who did not write it.** 19 restores of 3 million records under faults were all exact, and so were three of the largest schemas into nine nodes on one core.
+
+**The fix first broke another.** It connected the loaders from the job's own thread, and connecting starts a thread. So a node that could start only one had none left for the loader, as `a_restore_goes_on_with_the_loaders_that_it_can_start` showed.
+Each loader now connects in its own thread again, and tells the job whether to start a further one.

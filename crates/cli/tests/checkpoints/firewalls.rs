@@ -288,7 +288,8 @@ fn nor_is_one_on_another_machine_that_was_started_from_the_same_snapshot() {
     let script = "mount -t tmpfs none /dev/shm && exec \"$@\"";
     let elsewhere = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"];
     let can_mount = Command::new("env").args(elsewhere).arg("true").status().is_ok_and(|it| it.success());
-    if !can_mount || std::env::temp_dir().starts_with("/dev/shm") {
+    let is_hidden = |path: std::path::PathBuf| path.canonicalize().unwrap().starts_with("/dev/shm");
+    if !can_mount || is_hidden(std::env::temp_dir()) || is_hidden(env!("CARGO_BIN_EXE_farline").into()) {
         return eprintln!("skipped, since it needs to hide /dev/shm in a mount namespace");
     }
     // No other test claims this address, even in another run.

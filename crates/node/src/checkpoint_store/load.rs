@@ -15,6 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 /// A loader mostly waits for its commits, so there are several.
@@ -101,25 +102,32 @@ pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) 
         }
         Ok(())
     };
-    let loader = |client| work(client).inspect_err(|_| next.store(wanted.len(), Relaxed));
+    // Once it has connected, it says whether a further one should start.
+    let loader = |number: usize, wants_more: mpsc::Sender<bool>| {
+        let started = Instant::now();
+        // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
+        let client =
+            match Client::connect_with(cluster, Options { resend_after_pause: true, ..Options::default() }) {
+                Ok(client) => client,
+                Err(error) if number == 0 => return Err(error.into()),
+                // The first can do all the work.
+                Err(_) => return Ok(()),
+            };
+        let most = loaders_per_node(client.description().map.members.len());
+        let _ = wants_more.send(number + 1 < most && started.elapsed() < QUICK_CONNECTION);
+        work(client).inspect_err(|_| next.store(wanted.len(), Relaxed))
+    };
     std::thread::scope(|scope| {
         let mut loaders = Vec::new();
         while next.load(Relaxed) < wanted.len() {
-            let started = Instant::now();
-            // A busy machine may keep a loader waiting, and nobody acts on the absence of its updates.
-            let options = Options { resend_after_pause: true, ..Options::default() };
-            let start =
-                Client::connect_with(cluster, options).map_err(anyhow::Error::from).and_then(|client| {
-                    let most = loaders_per_node(client.description().map.members.len());
-                    let thread = std::thread::Builder::new().spawn_scoped(scope, move || loader(client));
-                    loaders.push(thread.context("cannot start a thread")?);
-                    Ok(loaders.len() < most && started.elapsed() < QUICK_CONNECTION)
-                });
-            match start {
-                Ok(true) => {}
-                Err(error) if loaders.is_empty() => return Err(error),
-                // The first can do all the work.
-                _ => break,
+            let (number, (saying, wants_more)) = (loaders.len(), mpsc::channel());
+            match std::thread::Builder::new().spawn_scoped(scope, move || loader(number, saying)) {
+                Ok(thread) => loaders.push(thread),
+                Err(error) if number == 0 => return Err(error).context("cannot start a thread"),
+                Err(_) => {}
+            }
+            if wants_more.recv() != Ok(true) {
+                break;
             }
         }
         loaders.into_iter().try_for_each(|loader| loader.join().expect("a loader does not panic"))
