@@ -253,6 +253,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
 - [A Python thread that waited for a shared client got `Paused` on a crowded core](bug-new-waiting-thread-yields.md)
 - [A client's `status` showed an old map, on the word of nodes that were left behind](bug-new-status-from-nodes-left-behind.md)
+- [A salvage said to mend the network, though that was well](bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bug-new-padding-counts-as-a-pause.md)
 - [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)

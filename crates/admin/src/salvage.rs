@@ -5,6 +5,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
+use farline_protocol::timing::LOST_AFTER;
 use farline_protocol::wire::message::{ClientMetadata, MAP_IS_CHANGING, Rejection, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,9 +61,11 @@ struct Survey {
 
 impl Survey {
     /// A cluster that needs a salvage may still change its map, to take a node in or as replicas catch up.
+    /// A member that has just begun to watch the others then takes a moment to miss those that are gone.
     fn take(client: &mut Client, deadline: Instant) -> Result<Survey> {
+        let must_agree_by = deadline.min(Instant::now() + LOST_AFTER);
         loop {
-            if let Some(survey) = Survey::take_unless_changing(client)? {
+            if let Some(survey) = Survey::take_unless_changing(client, must_agree_by)? {
                 return Ok(survey);
             }
             if Instant::now() >= deadline {
@@ -72,7 +75,7 @@ impl Survey {
         }
     }
 
-    fn take_unless_changing(client: &mut Client) -> Result<Option<Survey>> {
+    fn take_unless_changing(client: &mut Client, must_agree_by: Instant) -> Result<Option<Survey>> {
         let map = opened_map(client)?;
         let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
         let (mut missing, mut opinions) = (Vec::new(), Vec::new());
@@ -102,6 +105,9 @@ impl Survey {
         if let Some((Member { address, .. }, ..)) =
             opinions.iter().find(|(_, members, _)| *members != missing)
         {
+            if Instant::now() < must_agree_by {
+                return Ok(None);
+            }
             return Err(Error::Failed(format!(
                 "{address} and this machine do not miss the same members: mend the network, or try again"
             )));
