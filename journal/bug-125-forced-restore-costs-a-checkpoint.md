@@ -25,3 +25,5 @@ to rank two checkpoints of one cluster, if the earlier was only on members that 
 
 **Checked by a tester who did not write it.** In 290 random steps no checkpoint was wrongly removed, left or chosen, and after each of 336 races of a checkpoint and a forced restore the last confirmed one, or a newer one, was restored.
 The same tester read the changed test `checkpoints_and_forced_restores_in_turn…`, and found it as strict as before, given the 16 origins that are now remembered.
+
+The fix renamed a field of a checkpoint's name, which changed no stored byte, but did change the format's fingerprint. The field has its old name again for that purpose, and the protocol's version rose to 53 for it.

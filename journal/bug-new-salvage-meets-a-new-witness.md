@@ -6,8 +6,8 @@ The test `a_salvage_joins_the_copy_of_a_lost_member_to_the_log_of_its_unfinished
 
 **Cause.** This is from the code, since that run kept no logs. New nodes were joining, and one that has just begun to watch the others misses nobody for its first second. The command failed at the first disagreement.
 
-**Fix.** It asks again for up to 5 s, as it already did while the map was changing. The members must still all agree before anything is given up.
+**Fix.** It asks again for up to 2 s, as it already did while the map was changing. The members must still all agree before anything is given up.
 
 **Test.** That test is unchanged. It showed the bug only once, and no test shows it on every run.
 
-**Cost.** Where the network really is at fault, the command says so 5 s later.
+**Cost.** Where the network really is at fault, the command says so 2 s later.

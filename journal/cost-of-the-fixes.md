@@ -22,7 +22,7 @@ A rebuild [costs more too](bug-17-whole-records-on-spares.md). Separate machines
 
 **Formats and protocols.**
 
-- The protocol's version is now 52 and the fabric's 13, so all nodes and clients must be of the new build.
+- The protocol's version is now 53 and the fabric's 13, so all nodes and clients must be of the new build.
 - Programs in C or C++ must be compiled again, since `FarlineRestore` has a new field.
 - etcd has [a second key](bug-50-etcd-bit.md), with a checksum, and a third.
 - Checkpoints of 25be620 restore as they are, into a cluster that is started under a new name. A tester showed that again at e35ecf89, byte for byte, into four nodes and into seven.

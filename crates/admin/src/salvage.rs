@@ -5,7 +5,7 @@ use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
-use farline_protocol::timing::LOST_AFTER;
+use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{ClientMetadata, MAP_IS_CHANGING, Rejection, Request, Response};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -63,7 +63,7 @@ impl Survey {
     /// A cluster that needs a salvage may still change its map, to take a node in or as replicas catch up.
     /// A member that has just begun to watch the others then takes a moment to miss those that are gone.
     fn take(client: &mut Client, deadline: Instant) -> Result<Survey> {
-        let must_agree_by = deadline.min(Instant::now() + LOST_AFTER);
+        let must_agree_by = deadline.min(Instant::now() + 2 * SILENCE_LIMIT);
         loop {
             if let Some(survey) = Survey::take_unless_changing(client, must_agree_by)? {
                 return Ok(survey);

@@ -82,6 +82,7 @@ const FINGERPRINTS: &[&str] = &[
     "af0cb80f6bac044c",
     "e2063e7af3906a95",
     "d11ebeba5f2bcf3a",
+    "3ea199493af09df7",
 ];
 
 #[test]

@@ -31,6 +31,8 @@ pub struct StateId {
     /// members' disks, and than the one that the cluster was restored from. So it ranks the states of different clusters.
     pub unix_milliseconds: u64,
     /// The unbroken run of states that it is in. That has the cluster's number, and each restore begins another.
+    // It is stored as it always was, so it keeps the name by which the format of checkpoints knows it.
+    #[serde(rename = "cluster")]
     pub history: u64,
     /// The map in force.
     pub epoch: Epoch,
