@@ -7,6 +7,7 @@ A tester found it, beside [bug 108](README.md#bugs).
 **Cause.** One node's word that it knew of nothing newer was enough.
 
 **Fix.** If any active member of that map does not answer, `status` takes the map from the store, as it already did while no node serves.
+A tester then found that the first call could still be wrong, if the nodes told it of a newer map whose members it had yet to ask. So it now chooses the map again after it has asked those. That case has no test in the suite.
 
 **Test.** `a_map_is_not_taken_for_current_on_the_word_of_only_some_of_its_active_members` in `crates/admin/src/status.rs`.
 

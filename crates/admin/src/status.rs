@@ -196,9 +196,13 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     };
     let mut survey = Survey { description, ..Survey::default() };
     survey.ask(client, nodes);
-    let map = survey.map(client);
-    if let Ok(map) = &map {
-        survey.ask(client, addresses(map));
+    let mut map = survey.map(client);
+    // What its further members say, or fail to, may show that this map is old too.
+    while let Ok(known) = &map
+        && !known.members.iter().all(|member| survey.reports.contains_key(&member.address))
+    {
+        survey.ask(client, addresses(known));
+        map = survey.map(client).or(map);
     }
     survey.require_answer()?;
     let map = map?;
