@@ -6,7 +6,7 @@ The test `a_salvage_joins_the_copy_of_a_lost_member_to_the_log_of_its_unfinished
 
 **Cause.** This is from the code, since that run kept no logs. New nodes were joining, and one that has just begun to watch the others misses nobody for its first second. The command failed at the first disagreement.
 
-**Fix.** It asks again for up to 2 s, as it already did while the map was changing. The members must still all agree before anything is given up.
+**Fix.** It asks again for 2 s after the first disagreement, as it already did while the map was changing. At first those counted from the start, and a tester found that one silent member used them up in the first round. The members must still all agree before anything is given up.
 
 **Test.** That test is unchanged. It showed the bug only once, and no test shows it on every run.
 

@@ -63,9 +63,9 @@ impl Survey {
     /// A cluster that needs a salvage may still change its map, to take a node in or as replicas catch up.
     /// A member that has just begun to watch the others then takes a moment to miss those that are gone.
     fn take(client: &mut Client, deadline: Instant) -> Result<Survey> {
-        let must_agree_by = deadline.min(Instant::now() + 2 * SILENCE_LIMIT);
+        let mut must_agree_by = None;
         loop {
-            if let Some(survey) = Survey::take_unless_changing(client, must_agree_by)? {
+            if let Some(survey) = Survey::take_unless_changing(client, &mut must_agree_by)? {
                 return Ok(survey);
             }
             if Instant::now() >= deadline {
@@ -75,7 +75,10 @@ impl Survey {
         }
     }
 
-    fn take_unless_changing(client: &mut Client, must_agree_by: Instant) -> Result<Option<Survey>> {
+    fn take_unless_changing(
+        client: &mut Client,
+        must_agree_by: &mut Option<Instant>,
+    ) -> Result<Option<Survey>> {
         let map = opened_map(client)?;
         let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
         let (mut missing, mut opinions) = (Vec::new(), Vec::new());
@@ -105,7 +108,7 @@ impl Survey {
         if let Some((Member { address, .. }, ..)) =
             opinions.iter().find(|(_, members, _)| *members != missing)
         {
-            if Instant::now() < must_agree_by {
+            if Instant::now() < *must_agree_by.get_or_insert(Instant::now() + 2 * SILENCE_LIMIT) {
                 return Ok(None);
             }
             return Err(Error::Failed(format!(
