@@ -147,3 +147,4 @@ With three complete replicas the spare let its image go, as C5 allows. Those thr
 With the new replica's crash taken out of the script, the update is kept.
 
 The audit now also counts a follower whose own copy was complete, and whose table had that very update. The script is in `failed-once`.
+A tester who did not write the change found it as strict as it should be. That tester also noted that the spare itself survived, so promise 2 holds here of an update's present holders, as it does after any move of a replica.

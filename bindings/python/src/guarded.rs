@@ -74,11 +74,17 @@ impl<T: Send> Guarded<T> {
             if let Some(turn) = value.try_lock() {
                 return work(&mut *turn.try_borrow_mut().map_err(nested)?, Queueing::begin());
             }
-            // This thread could not tell a stop from its own wait, in which it gives its core away.
-            let watcher = StopWatcher::begin()?;
+            // This thread gives its core away as it waits, which can look like a stop. So its own notes
+            // serve only if no other can be started.
+            let (mut own_notes, watcher) = (Queueing::begin(), StopWatcher::begin());
             loop {
-                match value.try_lock_for(SIGNAL_INTERVAL) {
-                    Some(turn) => return work(&mut *turn.try_borrow_mut().map_err(nested)?, watcher.end()),
+                let turn = value.try_lock_for(SIGNAL_INTERVAL);
+                own_notes.note();
+                match turn {
+                    Some(turn) => {
+                        let queueing = watcher.map_or(own_notes, StopWatcher::end);
+                        return work(&mut *turn.try_borrow_mut().map_err(nested)?, queueing);
+                    }
                     None if signals::may_have_come() => call_back(|python| python.check_signals())?,
                     None => {}
                 }

@@ -320,3 +320,41 @@ writer.join()
     command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, library]
     subprocess.run(command, env=os.environ | {"LD_PRELOAD": str(library)}, check=True)
     assert client.read(graph, 0)["label"] == 7
+
+
+NO_MORE_THREADS = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+int is_at_limit;
+int pthread_create(void *thread, void *attributes, void *body, void *argument) {
+    int (*create)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return is_at_limit ? EAGAIN : create(thread, attributes, body, argument);
+}
+"""
+
+
+def test_a_call_waits_for_the_client_though_no_thread_can_be_started(cluster, graph, tmp_path):
+    library = tmp_path / "limit.so"
+    compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"]
+    subprocess.run(compiler, input=NO_MORE_THREADS, text=True, check=True)
+    program = """
+import ctypes, sys, threading, time, farline
+client = farline.Client(sys.argv[1])
+graph = client.open_table(sys.argv[2])
+is_at_limit = ctypes.c_int.in_dll(ctypes.CDLL(sys.argv[3]), "is_at_limit")
+def read():
+    is_at_limit.value = 1
+    print(len(client.read(graph, [0, 1])))
+reader = threading.Thread(target=read)
+def sink(first_id, piece):
+    if first_id == 0:
+        reader.start()
+        time.sleep(1)
+        is_at_limit.value = 0
+client.export_to(graph, sink)
+reader.join()
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, library]
+    environment = os.environ | {"LD_PRELOAD": str(library)}
+    assert subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True).stdout == "2\n"

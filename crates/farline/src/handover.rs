@@ -50,8 +50,8 @@ impl Queueing {
         Queueing { began: Some(now), pauses: Pauses::starting_at(now), attendance, ..Queueing::default() }
     }
 
-    /// Notes that the thread runs. It must do so after each [`LOOK_INTERVAL`](Self::LOOK_INTERVAL).
-    pub(crate) fn note(&mut self) {
+    /// Notes that the thread runs. It must do so many times a second.
+    pub fn note(&mut self) {
         self.note_at(clock::since_boot());
     }
 
