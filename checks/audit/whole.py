@@ -21,7 +21,8 @@ REVIEW = os.environ.get("AUDIT_REVIEW", "../shared/bugs")
 APART = "unshare --net --mount --pid --fork --mount-proc --kill-child sh -c 'ip link set lo up; {}; exit $?'"
 STORIES = "cargo test --locked -p farline-protocol --all-features --test stories"
 # The rows that each known bug breaks. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
-KNOWN = {"17": "B7 W9", "36": "D42 D94", "37": "D42", "67": "B7 W5", "69": "B7 D1 W7", "78": "D63", "84": "D67", "93": "B5 W15", "107": "B7 W8", "115": "B4 B8 W22"}
+KNOWN = {"17": "B7 W9", "36": "D42 D94", "37": "D42", "67": "B7 W5", "69": "B7 D1 W7", "78": "D63", "84": "D67", "93": "B5 W15", "107": "B7 W8", "115": "B4 B8 W22",
+         "132": "D85", "133": "D34 D63"}
 # Scripts of the review, which exit with 1 if their bug shows.
 SCRIPTS = {
     "D85": "operator/restore-trusts-clock operator/interrupted-restore-loses-checkpoint",
