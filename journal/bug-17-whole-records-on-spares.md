@@ -148,3 +148,9 @@ With the new replica's crash taken out of the script, the update is kept.
 
 The audit now also counts a follower whose own copy was complete, and whose table had that very update. The script is in `failed-once`.
 A tester who did not write the change found it as strict as it should be. That tester also noted that the spare itself survived, so promise 2 holds here of an update's present holders, as it does after any move of a replica.
+
+## The same count, for a replica that is copied over
+
+Seed 8,152,792,016, newly drawn by the suite, reported an update that was acknowledged on two machines. A trace showed it in the tables of three. One of those trailed, and the shard's three later holders crashed, so nobody had the log that it lacked.
+A salvage gave the shard up, as [it must](#a-later-spare), and that replica was copied over. The writer heard its outcome only after that, and the audit looked only then.
+It now remembers the tables of a shard that a salvage gives up, as it already did the spares' images. The seed is in `a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held`.

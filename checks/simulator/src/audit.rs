@@ -83,8 +83,18 @@ impl World {
     }
 
     /// The spares are about to drop their images of a salvaged shard, though an update in them may be acknowledged only afterwards.
+    /// So is a replica whose log is gone about to be copied over.
     fn remember_images(&mut self, shard: ShardId) {
+        self.remember_stores();
         let tables = &self.workload.tables;
+        for place in tables.records().map(|record| tables.place(record)).filter(|it| it.shard() == shard) {
+            let stores = self.stores.iter().filter(|it| it.table == place.table());
+            self.given_up.extend(stores.map(|it| GivenUp {
+                node: it.node,
+                place,
+                record: held(&it.region, place).1,
+            }));
+        }
         for (&node, host) in &self.hosts {
             let given_up = |place| Some(GivenUp { node, place, record: image(&host.node, place)? });
             let places = tables.records().map(|record| tables.place(record));

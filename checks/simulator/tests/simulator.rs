@@ -309,6 +309,11 @@ fn crashes_beyond_two_cost_no_update_that_one_of_its_holders_has_outlived() {
     require_all_happened(&summary, ["end: records were lost", "end: records were rescued from a spare"]);
 }
 
+#[test]
+fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held() {
+    require_all_pass([8_152_792_016].into_iter());
+}
+
 /// Now and then a seed still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn
 /// in `checks/known`.
 #[test]
