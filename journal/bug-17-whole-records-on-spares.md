@@ -154,3 +154,6 @@ A tester who did not write the change found it as strict as it should be. That t
 Seed 8,152,792,016, newly drawn by the suite, reported an update that was acknowledged on two machines. A trace showed it in the tables of three. One of those trailed, and the shard's three later holders crashed, so nobody had the log that it lacked.
 A salvage gave the shard up, as [it must](#a-later-spare), and that replica was copied over. The writer heard its outcome only after that, and the audit looked only then.
 It now remembers the tables of a shard that a salvage gives up, as it already did the spares' images. The seed is in `a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held`.
+
+A second reader found the old count wrong and the new one sound, and asked that this be said plainly. In that run the update was lost, although one of the three machines that first held it survived, and its writer heard of the commit only after the salvage.
+Promise 2 holds there only of the shard's present holders, all three of which had crashed. The README now says so.
