@@ -12,6 +12,8 @@ In the examples that it shows, that value is the time at which the scene began, 
  Every link of that test goes through a proxy with two threads for each connection. Scouts call at fixed intervals and never back off, so once handshakes through the proxies are too slow, the calls may keep them so.
 [The same test failed like this before](bug-new-gates-drop-calls.md), on a busy host, with waits of 5 and 15 s. Whether the fault is the proxies' or farline's has not been traced.
 
+**It repeats.** Three further runs of `nodes_are_cut_off_with_clients` all failed, with waits of 20 to 31 s, while the hypervisor took some 20 to 50% of the time. One further run of the other test passed. No older commit was run beside them.
+
 **No fix has been tried**, since it was found too late to test one. To have scouts back off is the first thing to try.
 
 **Test.** That test is unchanged, and is still part of the suite, so it can fail there on a starved host. It is listed in `checks/known` as well.
