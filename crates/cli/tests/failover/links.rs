@@ -1,7 +1,6 @@
 //! A link is down in a cluster that can spare neither end. A third machine carries its traffic.
 
-use std::io::{self, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -12,6 +11,7 @@ use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_protocol::model::ids::MemberIndex;
 
 use crate::common::{FARLINE, connect, map};
+use crate::proxy::{self, Wire};
 use crate::rig::{
     assert_replicas_agree, farline, finish_load, kill, share_processors, start_load, wait_until_whole,
 };
@@ -25,40 +25,26 @@ type Cuts = Arc<Mutex<Vec<(IpAddr, IpAddr)>>>;
 /// As the caller of a cut, this stands for all new connections. They are never answered, and those that are open go on.
 const NEWCOMERS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
-fn carry(near: &TcpStream, node: SocketAddr, cuts: &Cuts) -> io::Result<()> {
-    if cuts.lock().unwrap().contains(&(NEWCOMERS, node.ip())) {
-        return io::copy(&mut &*near, &mut io::sink()).map(drop);
+struct Link {
+    cuts: Cuts,
+    ends: (IpAddr, IpAddr),
+}
+
+impl Wire for Link {
+    fn is_cut(&self) -> bool {
+        self.cuts.lock().unwrap().contains(&self.ends)
     }
-    let (ends, far) = ((near.peer_addr()?.ip(), node.ip()), &TcpStream::connect(node)?);
-    [near, far].iter().try_for_each(|socket| socket.set_nodelay(true))?;
-    thread::scope(|scope| {
-        scope.spawn(|| (io::copy(&mut &*far, &mut &*near), near.shutdown(Shutdown::Both)));
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(length @ 1..) = (&*near).read(&mut buffer) {
-            while cuts.lock().unwrap().contains(&ends) {
-                thread::sleep(Duration::from_millis(20));
-            }
-            if (&*far).write_all(&buffer[..length]).is_err() {
-                break;
-            }
-        }
-        far.shutdown(Shutdown::Both)
-    })
 }
 
 /// A machine with an address of its own, which others reach through `cuts`.
 fn site(cuts: &Cuts) -> Site {
-    let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-    let listeners = [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap());
-    let [listen, advertise] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
-    let ([_, front], cuts) = (listeners, cuts.clone());
-    thread::spawn(move || {
-        for near in front.incoming().flatten() {
-            let cuts = cuts.clone();
-            thread::spawn(move || carry(&near, listen, &cuts));
-        }
+    let cuts = cuts.clone();
+    let site = proxy::site(move |caller, node| {
+        let is_answered = !cuts.lock().unwrap().contains(&(NEWCOMERS, node));
+        is_answered.then(|| Link { cuts: cuts.clone(), ends: (caller, node) })
     });
-    Site { listen: Some(listen), advertise: Some(advertise), source: Some(host), ..Site::default() }
+    let Some(SocketAddr::V4(address)) = site.listen else { unreachable!() };
+    Site { source: Some(*address.ip()), ..site }
 }
 
 fn start(nodes: usize, cuts: &Cuts) -> LocalCluster {

@@ -10,6 +10,7 @@ mod etcd_server;
 mod kills;
 mod links;
 mod lost_answers;
+mod proxy;
 mod rig;
 mod rolling;
 mod salvage;

@@ -1,21 +1,17 @@
 //! A stretch of network in front of a node, which can slow its responses so that a rebuild takes long, or delay them.
 
-use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock, mpsc};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use farline_admin::local::{LocalCluster, Plan, Site};
 
 use crate::common::FARLINE;
+use crate::proxy::{self, Delay, Wire};
 
 /// For each link. One READ of a stream then takes a quarter of a second, which gets nobody suspected.
 const BYTES_PER_SECOND: u32 = 2 << 20;
-/// How many pieces may be on their way over one link.
-const PIECES_MAX: usize = 4096;
 
 /// A cluster with one node behind each of `throttles`.
 pub fn cluster_behind(throttles: &[Throttle], plan: Plan) -> LocalCluster {
@@ -63,51 +59,32 @@ impl Throttle {
 
     /// A place for a node that others reach through this throttle.
     pub fn site(&self) -> Site {
-        // An address of the test's own, so that no other process takes the port before the node does.
-        let host = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-        let listeners = [(); 2].map(|()| TcpListener::bind((host, 0)).unwrap());
-        let [listen, advertise] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
-        let ([_, front], throttle) = (listeners, self.clone());
-        thread::spawn(move || front.incoming().flatten().for_each(|near| _ = throttle.link(near, listen)));
-        Site { listen: Some(listen), advertise: Some(advertise), ..Site::default() }
+        let throttle = self.clone();
+        proxy::site(move |_, _| {
+            let is_spared = throttle.censor.get().is_some_and(|censor| censor.spares_new_links.load(SeqCst));
+            Some(Link { throttle: throttle.clone(), is_spared })
+        })
     }
+}
 
-    fn link(&self, near: TcpStream, node: SocketAddr) -> io::Result<()> {
-        let far = TcpStream::connect(node)?;
-        for (from, to, throttle) in
-            [(near.try_clone()?, far.try_clone()?, Throttle::default()), (far, near, self.clone())]
+struct Link {
+    throttle: Throttle,
+    is_spared: bool,
+}
+
+impl Wire for Link {
+    fn delay(&self, piece: &[u8]) -> Option<Delay> {
+        let Throttle { is_on, delay_ms, latency_ms, censor } = &self.throttle;
+        if let Some(censor) = censor.get().filter(|_| !self.is_spared)
+            && piece.windows(censor.words.len()).any(|bytes| bytes == censor.words.as_bytes())
         {
-            to.set_nodelay(true)?;
-            let (pieces, arrivals) = mpsc::sync_channel(PIECES_MAX);
-            thread::spawn(move || throttle.carry(&from, pieces));
-            thread::spawn(move || {
-                let _ = arrivals.into_iter().try_for_each(|(due, bytes)| {
-                    thread::sleep(due.saturating_duration_since(Instant::now()));
-                    (&to).write_all(&bytes)
-                });
-                to.shutdown(Shutdown::Both)
-            });
+            censor.has_struck.store(true, SeqCst);
+            return None;
         }
-        Ok(())
-    }
-
-    fn carry(&self, mut from: &TcpStream, pieces: mpsc::SyncSender<(Instant, Vec<u8>)>) -> io::Result<()> {
-        let mut buffer = vec![0; 1 << 16];
-        let is_spared = self.censor.get().is_some_and(|censor| censor.spares_new_links.load(SeqCst));
-        while let length @ 1.. = from.read(&mut buffer)? {
-            if let Some(censor) = self.censor.get().filter(|_| !is_spared)
-                && buffer[..length].windows(censor.words.len()).any(|bytes| bytes == censor.words.as_bytes())
-            {
-                censor.has_struck.store(true, SeqCst);
-                break;
-            }
-            thread::sleep(Duration::from_millis(self.delay_ms.load(SeqCst)));
-            if self.is_on.load(SeqCst) {
-                thread::sleep(Duration::from_secs(length as u64) / BYTES_PER_SECOND);
-            }
-            let due = Instant::now() + Duration::from_millis(self.latency_ms.load(SeqCst));
-            pieces.send((due, buffer[..length].to_vec())).map_err(io::Error::other)?;
+        let mut sending = Duration::from_millis(delay_ms.load(SeqCst));
+        if is_on.load(SeqCst) {
+            sending += Duration::from_secs(piece.len() as u64) / BYTES_PER_SECOND;
         }
-        Ok(())
+        Some(Delay { sending, latency: Duration::from_millis(latency_ms.load(SeqCst)) })
     }
 }
