@@ -10,13 +10,14 @@ use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
+use crate::take_turn;
 
 const WRITERS: usize = 128;
 const MOST: u64 = 120;
 
 #[test]
 fn every_one_of_128_writers_that_stop_polling_learns_its_outcomes() {
-    let cluster = cluster(Disorder::Mild);
+    let (_turn, cluster) = (take_turn(), cluster(Disorder::Mild));
     let mut client = connect(&cluster);
     let table = client.create_table("hot", &Schema::new().plain("value", Type::U64), 1000).unwrap();
     let value = table.field::<u64>("value").unwrap();
