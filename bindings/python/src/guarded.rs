@@ -77,8 +77,9 @@ impl<T: Send> Guarded<T> {
             // This thread gives its core away as it waits, which can look like a stop. So its own notes
             // serve only if no other can be started.
             let (mut own_notes, watcher) = (Queueing::begin(), StopWatcher::begin());
+            let interval = if watcher.is_ok() { SIGNAL_INTERVAL } else { Queueing::LOOK_INTERVAL };
             loop {
-                let turn = value.try_lock_for(SIGNAL_INTERVAL);
+                let turn = value.try_lock_for(interval);
                 own_notes.note();
                 match turn {
                     Some(turn) => {

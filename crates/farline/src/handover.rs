@@ -38,7 +38,7 @@ pub struct Queueing {
 
 impl Queueing {
     /// Short enough that the thread's own sleep is no gap.
-    pub(crate) const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+    pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
     /// The wait begins now.
     pub fn begin() -> Queueing {
@@ -50,19 +50,21 @@ impl Queueing {
         Queueing { began: Some(now), pauses: Pauses::starting_at(now), attendance, ..Queueing::default() }
     }
 
-    /// Notes that the thread runs. It must do so many times a second.
+    /// Notes that the thread runs. It must do so once in every [`LOOK_INTERVAL`](Self::LOOK_INTERVAL).
     pub fn note(&mut self) {
         self.note_at(clock::since_boot());
     }
 
     fn note_at(&mut self, now: Duration) {
         let before = self.attendance.last_seen;
-        self.pauses.attend(now);
-        self.attendance.note(now);
         if now > before + PAUSE_MIN {
-            self.first_stop = self.first_stop.or_else(|| self.pauses.first_stop(now, || self.began));
+            // The gaps that lead up to a pause are looked at first, since its length may push them out of the list.
+            self.pauses.count_as_paused(before);
+            self.first_stop.get_or_insert(self.pauses.first_stop(before, || self.began).unwrap_or(before));
             self.stopped_for += now - before;
         }
+        self.pauses.attend(now);
+        self.attendance.note(now);
     }
 
     /// Whether the stops so far end a load. Shorter ones count beside a pause, as they do once it has its turn.
@@ -280,6 +282,7 @@ mod tests {
         assert_eq!(first_stop(&[10, 70, 180, 700]), Some(10_010));
         assert_eq!(first_stop(&[10, 10, 700]), Some(10_020));
         assert_eq!(first_stop(&[180; 8]), None);
+        assert_eq!(first_stop(&[&[10, 150][..], &[50; 20], &[600]].concat()), Some(10_010));
     }
 
     fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {
