@@ -3,6 +3,7 @@
 use crate::restore::read_configuration;
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
+use farline_config::ConfigStore;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
@@ -165,7 +166,11 @@ impl Survey {
 }
 
 pub(crate) fn opened_map(client: &Client) -> Result<Map> {
-    let (_, configuration) = read_configuration(&mut client.config_store())?;
+    map_in(&mut client.config_store())
+}
+
+pub(crate) fn map_in(store: &mut ConfigStore) -> Result<Map> {
+    let (_, configuration) = read_configuration(store)?;
     configuration
         .map()
         .map(|map| Map::clone(map))

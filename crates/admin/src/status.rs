@@ -10,7 +10,8 @@ use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response}
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 /// Each node that is asked by a client with no description sends the whole map, so only so many are asked.
@@ -95,6 +96,8 @@ struct Survey {
     /// Whether a node that serves has sent that, or knows of nothing newer.
     is_confirmed: bool,
     reports: BTreeMap<SocketAddr, Result<Response>>,
+    /// Then it is not waited for again.
+    has_store_failed: bool,
 }
 
 impl Survey {
@@ -154,11 +157,19 @@ impl Survey {
         self.reports.extend(nodes.into_iter().zip(responses));
     }
 
-    /// The map that the nodes serve in, or else the last that was opened.
-    fn map(&self, client: &Client) -> Result<Arc<Map>> {
-        match self.description.as_ref().map(|description| Arc::clone(&description.map)) {
-            Some(map) if self.is_current(map.active().map(|it| &map.members[it.index()])) => Ok(map),
-            known => salvage::opened_map(client).map(Arc::new).or_else(|error| known.ok_or(error)),
+    /// The map that the nodes serve in, or else the last that was opened. Without the store, it is the newer of theirs
+    /// and the one that was chosen `earlier`.
+    fn map(&mut self, client: &Client, earlier: Option<Arc<Map>>) -> Result<Arc<Map>> {
+        let known = match self.description.as_ref().map(|description| Arc::clone(&description.map)) {
+            Some(map) if self.is_current(map.active().map(|it| &map.members[it.index()])) => return Ok(map),
+            known => earlier.into_iter().chain(known).max_by_key(|map| map.epoch),
+        };
+        match known {
+            Some(map) if self.has_store_failed => Ok(map),
+            _ => stored_map(client).or_else(|error| {
+                self.has_store_failed = true;
+                known.ok_or(error)
+            }),
         }
     }
 
@@ -183,6 +194,16 @@ impl Survey {
     }
 }
 
+/// The store has a timeout of its own, which may be longer than the client's.
+fn stored_map(client: &Client) -> Result<Arc<Map>> {
+    let (mut store, (sender, result)) = (client.config_store(), mpsc::channel());
+    if thread::Builder::new().spawn(move || sender.send(salvage::map_in(&mut store))).is_err() {
+        return salvage::opened_map(client).map(Arc::new);
+    }
+    let silence = |_| Error::TimedOut("the configuration store has not answered".into());
+    result.recv_timeout(client.timeout()).map_err(silence)?.map(Arc::new)
+}
+
 /// As [`Admin::status`](crate::Admin::status), without connecting first, which needs a cluster that serves.
 pub fn status(cluster: &str, options: Options) -> Result<Status> {
     survey(&mut rpc::open(cluster, options)?)
@@ -196,13 +217,13 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     };
     let mut survey = Survey { description, ..Survey::default() };
     survey.ask(client, nodes);
-    let mut map = survey.map(client);
+    let mut map = survey.map(client, None);
     // What its further members say, or fail to, may show that this map is old too.
     while let Ok(known) = &map
         && !known.members.iter().all(|member| survey.reports.contains_key(&member.address))
     {
         survey.ask(client, addresses(known));
-        map = survey.map(client).or(map);
+        map = survey.map(client, map.ok());
     }
     survey.require_answer()?;
     let map = map?;
@@ -281,7 +302,7 @@ mod tests {
         let is_current = |of_second| {
             let active = [member(1), member(2)];
             let reports = [(active[0].address, report(1)), (active[1].address, of_second)].into();
-            Survey { description: None, is_confirmed: true, reports }.is_current(active.iter())
+            Survey { is_confirmed: true, reports, ..Survey::default() }.is_current(active.iter())
         };
         let silence = Err(Error::TimedOut(String::new()));
         assert_eq!([report(2), report(3), silence].map(is_current), [true, false, false]);

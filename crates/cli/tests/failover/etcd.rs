@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, CommitStep, Options, Schema, Type, Update};
+use farline_admin::Admin;
 use farline_config::{ClusterName, SECRET_FILE_VARIABLE};
 use rustix::process::Signal;
 
@@ -115,6 +116,26 @@ fn no_client_waits_for_a_silent_etcd() {
     etcd[0].silence();
     let mut client = run_again(&this_test());
     client.env(CLIENT_VARIABLE, orders);
+    client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
+    assert!(succeed(&mut client).contains("1 passed"));
+}
+
+#[test]
+fn a_status_keeps_to_a_short_timeout_though_etcd_and_a_member_are_silent() {
+    if let Ok(orders) = env::var(CLIENT_VARIABLE) {
+        let (cluster, silenced): (String, [u32; 2]) = serde_json::from_str(&orders).unwrap();
+        let mut client = Client::connect(&cluster).unwrap();
+        silenced.into_iter().for_each(stop);
+        client.set_timeout(Duration::from_millis(100));
+        let (started, _) = (Instant::now(), client.status());
+        return assert!(started.elapsed() < CONFIG_STORE_TIMEOUT, "it took {:?}", started.elapsed());
+    }
+    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let lab = Lab::start(&etcd);
+    succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
+    let silenced = [etcd[0].pid(), pids(&wait_until_whole(&lab.name, 5))[4]];
+    let mut client = run_again(&this_test());
+    client.env(CLIENT_VARIABLE, serde_json::to_string(&(&lab.name, silenced)).unwrap());
     client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
     assert!(succeed(&mut client).contains("1 passed"));
 }
