@@ -89,12 +89,13 @@ impl<Sign: Copy> Term<Sign> {
         let split = |&(symbol, sign): &(&str, Sign)| {
             let (place, value) = text.rsplit_once(symbol)?;
             let (id, name) = place.split_once('.')?;
-            Some((id.trim().parse().ok()?, name.trim(), sign, value.trim()))
+            Some((id.trim().parse().ok()?, name, sign, value.trim()))
         };
         let (id, name, sign, text) = signs.iter().find_map(split).with_context(|| {
             let symbols: Vec<_> = signs.iter().map(|&(symbol, _)| symbol).collect();
             format!("expected ID.FIELD, one of {}, and a value", symbols.join(" "))
         })?;
+        let name = value::field_name(table.schema(), name);
         let field = table.field::<Untyped>(name)?;
         let mut value = vec![0; field.kind().bytes()];
         value::parse(field.kind(), text, &mut value)?;

@@ -3,7 +3,7 @@
 use std::fmt::{Display, Write};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::Type;
+use farline::{Schema, Type};
 
 /// Evaluates `$numbers` with `$number` as the Rust type of `$kind`, or else `$bytes`.
 macro_rules! by_type {
@@ -20,6 +20,11 @@ macro_rules! by_type {
             Type::Bytes(_) => $bytes,
         }
     };
+}
+
+/// A field's name without the blanks around it, unless a field has them too.
+pub fn field_name<'a>(schema: &Schema, text: &'a str) -> &'a str {
+    if schema.fields().any(|(field, _)| field.name == text) { text } else { text.trim() }
 }
 
 /// `u64`, `f32` and so on, or `bytes16`.

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{Reader, StringRecord};
 use farline::Schema;
 
 use super::{Column, PIECE_BYTES, Sink};
@@ -17,8 +17,9 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     file.read_exact_at(&mut last, file.metadata()?.len().checked_sub(1).context("it is empty")?)?;
     ensure!(last == *b"\n", "its last line has no end, so it may be truncated");
 
-    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(WellFormed::new(file));
-    let columns = Column::named(schema, reader.headers()?)?;
+    let mut reader = Reader::from_reader(WellFormed::new(file));
+    let names = reader.headers()?.iter().map(|name| value::field_name(schema, name));
+    let columns = Column::named(schema, names)?;
     let (mut row, mut piece, record_bytes) = (StringRecord::new(), Vec::new(), schema.record_bytes());
     while reader.read_record(&mut row)? {
         let start = piece.len();

@@ -2,7 +2,7 @@
 //! with one field.
 
 use std::fs::File;
-use std::io::{BufReader, Read, Seek, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
@@ -10,9 +10,11 @@ use npyz::{DType, Endianness, Field, NpyHeader, TypeChar};
 
 use super::{Column, PIECE_BYTES, Sink};
 
+const MAGIC: &[u8] = b"\x93NUMPY";
+
 pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let (file_bytes, mut reader) = (file.metadata()?.len(), BufReader::new(file));
-    let header = NpyHeader::from_reader(&mut reader).context("it has no whole .npy header")?;
+    let header = read_header(&mut reader).context("it has no whole .npy header")?;
     let &[rows] = header.shape() else {
         bail!("its shape is {:?}, and not one row for each record", header.shape())
     };
@@ -38,6 +40,23 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
         sink(&piece)?;
     }
     Ok(())
+}
+
+/// The first two versions are in Latin-1, which the library takes for UTF-8. So it is given them as the third.
+fn read_header(reader: &mut impl Read) -> io::Result<NpyHeader> {
+    let (mut start, mut length, mut text) = ([0; MAGIC.len() + 2], [0; 4], Vec::new());
+    reader.read_exact(&mut start)?;
+    let Some(&[version @ (1 | 2), 0]) = start.strip_prefix(MAGIC) else {
+        return NpyHeader::from_reader(start.chain(reader));
+    };
+    reader.read_exact(&mut length[..if version == 1 { 2 } else { 4 }])?;
+    let length = u32::from_le_bytes(length);
+    if reader.take(length.into()).read_to_end(&mut text)? < length as usize {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    let text = String::from_iter(text.into_iter().map(char::from));
+    let length = u32::try_from(text.len()).map_err(io::Error::other)?;
+    NpyHeader::from_reader(&[MAGIC, &[3, 0], &length.to_le_bytes(), text.as_bytes()].concat()[..])
 }
 
 /// Each column with its offset in a row, and the size of a row.
@@ -107,7 +126,6 @@ impl Writer {
 
 /// The library panics where a header needs more than the first version's two bytes for its length.
 fn header(dtype: &DType, rows: u64) -> Vec<u8> {
-    const MAGIC: &[u8] = b"\x93NUMPY";
     const ALIGNMENT_BYTES: usize = 64;
     let text = format!("{{'descr': {}, 'fortran_order': False, 'shape': ({rows},), }}", dtype.descr());
     let (version, length_bytes) = match text.is_ascii() {

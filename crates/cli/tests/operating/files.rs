@@ -83,6 +83,31 @@ fn files_from_other_programs_load_by_column_name() {
 }
 
 #[test]
+fn names_with_blanks_around_them_come_back_from_every_format() {
+    let lab = Lab::new();
+    for table in ["source", "copy"] {
+        succeed(lab.command(&format!("table create {table} --records 1")).args(["w:u8", " w:u8", "w :u8"]));
+    }
+    for (value, format) in (1..).zip(FORMATS) {
+        succeed(lab.command("update source").arg(format!("0. w={value}")));
+        lab.run(&format!("export source file.{format}"));
+        lab.run(&format!("load copy file.{format}"));
+        assert_eq!(lab.run("get copy 0"), format!("0: w=0  w={value} w =0\n"));
+    }
+}
+
+#[test]
+fn a_name_that_numpy_writes_in_latin_1_is_found() {
+    let lab = Lab::new();
+    lab.run("table create t --records 1 größe:u8");
+    let text = b"{'descr': [('gr\xf6\xdfe', '|u1')], 'fortran_order': False, 'shape': (1,), }\n";
+    let file = [&b"\x93NUMPY\x01\0"[..], &[text.len() as u8, 0], text, &[7]].concat();
+    fs::write(lab.sandbox.path("file.npy"), file).unwrap();
+    lab.run("load t file.npy");
+    assert_eq!(lab.run("get t 0"), "0: größe=7\n");
+}
+
+#[test]
 fn a_truncated_or_mismatched_file_changes_nothing() {
     let lab = Lab::new();
     let mut client = connect(&lab.cluster);
