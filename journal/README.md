@@ -254,6 +254,11 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 136, still open: on a starved host, a machine that had been cut off did not get its links back](bug-136-no-way-back-after-a-cut.md)
 - [A Python thread that waited for a shared client got `Paused` on a crowded core](bug-new-waiting-thread-yields.md)
 - [A client's `status` showed an old map, on the word of nodes that were left behind](bug-new-status-from-nodes-left-behind.md)
+- [A client's `status` outlasted its timeout while etcd was silent](bug-new-status-outlasts-its-timeout.md)
+- [A Python update that waited for its client forgot its first stop, and landed late](bug-new-first-stop-pushed-out.md)
+- [`farline load` refused good files for their fields' names](bug-new-load-refuses-good-names.md)
+- [On a busy host, fault tests paused each other's clients](bug-new-tests-share-a-memory-lock.md)
+- [Bug 137, open: an update is given up though one of its first three holders survives](bug-137-a-former-holder-survives.md)
 - [A salvage said to mend the network, though that was well](bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bug-new-padding-counts-as-a-pause.md)

@@ -156,4 +156,4 @@ A salvage gave the shard up, as [it must](#a-later-spare), and that replica was 
 It now remembers the tables of a shard that a salvage gives up, as it already did the spares' images. The seed is in `a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held`.
 
 A second reader found the old count wrong and the new one sound, and asked that this be said plainly. In that run the update was lost, although one of the three machines that first held it survived, and its writer heard of the commit only after the salvage.
-Promise 2 holds there only of the shard's present holders, all three of which had crashed. The README now says so.
+Promise 2 holds there only of the shard's present holders, all three of which had crashed. That is less than the promise says, so it is listed as [bug 137](bug-137-a-former-holder-survives.md).

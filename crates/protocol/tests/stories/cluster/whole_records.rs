@@ -125,6 +125,23 @@ fn an_image_is_given_up_if_nobody_can_tell_whether_its_record_changed_later() {
     assert_only_these_are_left(&mut rig, table, &[63], 2);
 }
 
+/// Of the three machines that held the update when it was acknowledged, only two crash.
+#[test]
+#[ignore = "bug 137 is open, so checks/known runs this and expects it to fail"]
+fn an_update_outlives_two_of_its_first_holders_and_a_later_spare() {
+    let (mut rig, table) = rebuilding(8, RECORDS, &[3]);
+    add_to(&mut rig, table, [3]);
+    let first = rig.witnesses()[2];
+    rig.freeze(first);
+    rig.run_until(1000, |rig| !rig.is_active(first));
+    add_to(&mut rig, table, [63]);
+    rig.thaw(first);
+    let later = rig.witnesses()[2];
+    let bystander = (4..=8).find(|node| ![first, later].contains(node)).unwrap();
+    crash_and_salvage(&mut rig, &[1, 2, later], bystander);
+    assert_eq!(rig.read_at(table, [3], None), Ok(vec![2]));
+}
+
 #[test]
 fn a_spare_that_misses_the_last_cut_of_its_epoch_has_its_records_all_the_same() {
     let (mut rig, table) = rebuilding(7, RECORDS, &[3]);
