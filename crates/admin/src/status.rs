@@ -8,7 +8,7 @@ use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -95,6 +95,8 @@ struct Survey {
     description: Option<ClientMetadata>,
     /// Whether a node that serves has sent that, or knows of nothing newer.
     is_confirmed: bool,
+    /// The nodes that were asked, and did not vouch for it.
+    doubters: BTreeSet<SocketAddr>,
     reports: BTreeMap<SocketAddr, Result<Response>>,
     /// Then it is not waited for again.
     has_store_failed: bool,
@@ -144,17 +146,25 @@ impl Survey {
             matches!(description, Err(Error::Unknown { .. })) && report.is_ok()
         };
         if are_overdue && let Some(index) = descriptions.iter().zip(&responses).position(has_only_reported) {
-            descriptions = client.ask_each_within(ACTIVE_WAIT, [(nodes[index], Request::Describe(known))]);
+            descriptions[index] =
+                client.ask_each_within(ACTIVE_WAIT, [(nodes[index], Request::Describe(known))]).remove(0);
         }
-        for response in descriptions.into_iter().flatten() {
-            self.is_confirmed |= matches!(response, Response::Described(_) | Response::NoNews);
-            if let Response::Described(news) = response
-                && self.description.as_ref().is_none_or(|known| known.version < news.version)
-            {
-                self.description = Some(news);
-            }
-        }
+        nodes.iter().zip(descriptions).for_each(|(&node, response)| self.take_description(node, response));
         self.reports.extend(nodes.into_iter().zip(responses));
+    }
+
+    fn take_description(&mut self, node: SocketAddr, response: Result<Response>) {
+        if !matches!(response, Ok(Response::Described(_) | Response::NoNews)) {
+            self.doubters.insert(node);
+            return;
+        }
+        self.doubters.remove(&node);
+        self.is_confirmed = true;
+        if let Ok(Response::Described(news)) = response
+            && self.description.as_ref().is_none_or(|known| known.version < news.version)
+        {
+            self.description = Some(news);
+        }
     }
 
     /// The map that the nodes serve in, or else the last that was opened. Without the store, it is the newer of theirs
@@ -179,6 +189,7 @@ impl Survey {
             let is_its_own =
                 |it: &_| matches!(it, Ok(Response::Reported(report)) if report.node == member.id);
             self.reports.get(&member.address).is_none_or(is_its_own)
+                && !self.doubters.contains(&member.address)
         };
         self.is_confirmed && active.all(is_heard)
     }
@@ -292,19 +303,31 @@ mod tests {
     use super::*;
     use farline_protocol::model::ids::NodeId;
 
-    #[test]
-    fn a_map_is_not_taken_for_current_on_the_word_of_only_some_of_its_active_members() {
-        let member = |port: u16| {
+    fn report(id: u64) -> Result<Response> {
+        Ok(Response::Reported(Report { node: NodeId(id), ..Report::default() }))
+    }
+
+    /// Of two active members, the first knows of nothing newer. These are the second's answers.
+    fn is_current(second_report: Result<Response>, second_description: Result<Response>) -> bool {
+        let active = [1, 2].map(|port: u16| {
             let (id, address, machine) = (NodeId(port.into()), ([127, 0, 0, 1], port).into(), "a".into());
             Member { id, address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false }
-        };
-        let report = |id| Ok(Response::Reported(Report { node: NodeId(id), ..Report::default() }));
-        let is_current = |of_second| {
-            let active = [member(1), member(2)];
-            let reports = [(active[0].address, report(1)), (active[1].address, of_second)].into();
-            Survey { is_confirmed: true, reports, ..Survey::default() }.is_current(active.iter())
-        };
-        let silence = Err(Error::TimedOut(String::new()));
-        assert_eq!([report(2), report(3), silence].map(is_current), [true, false, false]);
+        });
+        let reports = [(active[0].address, report(1)), (active[1].address, second_report)].into();
+        let mut survey = Survey { reports, ..Survey::default() };
+        survey.take_description(active[0].address, Ok(Response::NoNews));
+        survey.take_description(active[1].address, second_description);
+        survey.is_current(active.iter())
+    }
+
+    #[test]
+    fn a_map_is_not_taken_for_current_on_the_word_of_only_some_of_its_active_members() {
+        let reports = [report(2), report(3), Err(Error::TimedOut(String::new()))];
+        assert_eq!(reports.map(|report| is_current(report, Ok(Response::NoNews))), [true, false, false]);
+    }
+
+    #[test]
+    fn nor_if_one_of_them_is_there_but_does_not_serve() {
+        assert!(!is_current(report(2), Ok(Response::NotNow("it is waiting for a map".into()))));
     }
 }
