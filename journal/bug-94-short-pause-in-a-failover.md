@@ -8,3 +8,6 @@ This is open. The check of the promises found it.
 A caller that prefers the guide's sets `resend_after_pause`.
 
 **Test.** The audit's scenario `short-pause-in-failover`, which is expected to fail. The audit used to allow `Paused` in any client that had ever been stopped. It now requires over 1 s of pauses within the call.
+
+**A sibling in Python.** A tester found that one stop of 0.3 s ends an update as `Paused` after 1.25 s, if it waits for a client whose other thread sleeps in a sink. The update is dated from its stop, and the engine counts the other thread's absence as its pause.
+That errs on the safe side, and no fix was tried, since each earlier change to that count let some update land late. `checks/known/wait-for-a-shared-client.py --stop` is expected to fail.
