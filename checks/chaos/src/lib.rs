@@ -8,6 +8,7 @@
 
 mod burst;
 mod conductor;
+mod gate;
 mod machines;
 mod nemesis;
 mod network;
@@ -19,7 +20,8 @@ mod watcher;
 mod worker;
 
 pub use burst::Burst;
-pub use network::{Gate, Network};
+pub use gate::Gate;
+pub use network::Network;
 pub use report::Report;
 pub use timeline::Timeline;
 pub use worker::run as run_worker;

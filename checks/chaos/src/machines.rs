@@ -1,6 +1,7 @@
 //! The machines of a run: each may have a node, and one is spare. What the configuration store says of them.
 
-use crate::network::{Gate, Network};
+use crate::gate::Gate;
+use crate::network::Network;
 use crate::to_pid;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Route};

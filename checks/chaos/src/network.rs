@@ -1,27 +1,26 @@
 //! A network on loopback that can be cut, and needs no privilege.
 //!
 //! Each machine has an address of its own in 127/8, which its processes' links leave from. Each node
-//! advertises a *gate*, a proxy that passes real connections on to it. So a gate knows both ends of
+//! advertises a [gate](crate::gate), a proxy that passes real connections on to it. So a gate knows both ends of
 //! every connection. Across a cut no byte moves and no end is told, and when the cut heals the bytes that
 //! were held arrive late, as TCP's would. A gate can also flip a bit.
 
+use mio::Waker;
+use mio::net::TcpStream;
 use rustix::net::sockopt::set_socket_linger;
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
-use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Shutdown};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
-use std::thread;
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::Duration;
 
-const BUFFER_BYTES: usize = 64 << 10;
 /// Fewer bytes than this hold no records.
 const FLIPPED_BYTES_MIN: usize = 256;
 /// Beyond this, a gate turns connections away.
 const CONNECTIONS_MAX: usize = 2048;
-/// The same as a node's. With less, a gate would drop calls that the node takes, and long after a cut has healed.
-const LISTEN_BACKLOG: i32 = 4096;
+const NO_PANIC: &str = "nothing panics under this lock";
 
 /// From one machine to another.
 pub type Path = (usize, usize);
@@ -31,15 +30,16 @@ pub type Path = (usize, usize);
 pub struct Network {
     /// Drawn at random, so that several runs can share a computer.
     subnet: [u8; 2],
+    /// Apart from the rest, since all gates look at it all the time.
+    cuts: RwLock<BTreeSet<Path>>,
     state: Mutex<State>,
-    healed: Condvar,
     flips_next: AtomicBool,
 }
 
 #[derive(Debug, Default)]
 struct State {
-    cuts: BTreeSet<Path>,
     connections: Vec<Weak<Connection>>,
+    wakers: Vec<Weak<Waker>>,
 }
 
 impl State {
@@ -49,27 +49,17 @@ impl State {
 }
 
 #[derive(Debug)]
-struct Connection {
-    path: Path,
+pub(crate) struct Connection {
+    pub path: Path,
     /// To the caller, and to the node.
-    streams: [TcpStream; 2],
+    pub streams: [TcpStream; 2],
     /// Changed only under the network's lock.
     is_stalled: AtomicBool,
 }
 
-/// A node's public address. Connections to it are refused once this is dropped.
-#[derive(Debug)]
-pub struct Gate {
-    /// What the node is to advertise.
-    pub outside: SocketAddr,
-    /// Where the node is to listen.
-    pub inside: SocketAddr,
-    listener: Arc<TcpListener>,
-}
-
-impl Drop for Gate {
-    fn drop(&mut self) {
-        let _ = rustix::net::shutdown(&*self.listener, rustix::net::Shutdown::Read);
+impl Connection {
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Relaxed)
     }
 }
 
@@ -79,8 +69,8 @@ impl Network {
         let subnet = [fastrand::u8(1..255), fastrand::u8(..)];
         Arc::new(Network {
             subnet,
+            cuts: RwLock::default(),
             state: Mutex::default(),
-            healed: Condvar::new(),
             flips_next: AtomicBool::new(false),
         })
     }
@@ -91,38 +81,23 @@ impl Network {
     }
 
     /// Anybody else is on a machine that no cut names.
-    fn machine_at(&self, address: IpAddr) -> usize {
+    pub(crate) fn machine_at(&self, address: IpAddr) -> usize {
         (0..127).find(|&machine| address == self.address_of(machine)).unwrap_or(usize::MAX)
-    }
-
-    /// Starts the proxy for that machine's node.
-    pub fn open_gate(self: &Arc<Self>, machine: usize) -> io::Result<Gate> {
-        let listener = Arc::new(TcpListener::bind((self.address_of(machine), 0))?);
-        rustix::net::listen(&*listener, LISTEN_BACKLOG)?;
-        let outside = listener.local_addr()?;
-        // No link leaves from this address, so the port is free there too.
-        let inside = SocketAddr::from((self.address_of(127 + machine), outside.port()));
-        let (network, gate) = (Arc::clone(self), Gate { outside, inside, listener: Arc::clone(&listener) });
-        thread::Builder::new().name("gate".into()).spawn(move || {
-            while let Ok((caller, address)) = listener.accept() {
-                let (path, network) = ((network.machine_at(address.ip()), machine), Arc::clone(&network));
-                let _ = thread::Builder::new().spawn(move || network.carry(path, caller, inside));
-            }
-        })?;
-        Ok(gate)
     }
 
     /// Holds all bytes on these paths, until the network heals.
     pub fn cut(&self, paths: impl IntoIterator<Item = Path>) {
-        self.state().cuts.extend(paths);
+        self.cuts.write().expect(NO_PANIC).extend(paths);
     }
 
     /// Ends all cuts and stalls.
     pub fn heal(&self) {
-        let mut state = self.state();
-        state.cuts.clear();
+        let state = self.state();
+        self.cuts.write().expect(NO_PANIC).clear();
         state.connections().for_each(|connection| connection.is_stalled.store(false, Relaxed));
-        self.healed.notify_all();
+        for waker in state.wakers.iter().filter_map(Weak::upgrade) {
+            waker.wake().expect("a gate can be woken");
+        }
     }
 
     /// Holds the bytes of the chosen connections, both ways, until the network heals.
@@ -149,58 +124,32 @@ impl Network {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("nothing panics under this lock")
+        self.state.lock().expect(NO_PANIC)
     }
 
-    fn wait_until_clear(&self, path: Path, is_stalled: &AtomicBool) {
-        drop(
-            self.healed
-                .wait_while(self.state(), |state| state.cuts.contains(&path) || is_stalled.load(Relaxed)),
-        );
+    pub(crate) fn wake_on_healing(&self, waker: &Arc<Waker>) {
+        self.state().wakers.push(Arc::downgrade(waker));
     }
 
-    fn carry(&self, (from, to): Path, caller: TcpStream, node: SocketAddr) -> io::Result<()> {
-        // Even a refusal takes a packet each way.
-        let is_stalled = AtomicBool::new(false);
-        self.wait_until_clear((from, to), &is_stalled);
-        self.wait_until_clear((to, from), &is_stalled);
-        let connection = Arc::new(Connection {
-            path: (from, to),
-            streams: [caller, TcpStream::connect(node)?],
-            is_stalled,
-        });
-        {
-            let connections = &mut self.state().connections;
-            connections.retain(|connection| connection.strong_count() > 0);
-            if connections.len() == CONNECTIONS_MAX {
-                return Ok(());
-            }
-            connections.push(Arc::downgrade(&connection));
+    pub(crate) fn is_cut(&self, path: Path) -> bool {
+        self.cuts.read().expect(NO_PANIC).contains(&path)
+    }
+
+    /// Lists a connection for as long as it is kept, so that it can be stalled or reset.
+    pub(crate) fn admit(&self, path: Path, streams: [TcpStream; 2]) -> io::Result<Arc<Connection>> {
+        let connection = Arc::new(Connection { path, streams, is_stalled: AtomicBool::new(false) });
+        let connections = &mut self.state().connections;
+        connections.retain(|connection| connection.strong_count() > 0);
+        if connections.len() == CONNECTIONS_MAX {
+            return Err(io::Error::other("the gates have too many connections"));
         }
-        let [caller, node] = &connection.streams;
-        caller.set_nodelay(true).and(node.set_nodelay(true))?;
-        thread::scope(|scope| {
-            thread::Builder::new()
-                .spawn_scoped(scope, || self.pump((to, from), node, caller, &connection.is_stalled))?;
-            self.pump((from, to), caller, node, &connection.is_stalled);
-            Ok(())
-        })
+        connections.push(Arc::downgrade(&connection));
+        Ok(connection)
     }
 
-    fn pump(&self, path: Path, mut source: &TcpStream, mut sink: &TcpStream, is_stalled: &AtomicBool) {
-        let mut buffer = vec![0; BUFFER_BYTES];
-        loop {
-            let bytes = source.read(&mut buffer).unwrap_or(0);
-            self.wait_until_clear(path, is_stalled);
-            if bytes == 0 {
-                let _ = sink.shutdown(Shutdown::Both);
-                return;
-            }
-            if bytes >= FLIPPED_BYTES_MIN && self.flips_next.swap(false, Relaxed) {
-                buffer[fastrand::usize(..bytes)] ^= 1 << fastrand::u8(..8);
-            }
-            // If the sink has gone, the other direction finds that out and tells the source.
-            let _ = sink.write_all(&buffer[..bytes]);
+    pub(crate) fn flip_if_due(&self, bytes: &mut [u8]) {
+        if bytes.len() >= FLIPPED_BYTES_MIN && self.flips_next.swap(false, Relaxed) {
+            bytes[fastrand::usize(..bytes.len())] ^= 1 << fastrand::u8(..8);
         }
     }
 }
@@ -208,6 +157,8 @@ impl Network {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
 
     #[test]
     fn a_cut_holds_one_direction_until_it_heals_and_a_reset_ends_both() {
@@ -254,5 +205,57 @@ mod tests {
         network.heal();
         node.set_read_timeout(None).unwrap();
         node.read_exact(&mut [0]).unwrap();
+    }
+
+    #[test]
+    fn calls_wait_out_a_cut_and_cost_no_threads() {
+        const CALLS: usize = 100;
+        let network = Network::new();
+        let gate = network.open_gate(0).unwrap();
+        let listener = TcpListener::bind(gate.inside).unwrap();
+
+        network.cut([(0, usize::MAX)]);
+        let callers = [(); CALLS].map(|()| TcpStream::connect(gate.outside).unwrap());
+        callers.iter().for_each(|mut caller| caller.write_all(b"a").unwrap());
+        std::thread::sleep(Duration::from_millis(200));
+        listener.set_nonblocking(true).unwrap();
+        assert_eq!(listener.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+
+        network.heal();
+        listener.set_nonblocking(false).unwrap();
+        let ends = [(); CALLS].map(|()| listener.accept().unwrap().0);
+        ends.iter().for_each(|mut end| end.read_exact(&mut [0]).unwrap());
+        // A thread takes the name of the one that starts it. Other tests may have a few gates too.
+        let name = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("comm")).ok();
+        let names = std::fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(name);
+        let threads = names.filter(|name| name == "gate\n").count();
+        assert!(threads < CALLS, "{threads} threads");
+    }
+
+    #[test]
+    fn more_than_the_sockets_hold_arrives_whole_but_for_one_bit_and_then_its_end() {
+        let network = Network::new();
+        let gate = network.open_gate(0).unwrap();
+        let listener = TcpListener::bind(gate.inside).unwrap();
+        let mut caller = TcpStream::connect(gate.outside).unwrap();
+        let (sent, mut received) = (Vec::from_iter((0..32 << 20).map(|at| (at % 251) as u8)), Vec::new());
+
+        network.flip_a_bit();
+        std::thread::scope(|scope| {
+            scope.spawn(|| caller.write_all(&sent).and_then(|()| caller.shutdown(Shutdown::Write)).unwrap());
+            std::thread::sleep(Duration::from_millis(200));
+            listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
+        });
+        let flipped: u32 = sent.iter().zip(&received).map(|(one, other)| (one ^ other).count_ones()).sum();
+        assert_eq!((received.len(), flipped), (sent.len(), 1));
+    }
+
+    #[test]
+    fn a_caller_learns_that_no_node_listens_and_that_a_gate_has_gone() {
+        let gate = Network::new().open_gate(0).unwrap();
+        let outside = gate.outside;
+        assert!(TcpStream::connect(outside).and_then(|mut caller| caller.read_exact(&mut [0])).is_err());
+        drop(gate);
+        assert_eq!(TcpStream::connect(outside).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
     }
 }
