@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use farline::{Client, Error, Options, Outcome, Route, Schema, Table, Type, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::recording::{Clock, Event, Heading, Recorder, Span};
+use crate::recording::{Clock, Event, FOREVER, Heading, Recorder, Span};
 
 const TABLE: &str = "witness-beacons";
 const FIELD: &str = "lit";
@@ -36,7 +36,12 @@ pub fn light(client: &mut Client, table: &Table, clock: Clock, recorder: &Record
     for id in 0..BEACONS {
         update.set(id, field, from as u64);
     }
-    ensure!(client.update(update)? == Outcome::Committed, "an update without conditions was refused");
+    let outcome = client.update(update);
+    if outcome.as_ref().is_err_and(Error::may_have_happened) {
+        // The run fails for this, but a glance that shows this time is no wrong answer.
+        recorder.note(&Event::Lit(Span { from, to: FOREVER }));
+    }
+    ensure!(outcome? == Outcome::Committed, "an update without conditions was refused");
     let span = clock.since(from);
     recorder.note(&Event::Lit(span));
     Ok(span)

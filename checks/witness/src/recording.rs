@@ -187,7 +187,8 @@ pub enum Event {
     },
     /// A call that named a lost record did not fail.
     LostServed(String),
-    /// All beacons were set to the start of this span, and at its end that was acknowledged.
+    /// All beacons were set to the start of this span, and at its end that was acknowledged. The last lighting may have
+    /// an unknown outcome, and then ends at [`FOREVER`].
     Lit(Span),
     /// A read of one beacon, with what that held unless the read timed out.
     Glance {
