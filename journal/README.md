@@ -251,7 +251,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 133, open: a pinned snapshot ends though no node is lost](bug-133-snapshot-loses-its-replicas.md)
 - [Bug 134, still open: two machines that can call only each other have healthy members set aside](bug-134-two-machines-behind-one-firewall.md)
 - [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
-- [Bug 136, still open: on a starved host, a machine that had been cut off did not get its links back](bug-136-no-way-back-after-a-cut.md)
+- [Bug 136: on a starved host, the test network's gates fell behind with calls and never caught up](bug-136-no-way-back-after-a-cut.md)
 - [A Python thread that waited for a shared client got `Paused` on a crowded core](bug-new-waiting-thread-yields.md)
 - [A client's `status` showed an old map, on the word of nodes that were left behind](bug-new-status-from-nodes-left-behind.md)
 - [A salvage said to mend the network, though that was well](bug-new-salvage-meets-a-new-witness.md)
