@@ -12,3 +12,11 @@ A thread that watched for itself made such gaps, since it slept for 50 ms at a t
 **Test.** The last case of `short_gaps_just_before_a_pause_in_the_queue_are_its_first_stop` in `crates/farline/src/handover.rs`.
 
 **Cost.** None was seen. At that limit a `load` still raises the system's `BlockingIOError`, before it has changed anything.
+
+## A short stop before the turn, and the pause after it
+
+The tester who checked the fix found an older sibling, which needs no limit on threads. A process was stopped for 0.15 s while a call waited, the turn came, and a pause of 0.4 s followed a second after that stop.
+The transaction committed 2.16 s after the first stop, over a newer value, in three runs of three. Only a pause within the wait had dated the work back.
+
+Now work counts from any gap in the last 1.1 s of its wait, as though it had been in flight since. The test is `work_counts_from_a_short_stop_just_before_its_turn_unless_the_client_has_paused_since`.
+Such work ends as `Paused` after a later pause as soon as work that had not waited would. One case is left, as [bug 139](bug-139-short-stop-behind-a-callback.md).

@@ -2,6 +2,7 @@
 
 Bug 138: Ctrl-C does not end `result()` until the other thread's call is over.
 Bug 94, with --stop: one stop of 0.3 s ends an update as `Paused`, though its turn comes within 1.5 s.
+Bug 139, with --short-stop: a transaction commits over 2 s after a short stop in its wait, which a pause has followed.
 """
 import os, signal, subprocess, sys, threading, time
 
@@ -13,7 +14,7 @@ def shows():
 
     command("up", "--nodes=3")
     with farline.Client(os.environ["FARLINE_CLUSTER"]) as client:
-        table = client.create_table("t", [("v", "u8")], 1)
+        table = client.create_table("t", [("v", "u8")], 1000)
         update = farline.Update().set(0, table.field("v"), 1)
 
         def hold(seconds):
@@ -30,6 +31,24 @@ def shows():
                     return not client.update(update)
                 except farline.PausedError:
                     return True
+                finally:
+                    holder.join()
+
+        if "--short-stop" in sys.argv:
+            def body(transaction):
+                while time.monotonic() < began + 2.65:
+                    transaction.get(next(ids), table.field("v"))
+                    time.sleep(0.004)
+                transaction.set(0, table.field("v"), 1)
+
+            holder, began, ids = hold(1), time.monotonic(), iter(range(1000))
+            stop = lambda seconds: f"kill -STOP {os.getpid()}; sleep {seconds}; kill -CONT {os.getpid()}"
+            with subprocess.Popen(f"sleep .5; {stop(.15)}; sleep .85; {stop(.4)}", shell=True):
+                try:
+                    client.transact(body)
+                    return True
+                except farline.PausedError:
+                    return False
                 finally:
                     holder.join()
 

@@ -67,6 +67,15 @@ impl Queueing {
         self.attendance.note(now);
     }
 
+    /// The turn has come, at a client whose last pause ended at `client_resumed`. A recent gap is yet the first stop if a
+    /// pause follows, so the work counts from it. But it cannot count from before that pause, which may have been only the
+    /// other thread's callback.
+    fn count_from_recent_gap(&mut self, client_resumed: Duration) {
+        let recent = self.attendance.last_seen.saturating_sub(PAUSE_MAX).max(client_resumed);
+        let gap = self.pauses.first_gap_after(recent).map(|start| start.max(client_resumed));
+        self.first_stop = self.first_stop.or(gap);
+    }
+
     /// Whether the stops so far end a load. Shorter ones count beside a pause, as they do once it has its turn.
     pub(crate) fn is_paused(&self) -> bool {
         self.stopped_for > PAUSE_MAX || self.attendance.paused_from.is_some()
@@ -102,6 +111,8 @@ pub(crate) struct Attendance {
     absences: Vec<(Time, Duration)>,
     /// The latest moment from which such absences have come to more than [`PAUSE_MAX`], with a pause among them.
     paused_from: Option<Time>,
+    /// The end of its last absence that was a pause.
+    resumed: Time,
     /// When it last learnt of a pause that its clock did not show.
     hidden_pause_found_at: Option<Time>,
 }
@@ -121,6 +132,9 @@ impl Attendance {
     #[cold]
     fn note_absence(&mut self, start: Time, length: Duration) {
         self.away += length;
+        if length > PAUSE_MIN {
+            self.resumed = start + length;
+        }
         self.absences.retain(|&(earlier, _)| start < earlier + PROMISED_SETTLING);
         self.absences.push((start, length));
         let (mut sum, mut has_pause) = (Duration::ZERO, false);
@@ -171,7 +185,12 @@ impl Attendance {
 impl Client {
     /// For the bindings: says how the next call has waited. If it met a stop, its work counts as handed over before that.
     #[doc(hidden)]
-    pub fn take_turn_after(&mut self, queueing: Queueing) {
+    pub fn take_turn_after(&mut self, mut queueing: Queueing) {
+        if queueing.pauses.first_gap_after(Time::ZERO).is_some() {
+            self.connection.attend(self.connection.now());
+            queueing
+                .count_from_recent_gap(self.connection.clock.origin() + self.connection.attendance.resumed);
+        }
         self.connection.queueing = queueing;
     }
 
@@ -283,6 +302,20 @@ mod tests {
         assert_eq!(first_stop(&[10, 10, 700]), Some(10_020));
         assert_eq!(first_stop(&[180; 8]), None);
         assert_eq!(first_stop(&[&[10, 150][..], &[50; 20], &[600]].concat()), Some(10_010));
+    }
+
+    #[test]
+    fn work_counts_from_a_short_stop_just_before_its_turn_unless_the_client_has_paused_since() {
+        let counts_from = |turn_ms: u64, client_resumed_ms: u64| {
+            let mut queueing = Queueing::begin_at(Time::from_secs(10));
+            let moments = (10_010..=turn_ms).step_by(10).filter(|now| !(10_110..10_250).contains(now));
+            moments.for_each(|now| queueing.note_at(Time::from_millis(now)));
+            queueing.count_from_recent_gap(Time::from_millis(client_resumed_ms));
+            queueing.first_stop(Duration::ZERO).map(|stop| stop.as_millis())
+        };
+        assert_eq!(counts_from(11_000, 0), Some(10_100));
+        assert_eq!(counts_from(11_400, 0), None);
+        assert_eq!(counts_from(11_000, 10_900), None);
     }
 
     fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {

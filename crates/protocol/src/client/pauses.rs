@@ -71,6 +71,11 @@ impl Pauses {
         self.latest.iter_mut().for_each(|gap| gap.is_stop |= gap.end + PAUSE_MAX >= start);
     }
 
+    /// The start of the first gap that has ended after `moment`.
+    pub fn first_gap_after(&self, moment: Time) -> Option<Time> {
+        self.latest.iter().find(|gap| gap.end > moment).map(|gap| gap.start)
+    }
+
     /// What was handed over before this moment must not be sent any more. It never goes back.
     pub fn lapsed_before(&self, now: Time) -> Time {
         let too_early = now.saturating_sub(READY_AGE_MAX);
