@@ -11,3 +11,7 @@ A tester found it, in an attempt to break [an earlier fix of `status`](bug-new-s
 **Test.** `a_status_keeps_to_a_short_timeout_though_etcd_and_a_member_are_silent` in `crates/cli/tests/failover/etcd.rs`.
 
 **Cost.** That read takes a thread. If the store is slower than the timeout, the status shows the newest map that the nodes know, as it did if the store was down. The timeout bounds each of a status's few waits, and not their sum.
+With a timeout under about 0.2 s, one silent member of etcd can be enough for that.
+
+**A sibling.** The tester who checked the fix found that the wait for the store did not poll the client, so all 200 of its updates in flight ended as `Paused`. It polls now, and looks for an interruption.
+The test is `a_status_that_waits_for_a_silent_etcd_is_no_pause_for_updates_in_flight`. Other calls of `Admin` that read the store still do so without polling, by reading; that was not run.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Each node that is asked by a client with no description sends the whole map, so only so many are asked.
 const FIRST_DESCRIBERS_MAX: usize = 8;
@@ -20,6 +20,8 @@ const FIRST_DESCRIBERS_MAX: usize = 8;
 const TRAILING_WAIT: Duration = Duration::from_millis(300);
 /// How much longer the others have.
 const ACTIVE_WAIT: Duration = Duration::from_millis(1700);
+/// How often the client's other operations move while the configuration store is read.
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The state of a cluster.
 #[derive(Clone, Debug, Serialize)]
@@ -169,7 +171,7 @@ impl Survey {
 
     /// The map that the nodes serve in, or else the last that was opened. Without the store, it is the newer of theirs
     /// and the one that was chosen `earlier`.
-    fn map(&mut self, client: &Client, earlier: Option<Arc<Map>>) -> Result<Arc<Map>> {
+    fn map(&mut self, client: &mut Client, earlier: Option<Arc<Map>>) -> Result<Arc<Map>> {
         let known = match self.description.as_ref().map(|description| Arc::clone(&description.map)) {
             Some(map) if self.is_current(map.active().map(|it| &map.members[it.index()])) => return Ok(map),
             known => earlier.into_iter().chain(known).max_by_key(|map| map.epoch),
@@ -205,14 +207,21 @@ impl Survey {
     }
 }
 
-/// The store has a timeout of its own, which may be longer than the client's.
-fn stored_map(client: &Client) -> Result<Arc<Map>> {
-    let (mut store, (sender, result)) = (client.config_store(), mpsc::channel());
+/// The store has a timeout of its own, which may be longer than the client's, and longer than the client may stay away.
+fn stored_map(client: &mut Client) -> Result<Arc<Map>> {
+    let (mut store, (sender, result), began) = (client.config_store(), mpsc::channel(), Instant::now());
     if thread::Builder::new().spawn(move || sender.send(salvage::map_in(&mut store))).is_err() {
         return salvage::opened_map(client).map(Arc::new);
     }
-    let silence = |_| Error::TimedOut("the configuration store has not answered".into());
-    result.recv_timeout(client.timeout()).map_err(silence)?.map(Arc::new)
+    loop {
+        if let Ok(map) = result.recv_timeout(POLL_INTERVAL) {
+            return map.map(Arc::new);
+        }
+        client.poll(Duration::ZERO);
+        if began.elapsed() >= client.timeout() || client.is_interrupted() {
+            return Err(Error::TimedOut("the configuration store has not answered".into()));
+        }
+    }
 }
 
 /// As [`Admin::status`](crate::Admin::status), without connecting first, which needs a cluster that serves.

@@ -6,18 +6,18 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, CommitStep, Options, Schema, Type, Update};
+use farline::{Client, CommitStep, Completion, Error, Options, Schema, Type, Update};
 use farline_admin::Admin;
 use farline_config::{ClusterName, SECRET_FILE_VARIABLE};
 use rustix::process::Signal;
 
 use crate::common::bench::number;
 use crate::common::{
-    Sandbox, calm_map, fail, json, map, run_again, signal, stop, succeed, this_test, wait_until,
+    Sandbox, calm_map, complete, fail, json, map, run_again, signal, stop, succeed, this_test, wait_until,
 };
 use crate::crowd::Crowd;
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
-use crate::rig::{Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
+use crate::rig::{Numbers, RECORDS, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
 
 /// Five nodes that use `etcd`.
 struct Lab {
@@ -120,24 +120,45 @@ fn no_client_waits_for_a_silent_etcd() {
     assert!(succeed(&mut client).contains("1 passed"));
 }
 
-#[test]
-fn a_status_keeps_to_a_short_timeout_though_etcd_and_a_member_are_silent() {
+/// Runs `story` in a client's process. It is given the process ids of etcd and of a member, to silence them.
+fn as_a_client(story: impl FnOnce(Client, [u32; 2])) {
     if let Ok(orders) = env::var(CLIENT_VARIABLE) {
-        let (cluster, silenced): (String, [u32; 2]) = serde_json::from_str(&orders).unwrap();
-        let mut client = Client::connect(&cluster).unwrap();
-        silenced.into_iter().for_each(stop);
-        client.set_timeout(Duration::from_millis(100));
-        let (started, _) = (Instant::now(), client.status());
-        return assert!(started.elapsed() < CONFIG_STORE_TIMEOUT, "it took {:?}", started.elapsed());
+        let (cluster, victims): (String, _) = serde_json::from_str(&orders).unwrap();
+        return story(Client::connect(&cluster).unwrap(), victims);
     }
     let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
     let lab = Lab::start(&etcd);
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
-    let silenced = [etcd[0].pid(), pids(&wait_until_whole(&lab.name, 5))[4]];
+    let victims = [etcd[0].pid(), pids(&wait_until_whole(&lab.name, 5))[4]];
     let mut client = run_again(&this_test());
-    client.env(CLIENT_VARIABLE, serde_json::to_string(&(&lab.name, silenced)).unwrap());
+    client.env(CLIENT_VARIABLE, serde_json::to_string(&(&lab.name, victims)).unwrap());
     client.env(SECRET_FILE_VARIABLE, lab.sandbox.path(".config/farline/lab.secret"));
     assert!(succeed(&mut client).contains("1 passed"));
+}
+
+#[test]
+fn a_status_keeps_to_a_short_timeout_though_etcd_and_a_member_are_silent() {
+    as_a_client(|mut client, victims| {
+        victims.into_iter().for_each(stop);
+        client.set_timeout(Duration::from_millis(100));
+        let (started, status) = (Instant::now(), client.status());
+        assert!(started.elapsed() < CONFIG_STORE_TIMEOUT, "it took {:?}", started.elapsed());
+        assert!(matches!(status, Ok(_) | Err(Error::TimedOut(_))), "{status:?}");
+    });
+}
+
+#[test]
+fn a_status_that_waits_for_a_silent_etcd_is_no_pause_for_updates_in_flight() {
+    as_a_client(|mut client, victims| {
+        let (numbers, mut update) = (Numbers::create(&mut client), Update::new());
+        (0..RECORDS).for_each(|id| _ = update.add(id, numbers.field, 1));
+        victims.into_iter().for_each(stop);
+        client.submit_update(0, update).unwrap();
+        client.status().unwrap();
+        victims.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+        let completions = complete(&mut client, 1);
+        assert!(matches!(completions[..], [Completion::Update { result: Ok(_), .. }]), "{completions:?}");
+    });
 }
 
 /// A node that is no witness dies as a writer sends its ready line, the writer ends too, and these members of etcd stand
