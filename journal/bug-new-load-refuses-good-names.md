@@ -11,3 +11,6 @@ A tester found both cases. In those, nothing was changed or misread. The new tes
 **Tests.** `a_name_that_numpy_writes_in_latin_1_is_found` and `names_with_blanks_around_them_come_back_from_every_format` in `crates/cli/tests/operating/files.rs`.
 
 **Cost.** A program that wrote UTF-8 into a header of those versions, against the format, now has its file refused for the name. NumPy misreads such a name too.
+
+**Checked by a tester who did not write it,** in 357 checks on 40 names. A first field that begins with U+FEFF did not come back from CSV, since readers drop that mark. The export now writes it twice (`a_first_name_that_begins_like_a_byte_order_mark_comes_back_from_csv`).
+Two things are left to the grammar of `farline update`: `0.a+=5` adds to `a`, and does not set `a+`, and a name with blanks must be written with no further ones.

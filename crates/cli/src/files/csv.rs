@@ -1,7 +1,7 @@
 //! CSV, with the fields' names in the first line.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,8 @@ use farline::Schema;
 
 use super::{Column, PIECE_BYTES, Sink};
 use crate::value;
+
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     // Nothing else would show that the last number has lost digits.
@@ -113,9 +115,13 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(file: File, schema: &Schema) -> Result<Writer> {
-        let mut writer = csv::WriterBuilder::new().buffer_capacity(1 << 20).from_writer(file);
+    pub fn new(mut file: File, schema: &Schema) -> Result<Writer> {
         let columns = Column::all(schema);
+        // A reader drops one such mark from the start of a file, which must not be the name's.
+        if columns.first().is_some_and(|column| column.name.starts_with(BYTE_ORDER_MARK)) {
+            file.write_all(BYTE_ORDER_MARK.as_bytes())?;
+        }
+        let mut writer = csv::WriterBuilder::new().buffer_capacity(1 << 20).from_writer(file);
         writer.write_record(columns.iter().map(|column| &column.name))?;
         Ok(Writer { writer, columns, record_bytes: schema.record_bytes() })
     }
