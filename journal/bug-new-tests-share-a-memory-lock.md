@@ -19,4 +19,7 @@ Samples of the kernel's stacks showed hundreds of threads in that queue, for up 
 
 **Tests.** With as much time taken away, all of those 27 passed, and no thread waited for the lock for long enough to be sampled. `writer_faults` passed twice.
 
+**Checked by a tester who did not write it.** The new tests are as strict, and the proxy cannot make one pass wrongly. Two chance loads are gone: that of the `writer_faults` tests on each other, and that of a proxy that takes calls slowly.
+The second showed that farline's callers do not back off, which [bug 136](bug-136-no-way-back-after-a-cut.md) describes.
+
 **Cost.** `writer_faults` takes about 55 s, where it took 20 s.

@@ -58,7 +58,8 @@ fn serve<W: Wire>(front: &TcpListener, node: SocketAddr, admit: impl Fn(IpAddr, 
     loop {
         let has_callers = wait(front, &mut links);
         links.retain_mut(|link| link.carry(&mut buffer));
-        while has_callers && let Ok((near, caller)) = front.accept() {
+        // One call in a turn, so that a flood of them holds up no open link.
+        if has_callers && let Ok((near, caller)) = front.accept() {
             unanswered.retain(|mut near| would_block(&io::copy(&mut near, &mut io::sink())));
             near.set_nonblocking(true).unwrap();
             match admit(caller.ip(), node.ip()) {

@@ -221,7 +221,8 @@ fn many_processes_on_a_few_accounts_conserve_their_total() {
 fn run_every_step(fate: Fate) {
     let moments = |step| [(step, Moment::BeforeSending), (step, Moment::AfterSending)];
     let stops: Vec<_> = (0..CommitStep::ALL.len()).flat_map(moments).collect();
-    let (_turn, test, scene) = (take_turn(), &this_test(), &Scene::new(stops.len() as u64));
+    let _turn = take_turn();
+    let (test, scene) = (&this_test(), &Scene::new(stops.len() as u64));
     let reports: Vec<Report> = thread::scope(|scope| {
         let start = |(number, stop_at)| scope.spawn(move || scene.run_case(test, fate, number, stop_at));
         let cases: Vec<_> = (0..).zip(stops).map(start).collect();

@@ -113,7 +113,8 @@ fn run_case(test: &str, orders: &Orders) -> Seen {
 #[test]
 fn what_has_not_happened_2_s_into_a_pause_never_happens() {
     writer::serve_if_ordered(serve);
-    let (_turn, test, cluster) = (take_turn(), &this_test(), cluster(Disorder::Harsh));
+    let _turn = take_turn();
+    let (test, cluster) = (&this_test(), cluster(Disorder::Harsh));
     let mut cases = vec![(Work::Queued, None), (Work::Joining, None)];
     for stop_at in (0..=WAIT).flat_map(|step| [(step, Moment::BeforeSending), (step, Moment::AfterSending)]) {
         cases.push((Work::Update, Some(stop_at)));
