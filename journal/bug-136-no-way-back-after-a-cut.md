@@ -15,16 +15,18 @@ The gates then took some 200 calls a second in all, and clients that look for a 
 **Fix.** A gate has four threads, which wait for all its sockets at once (`checks/chaos/src/gate.rs`). It holds, resets and damages what it did before, and still puts every held call through when a cut heals.
 The tests' faults, load, limits and seeds are unchanged, and so is farline. It costs nothing.
 
-**Result.** The hypervisor took 40 to 59% of the time in all but the last row.
+**Result.** The hypervisor took 40 to 59% of the time in all but the last two rows.
 
 | Run | Old gates | New gates |
 |---|---|---|
 | Cut off, 8 cores | 0 of 2 passed, with waits of 29 and 47 s | 4 of 4, 2.0 to 4.0 s |
 | Cut off, 4 cores | 0 of 3, 37 to 56 s | 9 of 10, 2.6 to 5.08 s |
 | Flipped bits and a pause of the gates for 2 or 3.3 s | 1 of 3 | 5 of 5 |
+| Cut off, 2 cores, up to 26% taken | 1 of 2, 4.3 and 5.2 s | 11 of 13, 2.1 to 5.7 s |
 | Both tests, 8 cores, up to 12% taken | not run | 8 of 8, 0.6 to 2.4 s |
 
-The run that failed had less than two cores' time for five nodes, their clients and the gates. One wait began in the first cut and ended in the second, after 5.08 s where the limit is 5 s.
+The three runs that failed with the new gates had less than two cores' time for five nodes, their clients and the gates. Each had a wait of 5.1 to 5.7 s that ran on from one cut into the next, where the limit is 5 s.
+In one of them, updates also ended as `Paused` without a pause that the checker accepts. That looks like [bug 135](bug-135-starved-client-is-paused.md), and was not traced. No run had a wrong answer.
 
 **The beacons.** The checker was wrong. A lighting was recorded only once it was acknowledged, so one that ended as `Unknown` and had committed was a value that nobody wrote. With all nodes stopped for 31 s, a run showed both that error and that report.
 Such a lighting is now recorded, and its error still fails the run. One whose error says that nothing changed is not recorded, so to see it is still a violation. Four more such runs made no such report. This has no test of its own, since it changes only the report of a run that has failed.
@@ -34,4 +36,4 @@ The nodes themselves kept up: on two starved cores, after all five had been stop
 
 **Test.** `calls_wait_out_a_cut_and_cost_no_threads` in `checks/chaos/src/network.rs` fails with the old gates. Two more tests there pass with both, and pin what a gate does with a full socket, a flipped bit, the end of a stream and a missing node.
 
-**What failed.** Nothing else was tried. Back-off for scouts had been the first idea, but it would have left the gates as slow.
+**What failed.** Gates that drop the held calls whose callers have hung up did no better on two cores (8 of 10 passed, beside 9 of 10), so that was left out. Back-off for scouts was not tried.
