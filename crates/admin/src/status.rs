@@ -210,7 +210,7 @@ impl Survey {
 /// The store has a timeout of its own, which may be longer than the client's, and longer than the client may stay away.
 fn stored_map(client: &mut Client) -> Result<Arc<Map>> {
     let (mut store, (sender, result), began) = (client.config_store(), mpsc::channel(), Instant::now());
-    if thread::Builder::new().spawn(move || sender.send(salvage::map_in(&mut store))).is_err() {
+    if thread::Builder::new().spawn(move || _ = sender.send(salvage::map_in(&mut store))).is_err() {
         return salvage::opened_map(client).map(Arc::new);
     }
     loop {
