@@ -260,7 +260,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [On a busy host, fault tests paused each other's clients](bug-new-tests-share-a-memory-lock.md)
 - [Bug 137, open: an update is given up though one of its first three holders survives](bug-137-a-former-holder-survives.md)
 - [Bug 138, open: Ctrl-C does not end `result()` while another thread has the client](bug-138-ctrl-c-waits-for-a-shared-client.md)
-- [Bug 139, open: behind another thread's slow callback, a short stop does not count as the first](bug-139-short-stop-behind-a-callback.md)
+- [Bug 139, open: behind another thread's callback, a short stop does not count as the first](bug-139-short-stop-behind-a-callback.md)
 - [Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time](bug-140-starved-host.md)
 - [A salvage said to mend the network, though that was well](bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)

@@ -1,8 +1,8 @@
-# Bug 139, open: behind another thread's slow callback, a short stop does not count as the first
+# Bug 139, open: behind another thread's callback, a short stop does not count as the first
 
 It is what is left of [a bug that a tester found](bug-new-first-stop-pushed-out.md#a-short-stop-before-the-turn-and-the-pause-after-it).
 
-**How it shows.** A Python call waits for a shared client, whose other thread is in a callback for over 0.25 s. The process is stopped for under 0.25 s, the turn comes, and a pause follows within 1.1 s of that stop.
+**How it shows.** A Python call waits for a shared client, whose other thread is in a callback. The process is stopped for under 0.25 s, but the callback and the stop together take longer. That needs no slow callback if the stop is just under 0.25 s. The turn comes, and a pause follows within 1.1 s of that stop.
 The 2 s then count from the pause, where the guide counts them from the short stop. So the update can appear up to 1.35 s later than the guide says. It still happens whole, at most once, and within 2 s of the pause.
 
 **Cause.** The engine has one list of pauses for all of a client's updates, and the other thread's callback is on it.

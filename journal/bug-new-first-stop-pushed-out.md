@@ -19,4 +19,11 @@ The tester who checked the fix found an older sibling, which needs no limit on t
 The transaction committed 2.16 s after the first stop, over a newer value, in three runs of three. Only a pause within the wait had dated the work back.
 
 Now work counts from any gap in the last 1.1 s of its wait, as though it had been in flight since. The test is `work_counts_from_a_short_stop_just_before_its_turn_unless_the_client_has_paused_since`.
-Such work ends as `Paused` after a later pause as soon as work that had not waited would. One case is left, as [bug 139](bug-139-short-stop-behind-a-callback.md).
+Such work ends as `Paused` after a later pause as soon as work that had not waited would. What is left is [bug 139](bug-139-short-stop-behind-a-callback.md).
+
+**Checked by another tester,** who found two things.
+
+- `farline update` still committed 2.2 s after a short stop, if that came while it waited for a slow etcd. A new client counted all of that wait as a pause of its own, and nothing is dated back over one. It now notes that it runs meanwhile.
+  The test is `a_new_client_is_not_away_while_it_waits_for_the_configuration_store`.
+- The fix has a cost. Work that is dated back also meets the other thread's short absences since then. So a transaction that was stopped for 50 ms in its wait, and then worked for 0.3 s, ended as `Paused` behind a thread that worked in steps of 0.2 s. It had committed before.
+  That is a form of bug 94's sibling. The fix is kept, since a late write is worse than an update that must be sent again.

@@ -128,9 +128,13 @@ impl Connection {
             .on_machine(host_name())
             .resending_after_pause(options.resend_after_pause);
         let (mut opening_took, mut last_turn) = (Duration::ZERO, Time::ZERO);
+        let mut attendance = Attendance::default();
         let turn_max = if options.timeout_skips_stops { STOP_MIN } else { Duration::MAX };
         let (addresses, config_store_failure, lookup) = loop {
-            let (found, now) = (lookup.on_response(INTERRUPT_INTERVAL), clock.now());
+            let (found, now) = (lookup.on_response(Queueing::LOOK_INTERVAL), clock.now());
+            // This wait is no pause for work that has been handed over already.
+            engine.attend(now);
+            attendance.note(now);
             opening_took += (now - std::mem::replace(&mut last_turn, now)).min(turn_max);
             let is_answered = found.is_some();
             match found {
@@ -164,7 +168,7 @@ impl Connection {
             options,
             name,
             queueing: Queueing::default(),
-            attendance: Attendance::default(),
+            attendance,
             opening_took,
             first_addresses: addresses,
             config_store_failure,

@@ -226,6 +226,10 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Options;
+    use crate::connection::Connection;
+    use farline_protocol::map::{Configuration, Member};
+    use farline_protocol::model::ids::NodeId;
 
     /// Whether work is ended by these pauses, each a start and a length in milliseconds. It is handed over at 10 s.
     fn is_ended_by(pauses: &[(u64, u64)]) -> bool {
@@ -316,6 +320,41 @@ mod tests {
         assert_eq!(counts_from(11_000, 0), Some(10_100));
         assert_eq!(counts_from(11_400, 0), None);
         assert_eq!(counts_from(11_000, 10_900), None);
+    }
+
+    #[test]
+    fn a_new_client_is_not_away_while_it_waits_for_the_configuration_store() {
+        let folder = tempfile::tempdir().unwrap();
+        let cluster = folder.path().to_str().unwrap();
+        let name: farline_config::ClusterName = cluster.parse().unwrap();
+        name.create_secret().unwrap();
+        let founder = |port: u16| {
+            let (id, address) = (NodeId(port.into()), ([127, 0, 0, 1], port).into());
+            Member {
+                id,
+                address,
+                machine: port.to_string(),
+                pid: 2,
+                network: 0,
+                memory_bytes: 1,
+                draining: false,
+            }
+        };
+        let mut configuration =
+            Configuration { founders: [1, 2, 3].map(founder).into(), ..Default::default() };
+        configuration.open_first_map(1);
+        let mut askings = 0;
+        let open_the_map_late = move || {
+            askings += 1;
+            if askings == 20 {
+                name.config_store().swap(None, &configuration.to_stored()).unwrap();
+            }
+            false
+        };
+        let options = Options { is_interrupted: Some(Box::new(open_the_map_late)), ..Options::default() };
+        let mut connection = Connection::open(cluster, options).unwrap();
+        let handover = connection.attend(connection.now());
+        assert!(handover.away + ABSENCE_MIN < handover.at, "{handover:?}");
     }
 
     fn stutter(from: u64, count: u64) -> Vec<(u64, u64)> {
