@@ -13,4 +13,5 @@ A tester found both cases. In those, nothing was changed or misread. The new tes
 **Cost.** A program that wrote UTF-8 into a header of those versions, against the format, now has its file refused for the name. NumPy misreads such a name too.
 
 **Checked by a tester who did not write it,** in 357 checks on 40 names. A first field that begins with U+FEFF did not come back from CSV, since readers drop that mark. The export now writes it twice (`a_first_name_that_begins_like_a_byte_order_mark_comes_back_from_csv`).
+A second tester found that the check of quotes took that mark for text, and so refused a quoted first name that ends in a comma. It now skips the mark, and that test has such a name.
 Two things are left to the grammar of `farline update`: `0.a+=5` adds to `a`, and does not set `a+`, and a name with blanks must be written with no further ones.

@@ -86,7 +86,11 @@ impl Read for WellFormed {
         if count == 0 && self.place == Place::Quoted {
             return Err(io::Error::other("its last quote is never closed, so it may be truncated"));
         }
-        for &byte in &buffer[..count] {
+        let mut bytes = &buffer[..count];
+        if self.previous == 0 && self.lines == 0 {
+            bytes = bytes.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(bytes);
+        }
+        for &byte in bytes {
             let stray =
                 || io::Error::other(format!("line {} has text after a closing quote", self.lines + 1));
             self.place = self.place.after(byte).ok_or_else(stray)?;

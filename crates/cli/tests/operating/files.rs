@@ -99,7 +99,7 @@ fn names_with_blanks_around_them_come_back_from_every_format() {
 #[test]
 fn a_first_name_that_begins_like_a_byte_order_mark_comes_back_from_csv() {
     let lab = Lab::new();
-    lab.run("table create t --records 1 \u{feff}w:u8");
+    lab.run("table create t --records 1 \u{feff}w,:u8");
     lab.run("export t file.csv");
     lab.run("load t file.csv");
 }
