@@ -1,6 +1,6 @@
 # Bug 136: on a starved host, the test network's gates fell behind with calls and never caught up
 
-The witness's tests `nodes_are_cut_off_with_clients` and `the_network_flips_bits` found this, in a run of the whole suite. The fault was the harness's.
+The witness's tests `nodes_are_cut_off_with_clients` and `the_network_flips_bits` found this, in a run of the whole suite. The gates were too slow, and farline's callers, which do not back off, kept them so.
 
 **How it showed.** One machine of five was cut off with its clients for 3.4 s. After the network had healed, its node went on finding the others silent, and its clients waited for 20 s to a minute.
 In the other test the whole cluster stalled for 56 s, and the checker reported beacons with a value "which nobody wrote". The hypervisor took 12 to 50% of the host's time.
@@ -37,3 +37,6 @@ The nodes themselves kept up: on two starved cores, after all five had been stop
 **Test.** `calls_wait_out_a_cut_and_cost_no_threads` in `checks/chaos/src/network.rs` fails with the old gates. Two more tests there pass with both, and pin what a gate does with a full socket, a flipped bit, the end of a stream and a missing node.
 
 **What failed.** Gates that drop the held calls whose callers have hung up did no better on two cores (8 of 10 passed, beside 9 of 10), so that was left out. Back-off for scouts was not tried.
+
+**Checked by a tester who did not write it.** The tests are as strict as before, and no flaw of the new gates makes one more lenient. A gate puts all waiting calls through before it moves any bytes, which may add to the waits on a starved host ([bug 140](bug-140-starved-host.md)).
+No test has a proxy that takes calls slowly any more. The README has that among its limits.
