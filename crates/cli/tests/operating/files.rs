@@ -99,9 +99,12 @@ fn names_with_blanks_around_them_come_back_from_every_format() {
 #[test]
 fn a_first_name_that_begins_like_a_byte_order_mark_comes_back_from_csv() {
     let lab = Lab::new();
-    lab.run("table create t --records 1 \u{feff}w,:u8");
-    lab.run("export t file.csv");
-    lab.run("load t file.csv");
+    // The second is written in quotes.
+    for (table, name) in [("plain", "\u{feff}w"), ("quoted", "\u{feff}w,")] {
+        lab.run(&format!("table create {table} --records 1 {name}:u8"));
+        lab.run(&format!("export {table} {table}.csv"));
+        lab.run(&format!("load {table} {table}.csv"));
+    }
 }
 
 #[test]
