@@ -61,245 +61,245 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 One entry for each bug: how it showed, its cause, its fix and test, who found it, and what the fix cost. Those up to 88 have the numbers of the review of 25be620.
 The README lists [those that are open](../README.md#known-issues), and [how-a-node-ends.md](how-a-node-ends.md) every way in which a node can end.
 
-- [Bug 1: a log line that could not be written ended the node](bug-01-log-ends-the-node.md)
-- [Bug 2: a log that blocked stopped the cluster](bug-02-log-blocks-the-node.md)
-- [Bug 3: a restore that restored nothing had wiped the surviving nodes](bug-03-restore-wipes-survivors.md)
-- [Bug 4: a checkpoint saved half a restore, and removed the good checkpoint](bug-04-checkpoint-of-half-a-restore.md)
-- [Bug 5: an interrupted forced restore, and then a checkpoint, lost tables](bug-05-interrupted-restore.md)
-- [Bug 6: a second plain restore dropped live tables](bug-06-second-restore.md)
-- [Bug 7: a plain restore behind a firewall gave up a healthy cluster](bug-07-restore-behind-firewall.md)
-- [Bug 8: restore took the older checkpoint if a clock was fast](bug-08-restore-trusts-clock.md)
-- [Bug 9: an unmarked folder was removed though it was the last good copy](bug-09-unmarked-folder-removed.md)
-- [Bug 10: a leftover node of an old cluster made a new cluster throw its records away](bug-10-node-of-another-cluster.md)
-- [Bug 11: just after a restart, status said that no shard was short](bug-11-status-misses-restart.md)
-- [Bug 12: under `ulimit -v`, creating a table ended every node](bug-12-address-space.md)
-- [Bug 13: `farline up` ended a running cluster whose processes it could not see](bug-13-up-ends-unseen-cluster.md)
-- [Bug 14: `farline down` removed some of the user's own files](bug-14-down-removes-other-files.md)
-- [Bug 15: huge pages made tables take several times `--memory`](bug-15-huge-pages.md)
-- [Bug 16: a burst of updates took far more memory than the reserve](bug-16-memory-of-a-burst.md)
-- [Bug 17, second part: a salvage gave up rescued records whose names took over 8 MiB](bug-17-rescued-names.md)
-- [Bug 17: an update that a spare held did not survive the crash of its other holders](bug-17-whole-records-on-spares.md)
-- [Bug 18: a spare's log was lost with it, and `short_shards` returned to 0](bug-18-lost-spare.md)
-- [Bug 19: a member that had missed a large cut could never take over](bug-19-missed-large-cut.md)
-- [Bug 20: salvage could not run if only members that trail had survived](bug-20-only-trailing-members-survive.md)
-- [Bug 21: a frame that arrived a second time was carried out](bug-21-repeated-frame.md)
-- [Bug 22: after a salvage, an update had happened twice](bug-22-salvage-doubles-an-update.md)
-- [Bug 23: a scan that outlasted a salvage took zeros for records](bug-23-scan-outlasts-a-salvage.md)
-- [Bug 24: a late order to salvage put an old map back in the store](bug-24-late-order-to-salvage.md)
-- [Bug 25: an update that named a dropped table was committed by half](bug-25-update-of-a-dropped-table.md)
-- [Bug 26: an order that the network held back happened again](bug-26-late-orders.md)
-- [Bug 27: a table that was newer than the snapshot was read as zeros](bug-27-table-newer-than-snapshot.md)
-- [Bug 28: Ctrl-C in `submit_update_each` left rows that could not be asked about](bug-28-python-rows-that-cannot-be-asked-about.md)
-- [Bug 29: after Ctrl-C, Python's `update` and `transact` had committed and did not say so](bug-29-python-ctrl-c-without-cause.md)
-- [Bug 30: `result()` after `close()` said that nothing had changed, for rows that had committed](bug-30-python-result-after-close.md)
-- [Bug 31: Python rounded integers for float fields, and cut raw bytes](bug-31-python-values-changed.md)
-- [Bug 32: a change that had happened ended with exit status 1 or 101](bug-32-exit-status-with-full-output.md)
-- [Bug 33: `get --json` printed one f64 in ten with a wrong last digit](bug-33-json-floats.md)
-- [Bug 34: `load` ignored the checksums of Parquet pages](bug-34-parquet-checksums.md)
-- [Bug 35: `load` turned a large CSV value into infinity, and moved rows up past an empty one](bug-35-csv-values-and-rows.md)
-- [Bug 36: a Louvain run that failed replaced older output, and one part exited 0](bug-36-louvain-failed-run-replaces-output.md)
-- [Bug 37: Louvain misread some graphs, with exit status 0](bug-37-louvain-misreads-graphs.md)
-- [Bug 38: Louvain ended with negative modularity when two workers swapped labels](bug-38-louvain-colliding-moves.md)
-- [Bug 39: `/health` was 200 on every node while nothing committed](bug-39-health-while-stalled.md)
-- [Bug 40: a node that still held shards was called drained, and never came back](bug-40-stuck-drain-says-drained.md)
-- [Bug 41: a slow etcd stopped the whole cluster](bug-41-slow-etcd.md)
-- [Bug 42: a burst of updates never drained](bug-42-burst-never-drains.md)
-- [Bug 43: an update of the documented size never committed](bug-43-large-update.md)
-- [Bug 44: a copy that could not go on was never given to another member](bug-44-stuck-copy.md)
-- [Bug 45: one valid update kept the cluster failing over](bug-45-one-update-holds-the-sequencer.md)
-- [Bug 46 again: a second try never served if every founder had enrolled in the first](bug-46-second-try-after-all-enrolled.md)
-- [Bug 46: a second try at the first start never served](bug-46-stale-founders.md)
-- [Bug 47: a disk that stopped answering hung the checkpoint](bug-47-hung-disk.md)
-- [Bug 48: idle clients used up the nodes' descriptors, and then there was no failover](bug-48-descriptors.md)
-- [Bug 49: when a map of two machines lost both, the members that trail served nothing](bug-49-map-of-two.md)
-- [Bug 50: one flipped bit on the way to etcd kept all new clients out](bug-50-etcd-bit.md)
-- [Bug 51: a node that could not start a thread during a restore panicked](bug-51-restore-short-of-threads.md)
-- [Bug 52: Louvain ignored signals for minutes when the cluster took no updates](bug-52-louvain-deaf-to-signals.md)
-- [Bug 53: Python aborted at exit if a daemon thread was in `transact` or `export`](bug-53-python-exit-with-daemon-thread.md)
-- [Bug 54: a transaction that read many fields passed its deadline, and could not be stopped](bug-54-transaction-with-many-reads.md)
-- [Bug 55: Louvain panicked when standard error was closed, and left its tables](bug-55-louvain-closed-stderr.md)
-- [Bug 56: `export` to `.npy` panicked for a table with thousands of fields](bug-56-npy-with-many-fields.md)
-- [Bug 57: a C program died under valgrind as it connected](bug-57-c-under-valgrind.md)
-- [Bug 58: another user of the machine could get in without the secret](bug-58-proof-passed-on.md)
-- [Bug 59: a stranger could fill every node's memory and log](bug-59-long-denial.md)
-- [Bug 60: a new client gave up at the first denial](bug-60-one-denial.md)
-- [Bug 61: a link that took no responses could cost its node any amount of memory](bug-61-unread-responses.md)
-- [Bug 62: a dead writer's update committed seconds after its death](bug-62-old-heartbeats.md)
-- [Bug 63: short pauses were not added up](bug-63-short-pauses.md)
-- [Bug 64: a pause in a transaction's closure was not counted](bug-64-pause-in-a-closure.md)
-- [Bug 65: during a slow failover, readers saw the old value for over 2 s, and then a dead writer's update](bug-65-slow-failover.md)
-- [Bug 66: a thread that held the GIL made other threads' updates end as `Paused`](bug-66-python-gil-pauses-others.md)
-- [Bug 67: everything waits while a member replays its backlog](bug-67-long-replay.md)
-- [Bug 67, the hang: no map opened if it needed a member whose responses took over a second](bug-67-needed-member-always-silent.md)
-- [Bug 68: with the documented memory, two crashes stopped updates for good](bug-68-no-room.md)
-- [Bug 69: after one crash, a full log made updates wait for over 5 s](bug-69-log-fills-in-rebuild.md)
-- [The fix of bug 69 could move a stale image over a newer one](bug-69-stale-image-moved.md)
-- [Bug 113: a dropped table's images kept shards closed for good](bug-113-images-of-a-dropped-table.md)
-- [Bug 114: giving a full spare room stopped every update](bug-114-room-stopped-every-update.md)
-- [After each change of map, the first reads fetched their records twice](bug-first-read-of-an-epoch-fetched-twice.md)
-- [One broken link to the relay ended a writer's session](bug-one-broken-link-ended-a-session.md)
-- [Bug 70: overload stretched a failover, and long waits went on after it had ended](bug-70-overload-feeds-on-itself.md)
-- [Bug 71: a worker waited for as long as a link was down](bug-71-worker-waits-for-a-link.md)
-- [Bug 72: one slow or half cut-off client had healthy members set aside](bug-72-slow-client-is-believed.md)
-- [Bug 73: the example's etcd did not outlive two machines](bug-73-etcd-of-three.md)
-- [Bug 74: three nodes of five that barely run were kept, and blocked everything](bug-74-three-barely-run.md)
-- [Bug 75: overload alone had a healthy member replaced](bug-75-overload-replaces-a-member.md)
-- [Bug 104, still open: overload can still have a healthy member replaced](bug-104-overload-still-replaces-a-member.md)
-- [Bug 76: tests that failed now and then](bug-76-tests-that-fail-by-chance.md)
-- [Bug 77: fault tests that had become less strict](bug-77-tests-that-lost-strictness.md)
-- [Bug 77, the rest: a wait of over 5 s outside the envelope](bug-77-waits-outside-the-envelope.md)
-- [Bug 78: other clients' long reads used up a pinned snapshot](bug-78-long-reads-use-up-a-snapshot.md)
-- [Bug 79: a pinned read failed because another read shared its round](bug-79-pinned-read-and-its-neighbour.md)
-- [Bug 80: no checkpoint could be taken after etcd had lost its data](bug-80-no-checkpoint-without-etcd.md)
-- [Bug 81: hundreds of tables beside a large one made every checkpoint fail](bug-81-many-tables.md)
-- [Bug 82: a drain that had stopped for lack of room never went on](bug-82-drain-never-resumes.md)
-- [Bug 83: a stray process that was refused ended a healthy Louvain run](bug-83-louvain-stray-part.md)
-- [Bug 84: a killed Louvain job left its tables for ever](bug-84-louvain-killed-leaves-tables.md)
-- [Bug 85: a hangup ended Louvain despite `nohup`](bug-85-nohup.md)
-- [Bug 86: a load that a signal cut short said nothing](bug-86-load-cut-short-in-silence.md)
-- [Bug 87: a `LocalCluster` outlived its owner if that had forked workers](bug-87-local-cluster-outlives-owner.md)
-- [Bug 88: statements in the documents that were false](bug-88-false-statements.md)
-- [Bug 89: the client's own work on a very large read counted as a pause](bug-89-large-read-counts-as-a-pause.md)
-- [Bug 90, still open: with most machines far away, updates wait for over 5 s](bug-90-slow-members-beside-spares.md)
-- [Bug 91: a worker waited for 1 s for a paused node that had been set aside](bug-91-paused-relay-is-left-late.md)
-- [Bug 92: nothing was served while a shard's last replica reached no other node](bug-92-last-replica-reaches-no-node.md)
-- [Bug 93: a pause that a hypervisor hides from the writer's clock](bug-93-hidden-pause.md)
-- [Bug 94: a short pause during a failover ends updates as `Paused`](bug-94-short-pause-in-a-failover.md)
-- [Bug 107, still open: after a reboot of the last active machines, updates wait for an operator](bug-107-reboot-of-the-last-active.md)
-- [Bug 108: a client waited for 7.5 s if most nodes that it knows were left behind](bug-108-most-nodes-left-behind.md)
-- [Bug 111, still open: one stalled connection sets a healthy member aside](bug-111-stalled-connection-of-a-witness.md)
-- [Bug 115, partly open: a node on a clone passed for the successor of one that still ran](bug-115-clone-passes-for-a-successor.md)
-- [Bug 116: a salvage said that the cluster was serving, while most updates waited](bug-116-salvage-says-serving.md)
-- [A disk that hung could cost a node 96 MiB for each checkpoint](bug-old-versions-on-a-hung-disk.md)
-- [A forced restore gave the survivors up for files on a node that was about to end](bug-restore-from-a-draining-node.md)
-- [A restore that had changed nothing ended with exit status 4](bug-restore-that-waits-for-room.md)
-- [A cluster with one smaller node could not restore its own checkpoint](bug-restore-with-a-smaller-node.md)
-- [`up` refused the folders that `down` had left](bug-up-after-files-in-two-places.md)
+- [Bug 1: a log line that could not be written ended the node](bugs/bug-01-log-ends-the-node.md)
+- [Bug 2: a log that blocked stopped the cluster](bugs/bug-02-log-blocks-the-node.md)
+- [Bug 3: a restore that restored nothing had wiped the surviving nodes](bugs/bug-03-restore-wipes-survivors.md)
+- [Bug 4: a checkpoint saved half a restore, and removed the good checkpoint](bugs/bug-04-checkpoint-of-half-a-restore.md)
+- [Bug 5: an interrupted forced restore, and then a checkpoint, lost tables](bugs/bug-05-interrupted-restore.md)
+- [Bug 6: a second plain restore dropped live tables](bugs/bug-06-second-restore.md)
+- [Bug 7: a plain restore behind a firewall gave up a healthy cluster](bugs/bug-07-restore-behind-firewall.md)
+- [Bug 8: restore took the older checkpoint if a clock was fast](bugs/bug-08-restore-trusts-clock.md)
+- [Bug 9: an unmarked folder was removed though it was the last good copy](bugs/bug-09-unmarked-folder-removed.md)
+- [Bug 10: a leftover node of an old cluster made a new cluster throw its records away](bugs/bug-10-node-of-another-cluster.md)
+- [Bug 11: just after a restart, status said that no shard was short](bugs/bug-11-status-misses-restart.md)
+- [Bug 12: under `ulimit -v`, creating a table ended every node](bugs/bug-12-address-space.md)
+- [Bug 13: `farline up` ended a running cluster whose processes it could not see](bugs/bug-13-up-ends-unseen-cluster.md)
+- [Bug 14: `farline down` removed some of the user's own files](bugs/bug-14-down-removes-other-files.md)
+- [Bug 15: huge pages made tables take several times `--memory`](bugs/bug-15-huge-pages.md)
+- [Bug 16: a burst of updates took far more memory than the reserve](bugs/bug-16-memory-of-a-burst.md)
+- [Bug 17, second part: a salvage gave up rescued records whose names took over 8 MiB](bugs/bug-17-rescued-names.md)
+- [Bug 17: an update that a spare held did not survive the crash of its other holders](bugs/bug-17-whole-records-on-spares.md)
+- [Bug 18: a spare's log was lost with it, and `short_shards` returned to 0](bugs/bug-18-lost-spare.md)
+- [Bug 19: a member that had missed a large cut could never take over](bugs/bug-19-missed-large-cut.md)
+- [Bug 20: salvage could not run if only members that trail had survived](bugs/bug-20-only-trailing-members-survive.md)
+- [Bug 21: a frame that arrived a second time was carried out](bugs/bug-21-repeated-frame.md)
+- [Bug 22: after a salvage, an update had happened twice](bugs/bug-22-salvage-doubles-an-update.md)
+- [Bug 23: a scan that outlasted a salvage took zeros for records](bugs/bug-23-scan-outlasts-a-salvage.md)
+- [Bug 24: a late order to salvage put an old map back in the store](bugs/bug-24-late-order-to-salvage.md)
+- [Bug 25: an update that named a dropped table was committed by half](bugs/bug-25-update-of-a-dropped-table.md)
+- [Bug 26: an order that the network held back happened again](bugs/bug-26-late-orders.md)
+- [Bug 27: a table that was newer than the snapshot was read as zeros](bugs/bug-27-table-newer-than-snapshot.md)
+- [Bug 28: Ctrl-C in `submit_update_each` left rows that could not be asked about](bugs/bug-28-python-rows-that-cannot-be-asked-about.md)
+- [Bug 29: after Ctrl-C, Python's `update` and `transact` had committed and did not say so](bugs/bug-29-python-ctrl-c-without-cause.md)
+- [Bug 30: `result()` after `close()` said that nothing had changed, for rows that had committed](bugs/bug-30-python-result-after-close.md)
+- [Bug 31: Python rounded integers for float fields, and cut raw bytes](bugs/bug-31-python-values-changed.md)
+- [Bug 32: a change that had happened ended with exit status 1 or 101](bugs/bug-32-exit-status-with-full-output.md)
+- [Bug 33: `get --json` printed one f64 in ten with a wrong last digit](bugs/bug-33-json-floats.md)
+- [Bug 34: `load` ignored the checksums of Parquet pages](bugs/bug-34-parquet-checksums.md)
+- [Bug 35: `load` turned a large CSV value into infinity, and moved rows up past an empty one](bugs/bug-35-csv-values-and-rows.md)
+- [Bug 36: a Louvain run that failed replaced older output, and one part exited 0](bugs/bug-36-louvain-failed-run-replaces-output.md)
+- [Bug 37: Louvain misread some graphs, with exit status 0](bugs/bug-37-louvain-misreads-graphs.md)
+- [Bug 38: Louvain ended with negative modularity when two workers swapped labels](bugs/bug-38-louvain-colliding-moves.md)
+- [Bug 39: `/health` was 200 on every node while nothing committed](bugs/bug-39-health-while-stalled.md)
+- [Bug 40: a node that still held shards was called drained, and never came back](bugs/bug-40-stuck-drain-says-drained.md)
+- [Bug 41: a slow etcd stopped the whole cluster](bugs/bug-41-slow-etcd.md)
+- [Bug 42: a burst of updates never drained](bugs/bug-42-burst-never-drains.md)
+- [Bug 43: an update of the documented size never committed](bugs/bug-43-large-update.md)
+- [Bug 44: a copy that could not go on was never given to another member](bugs/bug-44-stuck-copy.md)
+- [Bug 45: one valid update kept the cluster failing over](bugs/bug-45-one-update-holds-the-sequencer.md)
+- [Bug 46 again: a second try never served if every founder had enrolled in the first](bugs/bug-46-second-try-after-all-enrolled.md)
+- [Bug 46: a second try at the first start never served](bugs/bug-46-stale-founders.md)
+- [Bug 47: a disk that stopped answering hung the checkpoint](bugs/bug-47-hung-disk.md)
+- [Bug 48: idle clients used up the nodes' descriptors, and then there was no failover](bugs/bug-48-descriptors.md)
+- [Bug 49: when a map of two machines lost both, the members that trail served nothing](bugs/bug-49-map-of-two.md)
+- [Bug 50: one flipped bit on the way to etcd kept all new clients out](bugs/bug-50-etcd-bit.md)
+- [Bug 51: a node that could not start a thread during a restore panicked](bugs/bug-51-restore-short-of-threads.md)
+- [Bug 52: Louvain ignored signals for minutes when the cluster took no updates](bugs/bug-52-louvain-deaf-to-signals.md)
+- [Bug 53: Python aborted at exit if a daemon thread was in `transact` or `export`](bugs/bug-53-python-exit-with-daemon-thread.md)
+- [Bug 54: a transaction that read many fields passed its deadline, and could not be stopped](bugs/bug-54-transaction-with-many-reads.md)
+- [Bug 55: Louvain panicked when standard error was closed, and left its tables](bugs/bug-55-louvain-closed-stderr.md)
+- [Bug 56: `export` to `.npy` panicked for a table with thousands of fields](bugs/bug-56-npy-with-many-fields.md)
+- [Bug 57: a C program died under valgrind as it connected](bugs/bug-57-c-under-valgrind.md)
+- [Bug 58: another user of the machine could get in without the secret](bugs/bug-58-proof-passed-on.md)
+- [Bug 59: a stranger could fill every node's memory and log](bugs/bug-59-long-denial.md)
+- [Bug 60: a new client gave up at the first denial](bugs/bug-60-one-denial.md)
+- [Bug 61: a link that took no responses could cost its node any amount of memory](bugs/bug-61-unread-responses.md)
+- [Bug 62: a dead writer's update committed seconds after its death](bugs/bug-62-old-heartbeats.md)
+- [Bug 63: short pauses were not added up](bugs/bug-63-short-pauses.md)
+- [Bug 64: a pause in a transaction's closure was not counted](bugs/bug-64-pause-in-a-closure.md)
+- [Bug 65: during a slow failover, readers saw the old value for over 2 s, and then a dead writer's update](bugs/bug-65-slow-failover.md)
+- [Bug 66: a thread that held the GIL made other threads' updates end as `Paused`](bugs/bug-66-python-gil-pauses-others.md)
+- [Bug 67: everything waits while a member replays its backlog](bugs/bug-67-long-replay.md)
+- [Bug 67, the hang: no map opened if it needed a member whose responses took over a second](bugs/bug-67-needed-member-always-silent.md)
+- [Bug 68: with the documented memory, two crashes stopped updates for good](bugs/bug-68-no-room.md)
+- [Bug 69: after one crash, a full log made updates wait for over 5 s](bugs/bug-69-log-fills-in-rebuild.md)
+- [The fix of bug 69 could move a stale image over a newer one](bugs/bug-69-stale-image-moved.md)
+- [Bug 113: a dropped table's images kept shards closed for good](bugs/bug-113-images-of-a-dropped-table.md)
+- [Bug 114: giving a full spare room stopped every update](bugs/bug-114-room-stopped-every-update.md)
+- [After each change of map, the first reads fetched their records twice](bugs/bug-first-read-of-an-epoch-fetched-twice.md)
+- [One broken link to the relay ended a writer's session](bugs/bug-one-broken-link-ended-a-session.md)
+- [Bug 70: overload stretched a failover, and long waits went on after it had ended](bugs/bug-70-overload-feeds-on-itself.md)
+- [Bug 71: a worker waited for as long as a link was down](bugs/bug-71-worker-waits-for-a-link.md)
+- [Bug 72: one slow or half cut-off client had healthy members set aside](bugs/bug-72-slow-client-is-believed.md)
+- [Bug 73: the example's etcd did not outlive two machines](bugs/bug-73-etcd-of-three.md)
+- [Bug 74: three nodes of five that barely run were kept, and blocked everything](bugs/bug-74-three-barely-run.md)
+- [Bug 75: overload alone had a healthy member replaced](bugs/bug-75-overload-replaces-a-member.md)
+- [Bug 104, still open: overload can still have a healthy member replaced](bugs/bug-104-overload-still-replaces-a-member.md)
+- [Bug 76: tests that failed now and then](bugs/bug-76-tests-that-fail-by-chance.md)
+- [Bug 77: fault tests that had become less strict](bugs/bug-77-tests-that-lost-strictness.md)
+- [Bug 77, the rest: a wait of over 5 s outside the envelope](bugs/bug-77-waits-outside-the-envelope.md)
+- [Bug 78: other clients' long reads used up a pinned snapshot](bugs/bug-78-long-reads-use-up-a-snapshot.md)
+- [Bug 79: a pinned read failed because another read shared its round](bugs/bug-79-pinned-read-and-its-neighbour.md)
+- [Bug 80: no checkpoint could be taken after etcd had lost its data](bugs/bug-80-no-checkpoint-without-etcd.md)
+- [Bug 81: hundreds of tables beside a large one made every checkpoint fail](bugs/bug-81-many-tables.md)
+- [Bug 82: a drain that had stopped for lack of room never went on](bugs/bug-82-drain-never-resumes.md)
+- [Bug 83: a stray process that was refused ended a healthy Louvain run](bugs/bug-83-louvain-stray-part.md)
+- [Bug 84: a killed Louvain job left its tables for ever](bugs/bug-84-louvain-killed-leaves-tables.md)
+- [Bug 85: a hangup ended Louvain despite `nohup`](bugs/bug-85-nohup.md)
+- [Bug 86: a load that a signal cut short said nothing](bugs/bug-86-load-cut-short-in-silence.md)
+- [Bug 87: a `LocalCluster` outlived its owner if that had forked workers](bugs/bug-87-local-cluster-outlives-owner.md)
+- [Bug 88: statements in the documents that were false](bugs/bug-88-false-statements.md)
+- [Bug 89: the client's own work on a very large read counted as a pause](bugs/bug-89-large-read-counts-as-a-pause.md)
+- [Bug 90, still open: with most machines far away, updates wait for over 5 s](bugs/bug-90-slow-members-beside-spares.md)
+- [Bug 91: a worker waited for 1 s for a paused node that had been set aside](bugs/bug-91-paused-relay-is-left-late.md)
+- [Bug 92: nothing was served while a shard's last replica reached no other node](bugs/bug-92-last-replica-reaches-no-node.md)
+- [Bug 93: a pause that a hypervisor hides from the writer's clock](bugs/bug-93-hidden-pause.md)
+- [Bug 94: a short pause during a failover ends updates as `Paused`](bugs/bug-94-short-pause-in-a-failover.md)
+- [Bug 107, still open: after a reboot of the last active machines, updates wait for an operator](bugs/bug-107-reboot-of-the-last-active.md)
+- [Bug 108: a client waited for 7.5 s if most nodes that it knows were left behind](bugs/bug-108-most-nodes-left-behind.md)
+- [Bug 111, still open: one stalled connection sets a healthy member aside](bugs/bug-111-stalled-connection-of-a-witness.md)
+- [Bug 115, partly open: a node on a clone passed for the successor of one that still ran](bugs/bug-115-clone-passes-for-a-successor.md)
+- [Bug 116: a salvage said that the cluster was serving, while most updates waited](bugs/bug-116-salvage-says-serving.md)
+- [A disk that hung could cost a node 96 MiB for each checkpoint](bugs/bug-old-versions-on-a-hung-disk.md)
+- [A forced restore gave the survivors up for files on a node that was about to end](bugs/bug-restore-from-a-draining-node.md)
+- [A restore that had changed nothing ended with exit status 4](bugs/bug-restore-that-waits-for-room.md)
+- [A cluster with one smaller node could not restore its own checkpoint](bugs/bug-restore-with-a-smaller-node.md)
+- [`up` refused the folders that `down` had left](bugs/bug-up-after-files-in-two-places.md)
 
 **Found while those were being fixed**
 
-- [A machine that took the address of one of the last two let them serve stale reads](bug-new-address-taken-elsewhere.md)
-- [A node behind a forwarded port passed for the successor of a witness that still ran](bug-new-address-forwarded.md)
-- [The test network's gates dropped calls after a cut had healed](bug-new-gates-drop-calls.md)
-- [A node that had been left behind kept a client from asking the configuration store](bug-new-no-news-from-a-node-left-behind.md)
-- [A node that joined again needed its addresses twice over](bug-new-addresses-twice-over.md)
-- [A client could answer for another client's update](bug-new-another-clients-update-id.md)
-- [Python took a buffer of bytes apart, and stored its last byte](bug-new-buffer-taken-apart.md)
-- [A caught panic in an export's sink left its reads to be taken for completions](bug-new-caught-panic-in-an-export.md)
-- [`farline chaos` copied logs to a name that other users could foresee](bug-new-chaos-logs-in-tmp.md)
-- [A checkpoint counted on nodes that were draining, and a drain did not mention checkpoints](bug-new-checkpoint-counts-a-draining-node.md)
-- [A checkpoint that was saving during a forced restore removed the one that was restored](bug-new-checkpoint-outlasts-a-restore.md)
-- [A checkpoint removed the files of one that was still being saved, and both failed](bug-new-checkpoint-removes-one-being-saved.md)
-- [Two checkpoints with the same cut removed each other](bug-new-checkpoints-remove-each-other.md)
-- [Copies of a swap jammed a slow leader of etcd](bug-new-copies-of-a-swap-jam-etcd.md)
-- [A new node was never filled on links of 1 Gbit/s or less](bug-new-copy-makes-its-member-late.md)
-- [`load` guessed at a CSV field whose quotes were amiss](bug-new-csv-quotes.md)
-- [A node followed a data directory that had been put aside](bug-new-data-directory-put-aside.md)
-- [The word of a sequencer that had been replaced let a late read through](bug-new-deposed-sequencers-assurance.md)
-- [`down` on a copy stopped the original's nodes, if the copy was where the original had been](bug-new-down-on-a-copy-in-the-old-place.md)
-- [`farline down` on a copy of a directory killed the running original](bug-new-down-on-a-copy.md)
-- [A spare that was being drained left with the last copy of the metadata](bug-new-drained-witness.md)
-- [Three drains at once of five nodes were all accepted, and none ended](bug-new-drains-at-once.md)
-- [A drained node that had to stay was said to be about to leave](bug-new-drained-node-that-must-stay.md)
-- [A drop waited for as long as maps kept coming](bug-new-drop-starves-while-maps-change.md)
-- [New bug: a client that kept dropping tables starved a large update](bug-new-drops-starve-updates.md)
-- [Louvain read a table with an empty field between tabs as another graph](bug-new-empty-field-between-tabs.md)
-- [A member was never asked again once another process had answered at its address](bug-new-ended-for-good.md)
-- [Additions to a floating-point counter could leave a value that no order of them gives](bug-new-float-additions-summed.md)
-- [Under Slurm, etcd rejected peers that called from another address](bug-new-etcd-rejects-another-address.md)
-- [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bug-new-forced-restore-does-not-fit.md)
-- [A fork in a transaction's closure let both processes go on with the call](bug-new-fork-in-a-callback.md)
-- [Schemas within 1% of the limit were checkpointed, and could not be restored](bug-new-full-schemas-do-not-restore.md)
-- [Python crashed when two greenlets switched inside their transactions' closures](bug-new-greenlets-in-transactions.md)
-- [A cluster that had grown could not restore its own checkpoint, and a forced restore emptied the survivors first](bug-new-grown-cluster-cannot-restore.md)
-- [Louvain took some cut gzip files for whole, and kept doubled quotes in names](bug-new-gzip-cuts-and-quotes.md)
-- [A terminal that closed ended all the nodes that were started from it](bug-new-hangup-ends-all-nodes.md)
-- [After Ctrl-C on a checkpoint that waited for a hung disk, no checkpoint could be taken](bug-new-hung-disk-blocks-checkpoints.md)
-- [A pinned snapshot was read wrongly from a member that had begun to take images](bug-new-images-under-an-old-snapshot.md)
-- [A checkpoint with large schemas could not be restored](bug-new-large-schemas-do-not-restore.md)
-- [Many checkpoints with large schemas could not be listed](bug-new-many-checkpoints-do-not-list.md)
-- [Python refused a list of unsigned numbers that held both small and very large ones](bug-new-large-unsigned-numbers-in-a-list.md)
-- [A node that had been away refused the next checkpoint](bug-new-leftover-save-blocks-a-checkpoint.md)
-- [`farline load` went on after a long pause, if that fell while it read its file](bug-new-load-command-outlasts-a-pause.md)
-- [A stop while a load checked its records was not counted, and connecting could take twice its timeout](bug-new-load-handed-over-late.md)
-- [`farline load` could mix two versions of a file, and succeed](bug-new-load-mixes-two-versions.md)
-- [One record's log entry, or one cut, could outgrow a frame](bug-new-log-entry-outgrows-a-frame.md)
-- [Python stored a masked record that came in a list](bug-new-masked-records-in-a-list.md)
-- [A member that lost all its large packets stayed active](bug-new-member-loses-large-packets.md)
-- [A restore on 512 nodes or more had more loaders than there are writer ids](bug-new-more-loaders-than-writers.md)
-- [Moving a local cluster's directory ended all its nodes](bug-new-moved-directory.md)
-- [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bug-new-new-maps-hide-a-broken-link.md)
-- [A new client waited for as long as one node took no new connections](bug-new-node-takes-no-new-connections.md)
-- [Two machines that could open no connection had healthy members set aside](bug-new-machines-open-no-connections.md)
-- [A client that missed several members had the first of them set aside](bug-new-first-complaint-names-one.md)
-- [A Python worker that was forked during another thread's first call hung for ever](bug-new-fork-during-a-first-call.md)
-- [`load` took the integer 123456790 for an `f32`, and stored 123456792](bug-new-integer-that-looks-like-a-float.md)
-- [Under `ulimit -f`, Louvain died and left its draft and its tables](bug-new-louvain-dies-of-a-file-size-limit.md)
-- [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bug-98-no-connection-either-way.md)
-- [Bug 99: workers on the shared route waited for 6 to 9 s while a ferry linked the nodes](bug-99-shared-route-beside-a-ferry.md)
-- [Bug 100: two machines that could open no connection still had healthy members set aside](bug-100-complaints-after-a-return.md)
-- [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bug-new-nodes-take-no-bridge.md)
-- [Short checkpoints and power cuts in turn left old checkpoints for good](bug-new-old-checkpoints-pile-up.md)
-- [Bug 125: after a forced restore, a checkpoint removed those of the data that was given up](bug-125-forced-restore-costs-a-checkpoint.md)
-- [Bug 126: a restore with large schemas failed on a starved machine](bug-126-starved-restore.md)
-- [Bug 127: a node behind a firewall that rejects was said to have left, and joined again](bug-127-drain-behind-a-firewall.md)
-- [Bug 128: in Python, updates that waited for room held up those of healthy shards](bug-128-parked-updates-fill-the-window.md)
-- [Bug 129: the images of former spares stopped every update, though there was room](bug-129-images-of-former-spares.md)
-- [Bug 130: closed shards waited for the probation of the member that had room for them](bug-130-closed-during-probation.md)
-- [Bug 131, open: a checkpoint that was never tidied up after leaves no room for the next](bug-131-untidied-checkpoint-fills-the-disk.md)
-- [Bug 132, open: a cluster with a smaller node refuses its own checkpoint after a change of map](bug-132-restore-after-shares-change.md)
-- [Bug 133, open: a pinned snapshot ends though no node is lost](bug-133-snapshot-loses-its-replicas.md)
-- [Bug 134, still open: two machines that can call only each other have healthy members set aside](bug-134-two-machines-behind-one-firewall.md)
-- [Bug 135, still open: a client that is starved of its core can get `Paused`](bug-135-starved-client-is-paused.md)
-- [Bug 136: on a starved host, the test network's gates fell behind with calls and never caught up](bug-136-no-way-back-after-a-cut.md)
-- [A Python thread that waited for a shared client got `Paused` on a crowded core](bug-new-waiting-thread-yields.md)
-- [A client's `status` showed an old map, on the word of nodes that were left behind](bug-new-status-from-nodes-left-behind.md)
-- [A client's `status` outlasted its timeout while etcd was silent](bug-new-status-outlasts-its-timeout.md)
-- [A Python update that waited for its client forgot its first stop, and landed late](bug-new-first-stop-pushed-out.md)
-- [`farline load` refused good files for their fields' names](bug-new-load-refuses-good-names.md)
-- [On a busy host, fault tests paused each other's clients](bug-new-tests-share-a-memory-lock.md)
-- [Bug 137, open: an update is given up though one of its first three holders survives](bug-137-a-former-holder-survives.md)
-- [Bug 138, open: Ctrl-C does not end `result()` while another thread has the client](bug-138-ctrl-c-waits-for-a-shared-client.md)
-- [Bug 139, open: behind another thread's callback, a short stop does not count as the first](bug-139-short-stop-behind-a-callback.md)
-- [Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time](bug-140-starved-host.md)
-- [A salvage said to mend the network, though that was well](bug-new-salvage-meets-a-new-witness.md)
-- [Two overlapping checkpoints left a marked one that lacked shards](bug-new-overlap-guts-a-checkpoint.md)
-- [Python's padding of records counted as a pause](bug-new-padding-counts-as-a-pause.md)
-- [`export` wrote an invalid Parquet file for a field of over 64 bytes](bug-new-parquet-statistics.md)
-- [Under gevent's monkey patch, greenlets still overlapped in transactions and crashed Python](bug-new-patched-threads-hide-greenlets.md)
-- [A checkpoint ended every node if the path of its data directory was not UTF-8](bug-new-path-that-is-no-text.md)
-- [An export failed when two crashed nodes were started again](bug-new-rebalancing-ends-an-export.md)
-- [An update came before that of a writer which had died over 2 s earlier](bug-new-refusal-before-a-dead-writers-update.md)
-- [A link that a firewall rejected kept a core busy](bug-new-rejected-link-spins.md)
-- [A member that was `behind` came back every 7 s, and so was never replaced](bug-new-relapses-undo-a-replacement.md)
-- [`load_scattered` could keep the earlier of two records with one id](bug-new-repeated-id-in-a-load.md)
-- [A restore failed when a node that loads was kept waiting](bug-new-restore-paused-loader.md)
-- [Restore looked only at the disks of the first nodes to enrol](bug-new-restore-sees-only-founders.md)
-- [A salvage that had done nothing reported success](bug-new-salvage-false-success.md)
-- [A salvage from a node that trails let the next checkpoint replace the only good one](bug-new-salvage-forgets-tables.md)
-- [A salvage that met a change of map said that there was nothing to salvage](bug-new-salvage-meets-a-change-of-map.md)
-- [A cluster that was salvaged before it had served could later clear its own map](bug-new-salvaged-cluster-seems-unused.md)
-- [With the documented memory, the second of two drains never ended](bug-new-second-drain-never-ends.md)
-- [A link that was down among the last three machines stopped all reads, or changed the map for ever](bug-new-severed-links.md)
-- [A worker on the shared route waited for ever when a link between two members was down](bug-new-shared-route-waits-for-ever.md)
-- [Several short stops did not end a load](bug-new-short-stops-do-not-end-a-load.md)
-- [The rule for sizing was wrong for machines with different numbers of nodes](bug-new-sizing-of-uneven-machines.md)
-- [A very slow sequencer began a change of map that could wait, and a read took 5.2 s](bug-new-slow-sequencer-brings-a-member-back.md)
-- [An export with a slow sink failed as too old, though its snapshot was alive](bug-new-slow-sink-fails-an-export.md)
-- [A `farline up` that was overtaken removed the next cluster at its path](bug-new-stale-up-removes-new-cluster.md)
-- [A Python update that waited for its turn outlasted a stop](bug-new-stop-while-waiting-for-a-turn.md)
-- [New bug: a load that had given up landed over a later update](bug-new-stopped-load-lands-later.md)
-- [A restore that stopped after it had cleared the map left an empty cluster that served](bug-new-stopped-restore-leaves-an-empty-cluster.md)
-- [Another user could read an export](bug-new-stranger-reads-a-draft.md)
-- [A Louvain run that was suspended for over 30 s failed as it woke](bug-new-suspended-run-fails.md)
-- [A worker never complained of a dead link while tables kept changing](bug-new-table-changes-silence-complaints.md)
-- [A table that was created during a restore could fail it](bug-new-table-created-during-a-restore.md)
-- [A transaction could outlast its timeout many times over](bug-new-transaction-outlasts-its-timeout.md)
-- [Two replicas on one machine counted as two copies](bug-new-two-copies-on-one-machine.md)
-- [One data directory that could not be listed blocked every restore](bug-new-unlistable-directory-blocks-restore.md)
-- [A path that could not be looked at passed for absent, and an older checkpoint was restored](bug-new-unreadable-path-passes-for-absent.md)
-- [`farline up` ended a running cluster that an older build had started](bug-new-up-ends-an-older-builds-cluster.md)
-- [`farline up` ended a running cluster that it took for a copy](bug-new-up-takes-a-move-for-a-copy.md)
+- [A machine that took the address of one of the last two let them serve stale reads](bugs/bug-new-address-taken-elsewhere.md)
+- [A node behind a forwarded port passed for the successor of a witness that still ran](bugs/bug-new-address-forwarded.md)
+- [The test network's gates dropped calls after a cut had healed](bugs/bug-new-gates-drop-calls.md)
+- [A node that had been left behind kept a client from asking the configuration store](bugs/bug-new-no-news-from-a-node-left-behind.md)
+- [A node that joined again needed its addresses twice over](bugs/bug-new-addresses-twice-over.md)
+- [A client could answer for another client's update](bugs/bug-new-another-clients-update-id.md)
+- [Python took a buffer of bytes apart, and stored its last byte](bugs/bug-new-buffer-taken-apart.md)
+- [A caught panic in an export's sink left its reads to be taken for completions](bugs/bug-new-caught-panic-in-an-export.md)
+- [`farline chaos` copied logs to a name that other users could foresee](bugs/bug-new-chaos-logs-in-tmp.md)
+- [A checkpoint counted on nodes that were draining, and a drain did not mention checkpoints](bugs/bug-new-checkpoint-counts-a-draining-node.md)
+- [A checkpoint that was saving during a forced restore removed the one that was restored](bugs/bug-new-checkpoint-outlasts-a-restore.md)
+- [A checkpoint removed the files of one that was still being saved, and both failed](bugs/bug-new-checkpoint-removes-one-being-saved.md)
+- [Two checkpoints with the same cut removed each other](bugs/bug-new-checkpoints-remove-each-other.md)
+- [Copies of a swap jammed a slow leader of etcd](bugs/bug-new-copies-of-a-swap-jam-etcd.md)
+- [A new node was never filled on links of 1 Gbit/s or less](bugs/bug-new-copy-makes-its-member-late.md)
+- [`load` guessed at a CSV field whose quotes were amiss](bugs/bug-new-csv-quotes.md)
+- [A node followed a data directory that had been put aside](bugs/bug-new-data-directory-put-aside.md)
+- [The word of a sequencer that had been replaced let a late read through](bugs/bug-new-deposed-sequencers-assurance.md)
+- [`down` on a copy stopped the original's nodes, if the copy was where the original had been](bugs/bug-new-down-on-a-copy-in-the-old-place.md)
+- [`farline down` on a copy of a directory killed the running original](bugs/bug-new-down-on-a-copy.md)
+- [A spare that was being drained left with the last copy of the metadata](bugs/bug-new-drained-witness.md)
+- [Three drains at once of five nodes were all accepted, and none ended](bugs/bug-new-drains-at-once.md)
+- [A drained node that had to stay was said to be about to leave](bugs/bug-new-drained-node-that-must-stay.md)
+- [A drop waited for as long as maps kept coming](bugs/bug-new-drop-starves-while-maps-change.md)
+- [New bug: a client that kept dropping tables starved a large update](bugs/bug-new-drops-starve-updates.md)
+- [Louvain read a table with an empty field between tabs as another graph](bugs/bug-new-empty-field-between-tabs.md)
+- [A member was never asked again once another process had answered at its address](bugs/bug-new-ended-for-good.md)
+- [Additions to a floating-point counter could leave a value that no order of them gives](bugs/bug-new-float-additions-summed.md)
+- [Under Slurm, etcd rejected peers that called from another address](bugs/bug-new-etcd-rejects-another-address.md)
+- [A forced restore emptied the survivors, and then found that the checkpoint did not fit](bugs/bug-new-forced-restore-does-not-fit.md)
+- [A fork in a transaction's closure let both processes go on with the call](bugs/bug-new-fork-in-a-callback.md)
+- [Schemas within 1% of the limit were checkpointed, and could not be restored](bugs/bug-new-full-schemas-do-not-restore.md)
+- [Python crashed when two greenlets switched inside their transactions' closures](bugs/bug-new-greenlets-in-transactions.md)
+- [A cluster that had grown could not restore its own checkpoint, and a forced restore emptied the survivors first](bugs/bug-new-grown-cluster-cannot-restore.md)
+- [Louvain took some cut gzip files for whole, and kept doubled quotes in names](bugs/bug-new-gzip-cuts-and-quotes.md)
+- [A terminal that closed ended all the nodes that were started from it](bugs/bug-new-hangup-ends-all-nodes.md)
+- [After Ctrl-C on a checkpoint that waited for a hung disk, no checkpoint could be taken](bugs/bug-new-hung-disk-blocks-checkpoints.md)
+- [A pinned snapshot was read wrongly from a member that had begun to take images](bugs/bug-new-images-under-an-old-snapshot.md)
+- [A checkpoint with large schemas could not be restored](bugs/bug-new-large-schemas-do-not-restore.md)
+- [Many checkpoints with large schemas could not be listed](bugs/bug-new-many-checkpoints-do-not-list.md)
+- [Python refused a list of unsigned numbers that held both small and very large ones](bugs/bug-new-large-unsigned-numbers-in-a-list.md)
+- [A node that had been away refused the next checkpoint](bugs/bug-new-leftover-save-blocks-a-checkpoint.md)
+- [`farline load` went on after a long pause, if that fell while it read its file](bugs/bug-new-load-command-outlasts-a-pause.md)
+- [A stop while a load checked its records was not counted, and connecting could take twice its timeout](bugs/bug-new-load-handed-over-late.md)
+- [`farline load` could mix two versions of a file, and succeed](bugs/bug-new-load-mixes-two-versions.md)
+- [One record's log entry, or one cut, could outgrow a frame](bugs/bug-new-log-entry-outgrows-a-frame.md)
+- [Python stored a masked record that came in a list](bugs/bug-new-masked-records-in-a-list.md)
+- [A member that lost all its large packets stayed active](bugs/bug-new-member-loses-large-packets.md)
+- [A restore on 512 nodes or more had more loaders than there are writer ids](bugs/bug-new-more-loaders-than-writers.md)
+- [Moving a local cluster's directory ended all its nodes](bugs/bug-new-moved-directory.md)
+- [Beside a node in a crash loop, a spare that could not reach its sources held up every update](bugs/bug-new-new-maps-hide-a-broken-link.md)
+- [A new client waited for as long as one node took no new connections](bugs/bug-new-node-takes-no-new-connections.md)
+- [Two machines that could open no connection had healthy members set aside](bugs/bug-new-machines-open-no-connections.md)
+- [A client that missed several members had the first of them set aside](bugs/bug-new-first-complaint-names-one.md)
+- [A Python worker that was forked during another thread's first call hung for ever](bugs/bug-new-fork-during-a-first-call.md)
+- [`load` took the integer 123456790 for an `f32`, and stored 123456792](bugs/bug-new-integer-that-looks-like-a-float.md)
+- [Under `ulimit -f`, Louvain died and left its draft and its tables](bugs/bug-new-louvain-dies-of-a-file-size-limit.md)
+- [Bug 98: a node that can neither take nor open a connection keeps new clients waiting](bugs/bug-98-no-connection-either-way.md)
+- [Bug 99: workers on the shared route waited for 6 to 9 s while a ferry linked the nodes](bugs/bug-99-shared-route-beside-a-ferry.md)
+- [Bug 100: two machines that could open no connection still had healthy members set aside](bugs/bug-100-complaints-after-a-return.md)
+- [Nodes took no bridge while the map had more than three machines, though neither end could be spared](bugs/bug-new-nodes-take-no-bridge.md)
+- [Short checkpoints and power cuts in turn left old checkpoints for good](bugs/bug-new-old-checkpoints-pile-up.md)
+- [Bug 125: after a forced restore, a checkpoint removed those of the data that was given up](bugs/bug-125-forced-restore-costs-a-checkpoint.md)
+- [Bug 126: a restore with large schemas failed on a starved machine](bugs/bug-126-starved-restore.md)
+- [Bug 127: a node behind a firewall that rejects was said to have left, and joined again](bugs/bug-127-drain-behind-a-firewall.md)
+- [Bug 128: in Python, updates that waited for room held up those of healthy shards](bugs/bug-128-parked-updates-fill-the-window.md)
+- [Bug 129: the images of former spares stopped every update, though there was room](bugs/bug-129-images-of-former-spares.md)
+- [Bug 130: closed shards waited for the probation of the member that had room for them](bugs/bug-130-closed-during-probation.md)
+- [Bug 131, open: a checkpoint that was never tidied up after leaves no room for the next](bugs/bug-131-untidied-checkpoint-fills-the-disk.md)
+- [Bug 132, open: a cluster with a smaller node refuses its own checkpoint after a change of map](bugs/bug-132-restore-after-shares-change.md)
+- [Bug 133, open: a pinned snapshot ends though no node is lost](bugs/bug-133-snapshot-loses-its-replicas.md)
+- [Bug 134, still open: two machines that can call only each other have healthy members set aside](bugs/bug-134-two-machines-behind-one-firewall.md)
+- [Bug 135, still open: a client that is starved of its core can get `Paused`](bugs/bug-135-starved-client-is-paused.md)
+- [Bug 136: on a starved host, the test network's gates fell behind with calls and never caught up](bugs/bug-136-no-way-back-after-a-cut.md)
+- [A Python thread that waited for a shared client got `Paused` on a crowded core](bugs/bug-new-waiting-thread-yields.md)
+- [A client's `status` showed an old map, on the word of nodes that were left behind](bugs/bug-new-status-from-nodes-left-behind.md)
+- [A client's `status` outlasted its timeout while etcd was silent](bugs/bug-new-status-outlasts-its-timeout.md)
+- [A Python update that waited for its client forgot its first stop, and landed late](bugs/bug-new-first-stop-pushed-out.md)
+- [`farline load` refused good files for their fields' names](bugs/bug-new-load-refuses-good-names.md)
+- [On a busy host, fault tests paused each other's clients](bugs/bug-new-tests-share-a-memory-lock.md)
+- [Bug 137, open: an update is given up though one of its first three holders survives](bugs/bug-137-a-former-holder-survives.md)
+- [Bug 138, open: Ctrl-C does not end `result()` while another thread has the client](bugs/bug-138-ctrl-c-waits-for-a-shared-client.md)
+- [Bug 139, open: behind another thread's callback, a short stop does not count as the first](bugs/bug-139-short-stop-behind-a-callback.md)
+- [Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time](bugs/bug-140-starved-host.md)
+- [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
+- [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
+- [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)
+- [`export` wrote an invalid Parquet file for a field of over 64 bytes](bugs/bug-new-parquet-statistics.md)
+- [Under gevent's monkey patch, greenlets still overlapped in transactions and crashed Python](bugs/bug-new-patched-threads-hide-greenlets.md)
+- [A checkpoint ended every node if the path of its data directory was not UTF-8](bugs/bug-new-path-that-is-no-text.md)
+- [An export failed when two crashed nodes were started again](bugs/bug-new-rebalancing-ends-an-export.md)
+- [An update came before that of a writer which had died over 2 s earlier](bugs/bug-new-refusal-before-a-dead-writers-update.md)
+- [A link that a firewall rejected kept a core busy](bugs/bug-new-rejected-link-spins.md)
+- [A member that was `behind` came back every 7 s, and so was never replaced](bugs/bug-new-relapses-undo-a-replacement.md)
+- [`load_scattered` could keep the earlier of two records with one id](bugs/bug-new-repeated-id-in-a-load.md)
+- [A restore failed when a node that loads was kept waiting](bugs/bug-new-restore-paused-loader.md)
+- [Restore looked only at the disks of the first nodes to enrol](bugs/bug-new-restore-sees-only-founders.md)
+- [A salvage that had done nothing reported success](bugs/bug-new-salvage-false-success.md)
+- [A salvage from a node that trails let the next checkpoint replace the only good one](bugs/bug-new-salvage-forgets-tables.md)
+- [A salvage that met a change of map said that there was nothing to salvage](bugs/bug-new-salvage-meets-a-change-of-map.md)
+- [A cluster that was salvaged before it had served could later clear its own map](bugs/bug-new-salvaged-cluster-seems-unused.md)
+- [With the documented memory, the second of two drains never ended](bugs/bug-new-second-drain-never-ends.md)
+- [A link that was down among the last three machines stopped all reads, or changed the map for ever](bugs/bug-new-severed-links.md)
+- [A worker on the shared route waited for ever when a link between two members was down](bugs/bug-new-shared-route-waits-for-ever.md)
+- [Several short stops did not end a load](bugs/bug-new-short-stops-do-not-end-a-load.md)
+- [The rule for sizing was wrong for machines with different numbers of nodes](bugs/bug-new-sizing-of-uneven-machines.md)
+- [A very slow sequencer began a change of map that could wait, and a read took 5.2 s](bugs/bug-new-slow-sequencer-brings-a-member-back.md)
+- [An export with a slow sink failed as too old, though its snapshot was alive](bugs/bug-new-slow-sink-fails-an-export.md)
+- [A `farline up` that was overtaken removed the next cluster at its path](bugs/bug-new-stale-up-removes-new-cluster.md)
+- [A Python update that waited for its turn outlasted a stop](bugs/bug-new-stop-while-waiting-for-a-turn.md)
+- [New bug: a load that had given up landed over a later update](bugs/bug-new-stopped-load-lands-later.md)
+- [A restore that stopped after it had cleared the map left an empty cluster that served](bugs/bug-new-stopped-restore-leaves-an-empty-cluster.md)
+- [Another user could read an export](bugs/bug-new-stranger-reads-a-draft.md)
+- [A Louvain run that was suspended for over 30 s failed as it woke](bugs/bug-new-suspended-run-fails.md)
+- [A worker never complained of a dead link while tables kept changing](bugs/bug-new-table-changes-silence-complaints.md)
+- [A table that was created during a restore could fail it](bugs/bug-new-table-created-during-a-restore.md)
+- [A transaction could outlast its timeout many times over](bugs/bug-new-transaction-outlasts-its-timeout.md)
+- [Two replicas on one machine counted as two copies](bugs/bug-new-two-copies-on-one-machine.md)
+- [One data directory that could not be listed blocked every restore](bugs/bug-new-unlistable-directory-blocks-restore.md)
+- [A path that could not be looked at passed for absent, and an older checkpoint was restored](bugs/bug-new-unreadable-path-passes-for-absent.md)
+- [`farline up` ended a running cluster that an older build had started](bugs/bug-new-up-ends-an-older-builds-cluster.md)
+- [`farline up` ended a running cluster that it took for a copy](bugs/bug-new-up-takes-a-move-for-a-copy.md)
 
 ## Older words
 

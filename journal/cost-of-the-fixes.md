@@ -18,14 +18,14 @@ An earlier comparison, at 2cd5c44, gave 15% both ways:
 | 2cd5c44 | 1.79, 0.84, 2.17, 2.25, 2.29, 2.45, 2.40 | 2.25 | 21.0 ms |
 
 Which fixes took that was not traced. Those from 8b71b02 to 3eca7e6, and from 1342eb5 to 7970e92, cost nothing that the same benchmark showed in five runs each on a quiet host.
-A rebuild [costs more too](bug-17-whole-records-on-spares.md). Separate machines were not measured.
+A rebuild [costs more too](bugs/bug-17-whole-records-on-spares.md). Separate machines were not measured.
 
 **Formats and protocols.**
 
 - The protocol's version is now 53 and the fabric's 13, so all nodes and clients must be of the new build.
 - Programs in C or C++ must be compiled again, since `FarlineRestore` has a new field.
-- etcd has [a second key](bug-50-etcd-bit.md), with a checksum, and a third.
+- etcd has [a second key](bugs/bug-50-etcd-bit.md), with a checksum, and a third.
 - Checkpoints of 25be620 restore as they are, into a cluster that is started under a new name. A tester showed that again at e35ecf89, byte for byte, into four nodes and into seven.
 
-**Operating.** A node may need [more memory for history](bug-78-long-reads-use-up-a-snapshot.md), so the default `--memory` is smaller. A restore [asks for `--force` more often](bug-07-restore-behind-firewall.md),
+**Operating.** A node may need [more memory for history](bugs/bug-78-long-reads-use-up-a-snapshot.md), so the default `--memory` is smaller. A restore [asks for `--force` more often](bugs/bug-07-restore-behind-firewall.md),
 and for `--confirm-ended` after the machines have been rebooted (bug 115).

@@ -8,16 +8,16 @@ and every sum that could overflow. For those there are the tests that feed nodes
 
 | cause | now |
 | --- | --- |
-| A log line cannot be written, or the log blocks. | Lines are lost and counted: bugs [1](bug-01-log-ends-the-node.md) and [2](bug-02-log-blocks-the-node.md). |
+| A log line cannot be written, or the log blocks. | Lines are lost and counted: bugs [1](bugs/bug-01-log-ends-the-node.md) and [2](bugs/bug-02-log-blocks-the-node.md). |
 | A file grows past `ulimit -f`. | The write fails. The signal is now caught before the first log line. |
-| Their terminal closes, or they pass a soft limit on processor time. | [They go on](bug-new-hangup-ends-all-nodes.md). |
-| A new table has no addresses. | It is refused before the cut: [bug 12](bug-12-address-space.md). |
-| A node that joins again has no addresses for a second set of inboxes. | [It has given the first back](bug-new-addresses-twice-over.md). |
-| The kernel kills nodes whose huge pages have outgrown `--memory`. | [Bug 15](bug-15-huge-pages.md). |
-| A stranger's denials, or a client's unread responses, fill the memory. | Bugs [59](bug-59-long-denial.md) and [61](bug-61-unread-responses.md). |
-| A restore cannot start a thread. | It goes on with fewer, or fails: [bug 51](bug-51-restore-short-of-threads.md). |
-| A local cluster's directory is moved. | [The nodes go on](bug-new-moved-directory.md). |
-| A map of another cluster arrives. It ends no process, but empties it. | It is ignored: [bug 10](bug-10-node-of-another-cluster.md). |
+| Their terminal closes, or they pass a soft limit on processor time. | [They go on](bugs/bug-new-hangup-ends-all-nodes.md). |
+| A new table has no addresses. | It is refused before the cut: [bug 12](bugs/bug-12-address-space.md). |
+| A node that joins again has no addresses for a second set of inboxes. | [It has given the first back](bugs/bug-new-addresses-twice-over.md). |
+| The kernel kills nodes whose huge pages have outgrown `--memory`. | [Bug 15](bugs/bug-15-huge-pages.md). |
+| A stranger's denials, or a client's unread responses, fill the memory. | Bugs [59](bugs/bug-59-long-denial.md) and [61](bugs/bug-61-unread-responses.md). |
+| A restore cannot start a thread. | It goes on with fewer, or fails: [bug 51](bugs/bug-51-restore-short-of-threads.md). |
+| A local cluster's directory is moved. | [The nodes go on](bugs/bug-new-moved-directory.md). |
+| A map of another cluster arrives. It ends no process, but empties it. | It is ignored: [bug 10](bugs/bug-10-node-of-another-cluster.md). |
 
 A burst of updates that takes too much memory is bug 16, which has its own entry.
 
@@ -31,7 +31,7 @@ A burst of updates that takes too much memory is bug 16, which has its own entry
 | No addresses for the tables, on a node that joins or trails. | The active members were asked, and have them. |
 | The node has been drained. | It ends only when no map names its address. |
 | The clock, the source of randomness or `epoll` fails. | These are faults of one machine. |
-| No descriptor is left. | A node does not end for that, and [clients cannot cause it](bug-48-descriptors.md). |
+| No descriptor is left. | A node does not end for that, and [clients cannot cause it](bugs/bug-48-descriptors.md). |
 | A checkpoint's disk is full or its file is damaged. | The job fails. Files are checked before they are parsed. |
 
 ## Causes that still reach all nodes

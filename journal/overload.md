@@ -114,4 +114,4 @@ the envelope, so 1816431 started the 5 s again each time that this backlog had h
 
 All three come from clients that go on sending to machines which cannot keep up. The next thing to try is a window for each client that shrinks as its trips grow longer, in place of a fixed one.
 
-That was the state at 25be620. [Bug 70](bug-70-overload-feeds-on-itself.md) has what followed.
+That was the state at 25be620. [Bug 70](bugs/bug-70-overload-feeds-on-itself.md) has what followed.

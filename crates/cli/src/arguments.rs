@@ -66,7 +66,7 @@ pub struct Tuning {
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub history: Option<u64>,
     // More lets a member trail, or a rebuild last, for longer before updates wait (journal/trailing.md and
-    // journal/bug-69-log-fills-in-rebuild.md), by how much was not measured. It is unset because the room comes out
+    // journal/bugs/bug-69-log-fills-in-rebuild.md), by how much was not measured. It is unset because the room comes out
     // of the tables'. Raise it when updates wait during a rebuild.
     /// A node's room for the log, from which a member that trails catches up. At half, that member's shards are
     /// copied to others, and when it is full, updates wait [default: 1GiB]

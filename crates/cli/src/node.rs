@@ -44,7 +44,7 @@ pub struct Arguments {
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
     // It keeps a node from taking memory that workers need. It is unset because only the operator knows their share,
-    // so give it on any machine that has workers. No speed depends on it (journal/bug-15-huge-pages.md).
+    // so give it on any machine that has workers. No speed depends on it (journal/bugs/bug-15-huge-pages.md).
     /// The budget for tables, such as 12GiB [default: what the history and the log leave of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,

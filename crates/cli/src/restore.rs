@@ -30,13 +30,13 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT")]
     nodes: Option<usize>,
     // It lets a cluster that has records go back to a checkpoint. It is off because every later update is then lost.
-    // Give it only when that is meant. It has no gain to measure (journal/bug-03-restore-wipes-survivors.md).
+    // Give it only when that is meant. It has no gain to measure (journal/bugs/bug-03-restore-wipes-survivors.md).
     /// Give up what the cluster holds, even if it is serving or could still recover
     #[arg(long)]
     force: bool,
     // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
     // stale reads. Give it after seeing that they have ended. It has no gain to measure
-    // (journal/bug-07-restore-behind-firewall.md).
+    // (journal/bugs/bug-07-restore-behind-firewall.md).
     /// State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
     /// after their machines have been restarted, and with --force if they hold every replica of shard 0
     #[arg(long)]

@@ -48,7 +48,7 @@ pub struct Options {
     /// happens at most once, but may do so any time before its deadline. The default is `false`.
     pub resend_after_pause: bool,
     // It lets a job that was suspended go on. It is off because a caller may rely on a deadline by the clock, after which
-    // nothing is sent again. It has no gain to measure (journal/bug-new-suspended-run-fails.md).
+    // nothing is sent again. It has no gain to measure (journal/bugs/bug-new-suspended-run-fails.md).
     /// Whether a time of over 2 s for which the client does not run is left out of the timeouts of the reads and updates
     /// that are under way. The default is `false`.
     pub timeout_skips_stops: bool,

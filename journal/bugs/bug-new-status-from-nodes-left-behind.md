@@ -1,6 +1,6 @@
 # A client's `status` showed an old map, on the word of nodes that were left behind
 
-A tester found it, beside [bug 108](README.md#bugs).
+A tester found it, beside [bug 108](../README.md#bugs).
 
 **How it showed.** While a client was idle, most of the nodes that it knew were cut off from the rest, and the cluster moved to other machines. Its `status()` then returned the old map at once. The command `farline status` starts from the configuration store, and was right.
 

@@ -5,7 +5,7 @@ This is open. The check of the promises at e35ecf89 found it.
 **How it shows.** In three of eight runs of the audit's scenarios of overload, some updates ended as `Paused`. The guide says that the library's own work is no pause. The error was true in that none of those updates happened.
 
 **Cause.** Each of the 41 clients that were traced had 5 to 11% of a core, and tens of thousands of operations in flight. One `poll` with 16 to 111 ms of work then took 0.23 to 1.06 s. By the code, the client notes that it runs only at the start of a turn,
-so a long turn is a gap like any other, and what then queues for 1.5 s lapses, as in [bug 94](README.md#bugs). The gaps themselves were not measured.
+so a long turn is a gap like any other, and what then queues for 1.5 s lapses, as in [bug 94](../README.md#bugs). The gaps themselves were not measured.
 
 **No fix has been tried.** The lookout of `farline/src/own_work.rs` could be posted whenever many operations are in flight. But that changes what counts as a pause for every busy client, and the 2 s rest on that.
 The bug was found too late to check such a change, and it errs on the safe side.

@@ -8,6 +8,6 @@ The 2 s then count from the pause, where the guide counts them from the short st
 **Cause.** The engine has one list of pauses for all of a client's updates, and the other thread's callback is on it.
 
 **What was tried.** The fix of the general case dates the work back to the short stop. Here that would make it meet the callback as a pause, so any gap of 30 ms on a busy machine could end an update that nothing had stopped.
-So it is dated back no further than the end of that callback. A whole fix needs a list of pauses for each update, which was not built. It would mend [bug 94's sibling](README.md#bugs) too.
+So it is dated back no further than the end of that callback. A whole fix needs a list of pauses for each update, which was not built. It would mend [bug 94's sibling](../README.md#bugs) too.
 
 **Test.** `checks/known/wait-for-a-shared-client.py --short-stop` is expected to fail.

@@ -6,7 +6,7 @@ A tester found it. Its fix left workers on the shared route waiting for 6 to 9 s
 
 **Cause.** The next map needed that node for its records, and one of the others for the last cut and the log. Only a node could be a [bridge](bug-71-worker-waits-for-a-link.md), and none reached both sides. The clients did, but nobody can call a client.
 
-**Fix.** A client that waits carries the nodes' links, as a [ferry](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware) (`crates/transport/src/ferry/mod.rs`). It calls each member, and a node that finds no other way uses that connection for a link of its own.
+**Fix.** A client that waits carries the nodes' links, as a [ferry](../../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware) (`crates/transport/src/ferry/mod.rs`). It calls each member, and a node that finds no other way uses that connection for a link of its own.
 The ferry only passes bytes on, and the two nodes shake hands with each other. So the protocol has no new message and no new rule, and a ferry can do nothing that a network could not.
 
 A client offers this once it has asked for the map for 1 s, if a node says that no map can open, or if it has updates and the map takes none. So updates are served too, and also where one of three machines misses both the others.

@@ -1,6 +1,6 @@
 # A terminal that closed ended all the nodes that were started from it
 
-It was found in [listing the ways in which a node ends](how-a-node-ends.md).
+It was found in [listing the ways in which a node ends](../how-a-node-ends.md).
 
 **Cause.** SIGHUP, and the SIGXCPU of a soft limit on processor time, had their default effect. Both may reach all nodes at once.
 

@@ -7,7 +7,7 @@ A sibling came to light during the fix: in a cluster of three machines, one link
 
 **Cause.** The only remedy for a link that was down was to have one end step aside, and that helps only if it can be spared.
 
-**Fix.** A link that is silent or refused is replaced by one over a *bridge*, which is the relay of a third machine (`crates/transport/src/scouts.rs` and `relay/bridge.rs`; [design.md](../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware)).
+**Fix.** A link that is silent or refused is replaced by one over a *bridge*, which is the relay of a third machine (`crates/transport/src/scouts.rs` and `relay/bridge.rs`; [design.md](../../docs/design.md#the-fabric-and-what-is-assumed-of-the-hardware)).
 A bridge carries one whole link, so RPCs, pings and a relay's uplink need nothing of their own. To the protocol a change of way is a broken link, which it had to cope with already. That is why R4 and the rejection of late writes hold across it.
 
 Until [bug 72](bug-72-slow-client-is-believed.md) was closed, a client on a machine with no node complained after 2 s, so that its bridge comes first. With 1 s, one that missed two nodes and got them back one after the other accused each in turn, and the witness that it had told was
