@@ -7,6 +7,7 @@ mod draining;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 mod firewalls;
+mod format_1;
 mod giving_up;
 mod lab;
 mod lineage;

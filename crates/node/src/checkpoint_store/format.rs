@@ -3,17 +3,17 @@
 //! ```text
 //! records     blocks, end to end. A block holds records of one table and shard, in any order, each as
 //!             its id (8 bytes, little-endian) and its bytes. Records that are all zeros are left out.
-//! manifest    "farline checkpoint 1\n", a `Manifest` in postcard, and the BLAKE3 hash of both
+//! manifest    "farline checkpoint 1\n", a `format_1::Manifest` in postcard, and the BLAKE3 hash of both
 //! confirmed   the mark: every shard had been synced. `folders` says what is in it
 //! withheld    if it is there, a later checkpoint found no mark, and none may be made any more
 //! ```
 //!
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
 
+use super::format_1;
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, StateId};
-use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::Path;
@@ -33,7 +33,7 @@ const HEADING: &str = "farline checkpoint ";
 /// Enough for terabytes of records as a rule. A longer file must match its checksum before it is given any memory.
 const UNCHECKED_BYTES_MAX: u64 = 256 << 20;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Block {
     /// An index into the manifest's tables.
     pub table: usize,
@@ -42,7 +42,7 @@ pub struct Block {
     pub hash: [u8; blake3::OUT_LEN],
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Manifest {
     pub state: StateId,
     /// The checkpoint that the cluster had been restored from.
@@ -81,14 +81,14 @@ fn trusted_bytes(mut file: &File, limit: u64) -> io::Result<u64> {
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        seal(&postcard::to_stdvec(self).expect("a manifest is plain data"))
+        seal(&postcard::to_stdvec(&format_1::Manifest::from(self)).expect("a manifest is plain data"))
     }
 
     fn decode(bytes: &[u8]) -> Result<Manifest> {
         let (sealed, hash) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().context("it is too short")?;
         ensure!(blake3::hash(sealed) == *hash, "it does not match its checksum");
         let body = sealed.strip_prefix(first_line().as_bytes()).context("it is not a manifest")?;
-        let manifest: Manifest = postcard::from_bytes(body)?;
+        let manifest = Manifest::from(postcard::from_bytes::<format_1::Manifest>(body)?);
         let Contents { tables, shard_count, shards } = &manifest.contents;
         tables.iter().try_for_each(|table| table.schema.check()).map_err(anyhow::Error::msg)?;
         let in_order = shards.is_sorted() && shards.last().is_none_or(|last| last.0 < *shard_count);
@@ -194,17 +194,17 @@ mod tests {
     #[test]
     fn the_files_have_not_changed_without_a_new_format() {
         let mut tracer = serde_reflection::Tracer::new(Default::default());
-        tracer.trace_simple_type::<Type>().unwrap();
-        tracer.trace_simple_type::<Manifest>().unwrap();
+        tracer.trace_simple_type::<format_1::Type>().unwrap();
+        tracer.trace_simple_type::<format_1::Manifest>().unwrap();
         let shapes = tracer.registry().expect("each enum in a manifest needs a line above");
         let block = Vec::from_iter(0..22);
         let layout = (RECORDS, MANIFEST, CONFIRMED, Vec::from_iter(records(&block, 3)));
         let fingerprint = &blake3::hash(&serde_json::to_vec(&(shapes, layout)).unwrap()).to_hex()[..16];
         assert!(
             FINGERPRINTS.last() == Some(&fingerprint) && FINGERPRINTS.len() == FORMAT as usize,
-            "A checkpoint's files are not as in the last format. In crates/node/src/checkpoint store/format.rs, set FORMAT \
+            "A checkpoint's files are not as in the last format. In crates/node/src/checkpoint_store/format.rs, set FORMAT \
              to {} and add {fingerprint:?} at the end of FINGERPRINTS. Checkpoints are how users upgrade, so keep \
-             a way to read the last format.",
+             a way to read every earlier format.",
             FINGERPRINTS.len() + 1
         );
     }
@@ -219,7 +219,7 @@ mod tests {
 
         #[test]
         fn a_changed_manifest_under_a_right_checksum_is_safe(changes in vec(any::<(Index, u8)>(), 1..4)) {
-            let mut body = postcard::to_stdvec(&manifest()).unwrap();
+            let mut body = postcard::to_stdvec(&format_1::Manifest::from(&manifest())).unwrap();
             changes.into_iter().for_each(|(index, byte)| *index.get_mut(&mut body) = byte);
             use_if_accepted(&seal(&body));
         }

@@ -5,6 +5,7 @@
 
 mod folders;
 mod format;
+mod format_1;
 mod load;
 mod save;
 
