@@ -1,7 +1,7 @@
 //! R13: which reads began too late to be given a state, since it may lack an update of a writer that stopped 2 s before.
 //! A condition that is tested without its record's lock is such a read.
 //!
-//! Beside its last closed cut, the sequencer publishes until when that will do (`node/sequencer/settling.rs`). That is by
+//! Beside its last closed cut, the sequencer publishes until when that will do (`node/sequencer/sessions/settling.rs`). That is by
 //! its own clock, so a client asks once in each epoch what that shows. The two need only run at nearly the same rate.
 
 use crate::Time;

@@ -130,7 +130,7 @@ mod tests {
     use crate::model::job::RestoreCommand;
     use crate::model::metadata::Event;
     use crate::model::schema::{NAME_BYTES_MAX, Schema, Type};
-    use crate::node::sequencer::restore;
+    use crate::node::sequencer::commands::restore;
     use farline_verbs::BODY_WORDS_MAX;
 
     fn map() -> Map {

@@ -2,13 +2,27 @@
 //!
 //! It stores the cut first, and then all three have (C2). So a witness that is far away costs each cut one trip, and not two.
 
-use super::{HeadStart, OpenCut, Phase};
+use super::{Phase, Spreading};
+use crate::Time;
+use crate::model::ids::MemberIndex;
 use crate::node::context::{Role, Shared, purpose};
 use crate::wire::message::{self, CutMessage, Request};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
+use std::time::Duration;
 
-impl OpenCut {
+/// The request to apply a cut that has gone to the last witness ahead of the others.
+#[derive(Clone, Copy, Debug)]
+pub struct HeadStart {
+    member: MemberIndex,
+    /// The serial of all the requests to apply this cut.
+    serial: u32,
+    asked_at: Time,
+    /// Whether it was done, and how long that took.
+    response: Option<(bool, Duration)>,
+}
+
+impl Spreading {
     /// Where cuts are quick, the last witness has answered by the time that this would reach it.
     pub(super) fn give_head_start(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
         if let (Phase::Store, &[member], None) = (self.phase, &self.storing[..], self.head_start)

@@ -4,14 +4,26 @@
 //! older than its question. No table changes while a cut is open, so it is enough that the epoch still stands, and the
 //! witnesses show that as they do for a read (C3).
 
-use super::{Confirmation, Phase, Sequencer};
-use crate::model::metadata::Event;
-use crate::node::context::{Role, Shared, purpose};
+use super::{Commands, is_in_use};
+use crate::Time;
+use crate::model::metadata::{Cut, Event, Metadata};
+use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{DELAY_LIMIT, RETRY_INTERVAL};
 use crate::wire::layout::{CONTROL, control};
 use crate::wire::message::{ClientMetadata, Command, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
+use std::collections::BTreeSet;
+
+/// One round of READs, which the witnesses admit only while they serve in this epoch.
+#[derive(Debug, Default)]
+pub struct Confirmation {
+    serial: u32,
+    unanswered: usize,
+    /// The questions that had come before it began. If it fails, there are none.
+    questions: BTreeSet<RpcId>,
+    next_round: Time,
+}
 
 impl Confirmation {
     pub(super) fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
@@ -24,24 +36,29 @@ impl Confirmation {
     }
 }
 
-impl Sequencer {
-    pub(super) fn describe_meanwhile(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
-        let Some(open) = self.open.as_ref().filter(|_| self.closed.is_none() && role.map.makes_cuts()) else {
-            return;
-        };
+impl Commands {
+    /// The epoch's first `cut` was `made` then, and is being applied. `metadata` is that after it.
+    pub fn describe_meanwhile(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        outbox: &mut Outbox,
+        metadata: &Metadata,
+        cut: &Cut,
+        made: Time,
+    ) {
         let concerns_only_writers =
             |event: &Event| matches!(event, Event::Join(..) | Event::Forget(_) | Event::Pin(_));
-        let may_describe = open.phase == Phase::Apply
-            && shared.now >= open.made + DELAY_LIMIT
-            && open.cut.events.iter().all(concerns_only_writers)
-            && self.is_in_use(shared, role.map.cluster);
+        let may_describe = shared.now >= made + DELAY_LIMIT
+            && cut.events.iter().all(concerns_only_writers)
+            && is_in_use(shared, metadata, role.map.cluster);
         let Confirmation { serial, unanswered, questions, next_round } = &mut self.confirmation;
         if !may_describe || *unanswered > 0 {
             return;
         }
         if !questions.is_empty() {
-            let response = Response::Described(ClientMetadata::new(&role.map, &self.metadata));
-            self.commands.retain(|&(rpc, ..)| {
+            let response = Response::Described(ClientMetadata::new(&role.map, metadata));
+            self.waiting.retain(|&(rpc, ..)| {
                 let is_answered = questions.contains(&rpc);
                 if is_answered {
                     shared.respond(rpc, &response);
@@ -50,12 +67,12 @@ impl Sequencer {
             });
             questions.clear();
         }
-        if self.commands.is_empty() || !shared.is_due(*next_round) {
+        if self.waiting.is_empty() || !shared.is_due(*next_round) {
             return;
         }
         *next_round = shared.now + RETRY_INTERVAL;
         questions.extend(
-            self.commands.iter().filter(|(_, command, _)| *command == Command::Describe).map(|it| it.0),
+            self.waiting.iter().filter(|(_, command, _)| *command == Command::Describe).map(|it| it.0),
         );
         *serial = shared.serials.take(purpose::CONFIRMATION);
         for &witness in role.map.witnesses().iter().filter(|&&it| it != role.me && !questions.is_empty()) {

@@ -1,0 +1,172 @@
+//! Turns a command into the events of a cut, or says why it must wait or can never be carried out.
+
+use super::drops::Dropping;
+use super::{Commands, Owed, is_in_use, restore, tables};
+use crate::Time;
+use crate::model::activity::Eviction;
+use crate::model::ids::Incarnation;
+use crate::model::metadata::{Event, Metadata};
+use crate::node::context::{Role, Shared};
+use crate::node::sequencer::draft::Draft;
+use crate::node::sequencer::sessions::Sessions;
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, why_no_updates};
+use std::sync::Arc;
+
+const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
+
+impl Commands {
+    /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been, or its ticket has run out.
+    pub(super) fn carry_out_once(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        draft: &mut Draft,
+        sessions: &mut Sessions,
+        command: &Command,
+        fence: Option<(Fence, Time)>,
+    ) -> Result<Option<Owed>, Box<Response>> {
+        let Some((fence @ Fence { order, sent_after, .. }, until)) = fence else {
+            return self.carry_out(shared, role, draft, sessions, command);
+        };
+        if draft.metadata.orders.has(order, sent_after).ok_or(Response::Forgotten)? {
+            return Ok(Some(Owed::ClientMetadata));
+        }
+        // It has waited here for so long that its client must show that it still runs.
+        if shared.now >= until {
+            return Err(self.issue_ticket(shared.now, fence).into());
+        }
+        let owed = self.carry_out(shared, role, draft, sessions, command)?;
+        Ok(owed.inspect(|_| draft.record(Event::Ordered(order))))
+    }
+
+    /// `Ok(None)` means that the order must wait for a later cut.
+    fn carry_out(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        draft: &mut Draft,
+        sessions: &mut Sessions,
+        command: &Command,
+    ) -> Result<Option<Owed>, Box<Response>> {
+        // Until then any node may clear its map. Without cuts no table is made in any case.
+        if role.map.makes_cuts() && !is_in_use(shared, draft.metadata, role.map.cluster) {
+            return Err(Response::NotNow(NOT_YET_IN_USE.into()).into());
+        }
+        match *command {
+            // The first cut may wait long for a replica that is catching up, and `descriptions` need not.
+            Command::Describe if draft.is_first => return Ok(None),
+            Command::Describe => {}
+            // Joining tells a writer the outcome of its last updates, which acknowledges them.
+            Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
+            }
+            // It would drop the old tables, and then stop when the new ones have filled a spare's log.
+            Command::Restore(_) if !role.map.has_placed_every_replica() => {
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
+            }
+            Command::Drop(_) | Command::Restored(..) if !role.map.makes_cuts() => {
+                return Err(Response::NotNow(why_no_updates(&role.map)).into());
+            }
+            Command::Join { cluster, .. } if cluster != role.map.cluster => {
+                return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
+            }
+            // R13: these read the state after this cut.
+            Command::Pin(_) | Command::Scan(_)
+                if sessions.leaves_out_an_overdue_update(shared.now, draft) =>
+            {
+                return Ok(None);
+            }
+            Command::Pin(pin) => {
+                let pin = pin.narrowed(draft.metadata.next_table);
+                // An epoch that makes no cuts has pinned its one state already.
+                if role.map.makes_cuts() {
+                    draft.record(Event::Pin(pin));
+                }
+                return Ok(Some(Owed::Snapshot(pin)));
+            }
+            // The restore has yet to begin, or has stopped. The order is refused in the next cut.
+            Command::Create(_) if shared.is_for_restore && draft.metadata.table_changes == 0 => {
+                let events = restore::stand_in(&role.map, draft.metadata).map_err(Response::Rejected)?;
+                events.into_iter().for_each(|event| draft.record(event));
+                return Ok(None);
+            }
+            Command::Create(ref spec) => {
+                if let Some(entry) =
+                    tables::admit(&role.map, draft.metadata, spec.clone()).map_err(Response::Rejected)?
+                {
+                    if !self.has_addresses_for(shared, role, draft.metadata, entry.shape.reserved_bytes())? {
+                        return Ok(None);
+                    }
+                    draft.record(Event::Create(Arc::new(entry)));
+                }
+            }
+            Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {
+                if !self.drop_tables(shared, draft, sessions, vec![table]) {
+                    return Ok(None);
+                }
+            }
+            Command::Drop(_) => {}
+            Command::Scan(scan) if draft.metadata.last_scan == Some(scan.job) => {}
+            // Until a cut has closed, some replica may still be catching up.
+            Command::Scan(_) if draft.is_first => return Ok(None),
+            Command::Scan(scan) => draft.record(Event::Scan(scan)),
+            Command::Restore(ref command) => {
+                let begun = restore::begin(&role.map, draft.metadata, command).map_err(Response::Rejected)?;
+                if let Some(events) = begun {
+                    // The old tables' addresses do not count as free, since nodes give them back only later.
+                    let created = events.iter().map(|event| match event {
+                        Event::Create(entry) => entry.shape.reserved_bytes(),
+                        _ => 0,
+                    });
+                    let old = draft.metadata.tables.keys().copied().collect();
+                    if !self.has_addresses_for(shared, role, draft.metadata, created.sum())?
+                        || !self.drop_tables(shared, draft, sessions, old)
+                    {
+                        return Ok(None);
+                    }
+                    events.into_iter().for_each(|event| draft.record(event));
+                }
+            }
+            Command::Restored(state, ref names) => {
+                if restore::end(draft.metadata, names).map_err(Response::Rejected)? {
+                    draft.record(Event::Restored(state, names.clone()));
+                }
+            }
+            Command::Join { previous, forget, .. } => {
+                return self.join(shared, draft, sessions, previous, forget);
+            }
+        }
+        Ok(Some(Owed::ClientMetadata))
+    }
+
+    fn has_addresses_for(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        metadata: &Metadata,
+        bytes: u64,
+    ) -> Result<bool, Box<Response>> {
+        Ok(self.address_space.has_room(shared, role, metadata, bytes).map_err(Response::Rejected)?)
+    }
+
+    /// Evicts the writer's `previous` incarnation, and gives it a writer id as a new one.
+    fn join(
+        &mut self,
+        shared: &mut Shared,
+        draft: &mut Draft,
+        sessions: &mut Sessions,
+        previous: Option<Incarnation>,
+        forget: Option<Incarnation>,
+    ) -> Result<Option<Owed>, Box<Response>> {
+        if let Some(writer_id) = previous.and_then(|previous| draft.metadata.writer_id_of(previous)) {
+            sessions.evict(shared, draft, writer_id, Eviction::Rejoining);
+        }
+        // Its account is not final while the combiner has decisions on their way to a cut. And a
+        // writer that joins before a table goes would only be evicted again.
+        if draft.combiner.owes(|writer| Some(writer) == previous) || self.dropping == Dropping::Clearing {
+            return Ok(None);
+        }
+        let session = sessions.join(shared.now, draft, previous, forget).map_err(Response::NotNow)?;
+        Ok(Some(Owed::WriterId { session, previous }))
+    }
+}

@@ -1,0 +1,183 @@
+//! Clients' commands: the queue in which they wait for a cut, and what their callers are told when that closes.
+//!
+//! `carrying_out` turns each into events, `tickets` keeps stray copies out, and `descriptions` answers what need not wait
+//! for a slow first cut.
+
+mod address_space;
+mod carrying_out;
+mod descriptions;
+mod drops;
+mod restore;
+mod tables;
+mod tickets;
+
+pub use restore::would_take_restore;
+
+use super::draft::Draft;
+use super::sessions::Sessions;
+use crate::Time;
+use crate::model::ids::{CutNumber, Epoch, Incarnation};
+use crate::model::limits::WRITERS_MAX;
+use crate::model::metadata::{Event, Metadata, Pin};
+use crate::node::applier::Applier;
+use crate::node::context::{Role, RpcId, Shared, purpose};
+use crate::wire::inbox::Session;
+use crate::wire::layout::control;
+use crate::wire::message::{ClientMetadata, Command, Fence, Response};
+use crate::wire::snapshot::Snapshot;
+use crate::wire::tags::Label;
+use address_space::AddressSpace;
+use descriptions::Confirmation;
+use drops::Dropping;
+use farline_verbs::{Outbox, Region};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use tickets::Tickets;
+
+/// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
+/// as many others.
+const COMMANDS_MAX: usize = 2 * WRITERS_MAX;
+/// Bounds the size of a cut, together with this: an order that brings schemas or names, which may take MiBs, is its last.
+const COMMANDS_PER_CUT: usize = 256;
+
+/// What to tell a caller when the cut closes.
+#[derive(Debug)]
+pub enum Owed {
+    ClientMetadata,
+    Snapshot(Pin),
+    WriterId { session: Session, previous: Option<Incarnation> },
+}
+
+impl Owed {
+    /// `metadata` is that after the cut which has just closed.
+    pub fn pay(self, now: Time, role: &Role, metadata: &Metadata, sessions: &mut Sessions) -> Response {
+        match self {
+            Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
+            Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
+            Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
+                sessions.get_mut(writer_id).into_iter().for_each(|watched| watched.welcome(now));
+                Response::Joined {
+                    description: ClientMetadata::new(&role.map, metadata),
+                    writer_id,
+                    incarnation,
+                    first_of_epoch: sessions.first_of_epoch(),
+                    session_outcome: previous
+                        .and_then(|previous| metadata.departed.session_outcome(previous)),
+                    clock_ms: now.as_millis() as u64 + 1,
+                }
+            }
+        }
+    }
+}
+
+/// A command that waits for a cut. An order also has its fence, and the moment at which its ticket runs out.
+type Waiting = (RpcId, Command, Option<(Fence, Time)>);
+
+/// Whether the configuration store is known to record that `cluster` is in use. Any table shows that it does.
+pub fn is_in_use(shared: &Shared, metadata: &Metadata, cluster: u64) -> bool {
+    shared.cluster_in_use == Some(cluster) || metadata.table_changes > 0
+}
+
+#[derive(Debug)]
+pub struct Commands {
+    epoch: Epoch,
+    control: Arc<Region>,
+    waiting: VecDeque<Waiting>,
+    tickets: Tickets,
+    address_space: AddressSpace,
+    confirmation: Confirmation,
+    dropping: Dropping,
+    has_dropped: bool,
+}
+
+impl Commands {
+    pub fn new(role: &Role, applier: &Applier) -> Commands {
+        Commands {
+            epoch: role.map.epoch,
+            control: Arc::clone(&applier.control),
+            waiting: VecDeque::new(),
+            tickets: Tickets::default(),
+            address_space: AddressSpace::default(),
+            confirmation: Confirmation::default(),
+            dropping: Dropping::Nothing,
+            has_dropped: false,
+        }
+    }
+
+    /// `None` means that the answer comes later.
+    pub fn take(
+        &mut self,
+        now: Time,
+        rpc: RpcId,
+        command: Command,
+        fence: Option<Fence>,
+    ) -> Option<Response> {
+        let until = fence.and_then(|fence| self.tickets.punch(now, fence));
+        if let (Some(fence), None) = (fence, until) {
+            return Some(self.issue_ticket(now, fence));
+        }
+        if self.waiting.len() >= COMMANDS_MAX {
+            return Some(Response::Busy(format!("the sequencer has {COMMANDS_MAX} orders waiting already")));
+        }
+        self.waiting.push_back((rpc, command, fence.zip(until)));
+        None
+    }
+
+    fn issue_ticket(&mut self, now: Time, fence: Fence) -> Response {
+        self.tickets.issue(now, fence.order, self.epoch, CutNumber(self.control.load(control::CLOSED)))
+    }
+
+    pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(RpcId) -> bool) {
+        self.waiting.retain(|&(rpc, ..)| {
+            let is_dropped = is_abandoned(rpc);
+            if is_dropped {
+                shared.respond(rpc, &Response::NotNow("the caller has gone".into()));
+            }
+            !is_dropped
+        });
+    }
+
+    /// Those who still wait.
+    pub fn into_callers(self) -> impl Iterator<Item = RpcId> {
+        self.waiting.into_iter().map(|(rpc, ..)| rpc)
+    }
+
+    pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
+        if label.purpose == purpose::ADDRESS_SPACE {
+            self.address_space.on_response(shared, label, words);
+        } else {
+            self.confirmation.on_response(label, words);
+        }
+    }
+
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        self.address_space.drive(shared, role, outbox);
+    }
+
+    /// Puts as many of the waiting commands in the cut as can go, and returns what their callers are owed.
+    pub fn carry_out_waiting(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        draft: &mut Draft,
+        sessions: &mut Sessions,
+    ) -> Vec<(RpcId, Owed)> {
+        self.forget_abandoned_drops();
+        let mut owed = Vec::new();
+        for _ in 0..self.waiting.len() {
+            let last_change = draft.cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
+            let is_full = matches!(last_change, Some(Event::Create(_) | Event::Restored(..)));
+            let Some((rpc, command, fence)) =
+                self.waiting.pop_front_if(|_| owed.len() < COMMANDS_PER_CUT && !is_full)
+            else {
+                break;
+            };
+            match self.carry_out_once(shared, role, draft, sessions, &command, fence) {
+                Ok(Some(debt)) => owed.push((rpc, debt)),
+                Ok(None) => self.waiting.push_back((rpc, command, fence)),
+                Err(response) => shared.respond(rpc, &response),
+            }
+        }
+        owed
+    }
+}

@@ -1,0 +1,223 @@
+//! The writers that have a session: who joins, whose batches go in a cut, and who is evicted.
+//!
+//! `ready_lines` reads what they have to say, `room` bounds the load of a cut, and `settling` keeps R13.
+
+mod evictions;
+mod ready_lines;
+mod room;
+mod settling;
+
+use super::draft::Draft;
+use crate::Time;
+use crate::model::activity::Eviction;
+use crate::model::ids::{Incarnation, WriterId};
+use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
+use crate::model::metadata::{Advance, Cut, Event};
+use crate::model::update::Outcome;
+use crate::node::applier::Applier;
+use crate::node::context::{Role, Shared};
+use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
+use crate::wire::inbox::Session;
+use evictions::Evictions;
+use farline_verbs::Region;
+use farline_verbs::rules::Rule;
+pub use ready_lines::Watched;
+use room::Room;
+use settling::Settling;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Debug)]
+pub struct Sessions {
+    control: Arc<Region>,
+    inboxes: Arc<Region>,
+    writers: BTreeMap<WriterId, Watched>,
+    room: Room,
+    settling: Settling,
+    evictions: Evictions,
+    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
+    standing: BTreeSet<Incarnation>,
+    /// A clock that runs only while cuts advance.
+    running: Duration,
+    last_closed_at: Time,
+    /// Whether some member's log is full, so that no further batch is taken.
+    is_throttled: bool,
+    first_of_epoch: Incarnation,
+}
+
+impl Sessions {
+    pub fn new(now: Time, role: &Role, applier: &Applier) -> Sessions {
+        Sessions {
+            control: Arc::clone(&applier.control),
+            inboxes: Arc::clone(&applier.inboxes),
+            writers: BTreeMap::new(),
+            room: Room::new(role.map.active().count()),
+            settling: Settling::default(),
+            evictions: Evictions::default(),
+            standing: BTreeSet::new(),
+            running: Duration::ZERO,
+            last_closed_at: now,
+            is_throttled: false,
+            first_of_epoch: applier.metadata.next_incarnation,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.writers.len()
+    }
+
+    /// How many writers they are told that there are.
+    pub fn sharers(&self) -> usize {
+        self.room.sharers(self.writers.len())
+    }
+
+    pub fn get_mut(&mut self, writer_id: WriterId) -> Option<&mut Watched> {
+        self.writers.get_mut(&writer_id)
+    }
+
+    pub fn standing(&self) -> &BTreeSet<Incarnation> {
+        &self.standing
+    }
+
+    pub fn running(&self) -> Duration {
+        self.running
+    }
+
+    pub fn last_closed_at(&self) -> Time {
+        self.last_closed_at
+    }
+
+    pub fn first_of_epoch(&self) -> Incarnation {
+        self.first_of_epoch
+    }
+
+    pub fn throttle(&mut self, is_full: bool) {
+        if is_full && !self.is_throttled {
+            tracing::warn!("updates wait, since a member's log is full");
+        }
+        self.is_throttled = is_full;
+    }
+
+    /// R13: until when the last closed cut will do for the latest state.
+    pub fn readable_until(&self, now: Time) -> Option<Time> {
+        self.settling.readable_until(now).filter(|_| Rule::R13.holds())
+    }
+
+    /// Whether the combiner has decided an update too long ago, and has yet to get it into this cut or an earlier one.
+    pub fn leaves_out_an_overdue_update(&self, now: Time, draft: &Draft) -> bool {
+        self.settling.is_overdue(now, draft.metadata.sessions[&COMBINER_ID].1.last_batch)
+    }
+
+    /// Whether a writer that had joined again `before` this one has yet to have an update decided.
+    pub fn any_waits_for_its_turn(&self, before: Incarnation) -> bool {
+        self.writers.values().any(|it| it.incarnation < before && it.waits_for_its_turn())
+    }
+
+    /// Begins a cut with the batches that are ready, and evicts the writers that keep others waiting.
+    pub fn take_batches(&mut self, shared: &mut Shared, draft: &mut Draft) {
+        let (closed_batch, last_batch) = draft.combiner.progress();
+        self.settling.begin_cut(closed_batch, last_batch);
+        if let Some((batch, decided)) = draft.combiner.take_ready_batches() {
+            draft.advance(Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
+            for (Session { writer_id, incarnation }, outcomes) in decided {
+                let committed = outcomes
+                    .iter()
+                    .filter(|request_outcome| request_outcome.outcome == Outcome::Committed)
+                    .count();
+                shared.totals.updates_combined += outcomes.len() as u64;
+                shared.totals.updates_committed += committed as u64;
+                shared.totals.updates_refused += (outcomes.len() - committed) as u64;
+                draft.record(Event::Decided(writer_id, incarnation, outcomes));
+            }
+        }
+        for writer_id in self.take_ready_lines(shared.now, &mut shared.totals, draft) {
+            let awaited = draft.combiner.holders_waited_for_since(Some(self.running));
+            let has_lock = awaited.contains(&self.writers[&writer_id].incarnation);
+            self.evict(
+                shared,
+                draft,
+                writer_id,
+                if has_lock { Eviction::SilentWithLock } else { Eviction::Silent },
+            );
+        }
+        for holder in draft.combiner.holders_waited_for_since(self.running.checked_sub(PATIENCE)) {
+            draft
+                .metadata
+                .writer_id_of(holder)
+                .into_iter()
+                .for_each(|writer_id| self.evict(shared, draft, writer_id, Eviction::SlowWithLock));
+        }
+    }
+
+    /// R13: notes what may yet appear, now that the cut has all its evictions.
+    pub fn end_draft(&mut self, now: Time, draft: &mut Draft) {
+        self.settling.writers = self.writers.values().map(Watched::counted_from).min();
+        // A writer whose line is too old has just been evicted, and its undecided updates dropped.
+        if draft.combiner.has_any_undecided() {
+            self.settling.note_all_writers(now);
+        }
+        if Rule::R13.holds() {
+            draft
+                .combiner
+                .limit_decisions(|writer| self.writers[&writer.writer_id].counted_from() + UNSEEN_MAX);
+        }
+    }
+
+    pub fn cut_closed(&mut self, now: Time, made: Time, cut: &Cut) {
+        self.room.note_cut(now - made);
+        self.running += (now - self.last_closed_at).min(CUT_TIME_MAX);
+        self.last_closed_at = now;
+        if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
+            self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
+        }
+    }
+
+    /// Gives a new incarnation a writer id, or says why not. It has `previous` for its last, which has been evicted.
+    pub fn join(
+        &mut self,
+        now: Time,
+        draft: &mut Draft,
+        previous: Option<Incarnation>,
+        forget: Option<Incarnation>,
+    ) -> Result<Session, String> {
+        let free = (0..WRITERS_MAX as u16).map(WriterId).find(|id| !draft.metadata.sessions.contains_key(id));
+        let writer_id = free.ok_or_else(|| format!("the cluster has {} writers already", WRITERS_MAX - 1))?;
+        let incarnation = draft.metadata.next_incarnation;
+        if incarnation.next().is_combiner() {
+            return Err(
+                "the cluster has used up its incarnations, so restore a checkpoint into a new one".into()
+            );
+        }
+        forget.into_iter().for_each(|known| draft.record(Event::Forget(known)));
+        draft.record(Event::Join(writer_id, incarnation));
+        self.writers.insert(writer_id, Watched::new(now, self.running, incarnation, previous));
+        Ok(Session { writer_id, incarnation })
+    }
+
+    pub fn evict(&mut self, shared: &mut Shared, draft: &mut Draft, writer_id: WriterId, reason: Eviction) {
+        if let Some(Watched { incarnation, .. }) = self.writers.remove(&writer_id) {
+            self.evictions.note(shared, incarnation, draft.cut.number, reason);
+            draft.combiner.abandon(incarnation);
+            draft.record(Event::Evict(writer_id));
+            if !Rule::R8.holds() {
+                self.standing.remove(&incarnation);
+            }
+        }
+    }
+
+    pub fn evict_all(&mut self, shared: &mut Shared, draft: &mut Draft, reason: Eviction) {
+        while let Some((&writer_id, _)) = self.writers.first_key_value() {
+            self.evict(shared, draft, writer_id, reason);
+        }
+    }
+
+    pub fn log_evictions_if_due(&mut self, now: Time) {
+        self.evictions.log_if_due(now);
+    }
+
+    /// Ends with the epoch.
+    pub fn end(mut self) {
+        self.evictions.log();
+    }
+}

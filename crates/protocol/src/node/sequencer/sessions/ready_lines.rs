@@ -1,0 +1,145 @@
+//! Reads the writers' ready lines: which batches are ready, and how long ago each writer is known to have run.
+
+use super::Sessions;
+use crate::Time;
+use crate::model::activity::{Statistics, Totals};
+use crate::model::ids::{BatchNumber, Incarnation, WriterId};
+use crate::model::limits::BATCHES_IN_FLIGHT;
+use crate::model::metadata::{Advance, Event};
+use crate::node::sequencer::draft::Draft;
+use crate::timing::{PATIENCE, READY_AGE_MAX};
+use crate::wire::heartbeat::Heartbeat;
+use crate::wire::inbox::{Posted, Session};
+use crate::wire::layout::control;
+use farline_verbs::rules::Rule;
+use std::time::Duration;
+
+/// What the sequencer has seen of one writer.
+#[derive(Debug)]
+pub struct Watched {
+    pub incarnation: Incarnation,
+    /// The incarnation before, until the writer shows that it has been told what became of that.
+    previous: Option<Incarnation>,
+    has_rejoined: bool,
+    heartbeat: u64,
+    /// When the heartbeat last changed, by `Sessions::running`.
+    heard: Duration,
+    /// Its first lines have no reading, but it could write none before this moment.
+    joined_at: Time,
+    /// Its lines were written after this moment, by the real clock.
+    alive_at: Time,
+    /// How long before that it may have first stopped with the updates that it has under way.
+    backdating: Duration,
+    /// Whether its last line has batches for which there was no room, or that had to wait for the combiner's.
+    is_put_off: bool,
+    pub outcomes_issued: u64,
+    statistics: Statistics,
+}
+
+impl Watched {
+    pub(super) fn new(
+        now: Time,
+        running: Duration,
+        incarnation: Incarnation,
+        previous: Option<Incarnation>,
+    ) -> Watched {
+        Watched {
+            incarnation,
+            previous,
+            has_rejoined: previous.is_some(),
+            heartbeat: 0,
+            heard: running,
+            joined_at: now,
+            alive_at: now,
+            backdating: Duration::ZERO,
+            is_put_off: false,
+            outcomes_issued: 0,
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// It is being told that it has joined.
+    pub fn welcome(&mut self, now: Time) {
+        (self.joined_at, self.alive_at) = (now, now);
+    }
+
+    pub(super) fn waits_for_its_turn(&self) -> bool {
+        self.has_rejoined && self.statistics.committed + self.statistics.refused + self.outcomes_issued == 0
+    }
+
+    /// The moment from which the 2 s of its updates count.
+    pub(super) fn counted_from(&self) -> Time {
+        self.alive_at.saturating_sub(self.backdating)
+    }
+
+    /// A line may land after a later one, which spoke for its updates too. Of two with one reading, the stricter stands.
+    fn hear(&mut self, now: Time, heartbeat: Heartbeat) {
+        let told = (heartbeat.reading.min(now).max(self.joined_at), heartbeat.backdating);
+        (self.alive_at, self.backdating) = told.max((self.alive_at, self.backdating));
+    }
+}
+
+impl Sessions {
+    /// Includes every batch that is ready, and returns the writers that have been silent for too long.
+    pub(super) fn take_ready_lines(
+        &mut self,
+        now: Time,
+        totals: &mut Totals,
+        draft: &mut Draft,
+    ) -> Vec<WriterId> {
+        let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
+        self.room.begin_cut(self.writers.len());
+        // R13: no lock keeps a change of a counter from overtaking the combiner's.
+        let would_overtake = self.leaves_out_an_overdue_update(now, draft) && Rule::R13.holds();
+        for (&writer_id, watched) in &mut self.writers {
+            let line @ [incarnation, ready, outcomes_taken, heartbeat, ..] =
+                self.control.read_line(control::ready(writer_id));
+            let told @ Heartbeat { ready_bytes, .. } = Heartbeat::from_line(line);
+            let is_own = incarnation == watched.incarnation.0;
+            if is_own {
+                watched.hear(now, told);
+            }
+            // Its writer may have stopped long ago. If not, the next line will say the same, with a newer reading.
+            let is_old = now > watched.counted_from() + READY_AGE_MAX;
+            let is_news = is_own && !is_old && heartbeat != watched.heartbeat;
+            if is_news {
+                (watched.heartbeat, watched.heard) = (heartbeat, self.running);
+            }
+            if self.running >= watched.heard + PATIENCE
+                || (is_old && draft.combiner.has_undecided(watched.incarnation))
+            {
+                silent.push(writer_id);
+                continue;
+            }
+            if !(is_news || (watched.is_put_off && !is_old)) {
+                continue;
+            }
+            // It knows its new incarnation only from the answer that brought the account of the last.
+            learnt.extend(watched.previous.take());
+            let (writer, session_outcome) = (
+                Session { writer_id, incarnation: watched.incarnation },
+                &draft.metadata.sessions[&writer_id].1,
+            );
+            watched.is_put_off = ready > session_outcome.last_batch.0
+                && (would_overtake || !self.room.take(writer_id, ready_bytes));
+            let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
+            let batch =
+                BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
+            if batch > session_outcome.last_batch {
+                self.settling.note(watched.counted_from());
+                let statistics = Statistics::from_line(line);
+                totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
+            }
+            if batch > session_outcome.last_batch || outcomes_taken > session_outcome.outcomes_taken {
+                advances.push(Advance { writer_id, batch, outcomes_taken });
+            }
+            let batches = (session_outcome.last_batch.0 + 1..=batch.0).map(BatchNumber);
+            for posted in batches.filter_map(|batch| Posted::find(&self.inboxes, writer, batch)) {
+                draft.combiner.take_forwarding(writer, posted.forwarding(&self.inboxes));
+            }
+        }
+        advances.into_iter().for_each(|advance| draft.advance(advance));
+        learnt.into_iter().for_each(|writer| draft.record(Event::Forget(writer)));
+        silent
+    }
+}
