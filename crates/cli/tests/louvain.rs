@@ -3,6 +3,8 @@
 #[path = "louvain/collisions.rs"]
 mod collisions;
 mod common;
+#[path = "louvain/connectedness.rs"]
+mod connectedness;
 #[path = "louvain/endings.rs"]
 mod endings;
 #[path = "louvain/misreadings.rs"]

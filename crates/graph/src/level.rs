@@ -73,6 +73,15 @@ impl Level {
         self.write(group, share, &share.vertices.clone().map(alone).collect::<Vec<_>>())
     }
 
+    /// Gives this worker's vertices these labels, and every community the total that follows from them.
+    pub fn relabel(&self, group: &mut Group, share: &Share, labels: &[u32]) -> Result<()> {
+        let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, coarse: 0, total: 0 }));
+        for (community, sum) in sum_degrees(group, share, labels.iter().copied())? {
+            entries[share.row(community)].total += sum as i64;
+        }
+        self.write(group, share, &entries)
+    }
+
     pub fn record(&self, id: u32) -> RecordId {
         self.table.record(id.into())
     }
@@ -118,11 +127,7 @@ impl Level {
     /// that have members.
     pub fn audit(&mut self, group: &mut Group, share: &Share) -> Result<Audited> {
         let entries = self.read(&mut group.client, share.vertices.clone())?;
-        let mut sums = vec![HashMap::<u32, u64>::default(); group.size];
-        for (vertex, entry) in share.vertices.clone().zip(&entries) {
-            *sums[share.owners.owner(entry.label)].entry(entry.label).or_default() += share.degree(vertex);
-        }
-        let sums = group.exchange(sums)?.into_iter().flatten();
+        let sums = sum_degrees(group, share, entries.iter().map(|entry| entry.label))?;
         let occupied = occupied_rows(share.vertices.clone(), &entries, sums)?;
 
         let counts = group.meet(occupied.len() as u64)?;
@@ -173,6 +178,19 @@ pub struct Audited {
     /// The rows of those that have members, and the first one's number on the next level.
     occupied: Vec<usize>,
     first_coarse: u32,
+}
+
+/// From the labels of this worker's vertices, what each worker's vertices add to the totals that this one owns.
+fn sum_degrees<Labels: Iterator<Item = u32>>(
+    group: &mut Group,
+    share: &Share,
+    labels: Labels,
+) -> Result<impl Iterator<Item = (u32, u64)> + use<Labels>> {
+    let mut sums = vec![HashMap::<u32, u64>::default(); group.size];
+    for (vertex, label) in share.vertices.clone().zip(labels) {
+        *sums[share.owners.owner(label)].entry(label).or_default() += share.degree(vertex);
+    }
+    Ok(group.exchange(sums)?.into_iter().flatten())
 }
 
 fn table_name(prefix: &str, depth: usize) -> String {

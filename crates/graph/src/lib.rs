@@ -10,6 +10,7 @@
 //! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
 //! | `moving` | sweeps of visits and moves |
+//! | `connecting`, `forest` | the last step, which leaves every community connected |
 //! | `block` | the pipelined reads and updates of those visits |
 //! | `level` | one level's table, and the check of its totals |
 //! | `share`, `dealing` | a worker's edges, and how they reach it |
@@ -17,8 +18,10 @@
 //! | `group` | barriers and messages through the store |
 
 mod block;
+mod connecting;
 mod dealing;
 mod edge_list;
+mod forest;
 mod group;
 mod heartbeat;
 mod input;

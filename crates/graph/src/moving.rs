@@ -128,7 +128,9 @@ impl<'a> Mover<'a> {
 
     fn visit(&mut self, level: &Level, block: &mut Block, visit: &Visit) -> VisitState {
         block.count(visit, self.share, &mut self.tally);
-        let Some((to, gain)) = self.choose(block, visit) else { return VisitState::Waiting };
+        let Some((to, gain)) = choose(self.share, &self.tally, block, visit) else {
+            return VisitState::Waiting;
+        };
         let (from, row) = (block.label(visit), self.share.row(visit.vertex));
         self.sweep.visits += 1;
         self.sweep.gain += gain;
@@ -156,44 +158,6 @@ impl<'a> Mover<'a> {
             }
         }
         VisitState::Over
-    }
-
-    /// The tallied community that adds most to the modularity, and how much; the vertex's own if
-    /// none is better. If that turns on totals that have not been read, it asks for them instead.
-    ///
-    /// A community's score is at most the weight to it, so the lighter ones seldom need a total.
-    fn choose(&self, block: &mut Block, visit: &Visit) -> Option<(u32, f64)> {
-        let degree = self.share.degree(visit.vertex);
-        let pull = degree as f64 / self.share.graph_degree as f64;
-        let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
-        let mut others = self.tally.sums();
-        let (own, own_weight) = others.next().expect("the vertex's own is counted first");
-        let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
-
-        let Some(own_total) = block.total(own) else {
-            others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
-            return None;
-        };
-        let staying = score(own_weight, own_total - degree as i64);
-        let (mut best, mut best_score, mut complete) = (own, staying, true);
-        for weights in [heaviest..heaviest + 1, 0..heaviest] {
-            for (community, weight) in others.clone() {
-                if weights.contains(&weight) && weight as f64 > best_score {
-                    match block.total(community).map(|total| score(weight, total)) {
-                        Some(score) if score > best_score => (best, best_score) = (community, score),
-                        Some(_) => {}
-                        None => complete = false,
-                    }
-                }
-            }
-            if !complete {
-                return None;
-            }
-            if best_score >= heaviest as f64 - 1.0 {
-                break;
-            }
-        }
-        Some((best, 2.0 * (best_score - staying) / self.share.graph_degree as f64))
     }
 
     fn wake(&mut self, vertex: u32, calls: u64) {
@@ -226,4 +190,42 @@ impl<'a> Mover<'a> {
         };
         Ok((all, self.share.vertices.clone().filter(is_woken).collect()))
     }
+}
+
+/// The tallied community that adds most to the modularity, and how much; the vertex's own if
+/// none is better. If that turns on totals that have not been read, it asks for them instead.
+///
+/// A community's score is at most the weight to it, so the lighter ones seldom need a total.
+pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) -> Option<(u32, f64)> {
+    let degree = share.degree(visit.vertex);
+    let pull = degree as f64 / share.graph_degree as f64;
+    let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
+    let mut others = tally.sums();
+    let (own, own_weight) = others.next().expect("the vertex's own is counted first");
+    let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
+
+    let Some(own_total) = block.total(own) else {
+        others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
+        return None;
+    };
+    let staying = score(own_weight, own_total - degree as i64);
+    let (mut best, mut best_score, mut complete) = (own, staying, true);
+    for weights in [heaviest..heaviest + 1, 0..heaviest] {
+        for (community, weight) in others.clone() {
+            if weights.contains(&weight) && weight as f64 > best_score {
+                match block.total(community).map(|total| score(weight, total)) {
+                    Some(score) if score > best_score => (best, best_score) = (community, score),
+                    Some(_) => {}
+                    None => complete = false,
+                }
+            }
+        }
+        if !complete {
+            return None;
+        }
+        if best_score >= heaviest as f64 - 1.0 {
+            break;
+        }
+    }
+    Some((best, 2.0 * (best_score - staying) / share.graph_degree as f64))
 }

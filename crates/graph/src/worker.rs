@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Summary;
 use crate::block::{self, Block, Visit, VisitState};
+use crate::connecting;
 use crate::group::Group;
 use crate::level::{Audited, Level};
 use crate::moving::{self, Start};
@@ -77,34 +78,30 @@ fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
         Edges::Listed(edges) => edges,
         Edges::Planted(planted) => planted.edges(group.rank, group.size)?.collect(),
     };
+    let vertices = order.vertices;
     let edge_count = group.meet(edges.len() as u64)?.iter().sum();
     parent.send(&Report::Started)?;
-    let summary = Summary { vertices: order.vertices.into(), edges: edge_count, ..Summary::default() };
+    let summary = Summary { vertices: vertices.into(), edges: edge_count, ..Summary::default() };
     let mut worker =
         Worker { in_turn: false, group, parent, prefix: order.prefix, started: Instant::now(), summary };
 
     let workers = worker.group.size;
-    let share = Share::deal(&mut worker.group, order.vertices, edges, workers)?;
+    let share = Share::deal(&mut worker.group, vertices, edges, workers)?;
     if share.graph_degree == 0 {
         bail!("the graph has no edge of any weight");
     }
     let (mut level, audited) = worker.solve(&share, 0)?;
-
-    let Worker { mut group, mut summary, started, .. } = worker;
-    let (seconds, reads) = (started.elapsed().as_secs_f64(), summary.reads + level.reads);
-    let modularity = modularity_share(&mut group, &mut level, &share, &audited)?;
-    let shares = group.gather((modularity, seconds, reads))?;
-    summary.modularity = shares.iter().map(|share| share.0).sum();
-    summary.seconds = shares.iter().map(|share| share.1).fold(0.0, f64::max);
-    summary.reads = shares.iter().map(|share| share.2).sum();
-    summary.communities = audited.communities.into();
+    let found = audited.communities;
+    connecting::split(&mut worker.group, &mut level, &share, &audited)?;
+    drop(audited);
+    worker.finish(&mut level, &share, found)?;
     // Moves on the way down can collide too, and nothing else checks those.
-    let alone = share.modularity_alone(&mut group)?;
-    if summary.modularity < alone - ROUNDING {
-        level.separate(&mut group, &share)?;
-        (summary.modularity, summary.communities) = (alone, summary.vertices);
+    if worker.summary.modularity < share.modularity_alone(&mut worker.group)? - ROUNDING {
+        level.separate(&mut worker.group, &share)?;
+        worker.finish(&mut level, &share, vertices)?;
     }
-    Ok(summary)
+    let Worker { mut group, summary, .. } = worker;
+    Ok(Summary { reads: group.meet(summary.reads)?.iter().sum(), ..summary })
 }
 
 struct Worker<'a> {
@@ -159,6 +156,27 @@ impl Worker<'_> {
         let (audited, _) =
             self.settle(&mut level, share, Start::Inherited, &format!("level {depth} again"))?;
         Ok((level, audited))
+    }
+
+    /// Settles the vertices that are alone among connected communities, and sums up the result. There were `found`
+    /// communities before they were made connected.
+    fn finish(&mut self, level: &mut Level, share: &Share, found: u32) -> Result<()> {
+        let moves = connecting::settle_loners(&mut self.group, level, share)?;
+        let audited = level.audit(&mut self.group, share)?;
+        let seconds = self.started.elapsed().as_secs_f64();
+        self.parent.send(&Report::Milestone(format!(
+            "       to {seconds:6.2} s  connecting: {found} communities became {}, {moves} moves",
+            audited.communities
+        )))?;
+        self.summary.moves += moves;
+        self.summary.reads += std::mem::take(&mut level.reads);
+        let modularity = modularity_share(&mut self.group, level, share, &audited)?;
+        level.reads = 0;
+        let shares = self.group.gather((modularity, seconds))?;
+        self.summary.modularity = shares.iter().map(|share| share.0).sum();
+        self.summary.seconds = shares.iter().map(|share| share.1).fold(0.0, f64::max);
+        self.summary.communities = audited.communities.into();
+        Ok(())
     }
 
     /// Sweeps a level and checks its totals. Also returns what that added to the modularity.

@@ -1,0 +1,187 @@
+//! The last step of a run, after which every community is connected by edges of some weight.
+//!
+//! A vertex that moves may have been all that held its community together. So each community is split into its
+//! connected *pieces*, and then a vertex that is alone joins a neighbour if that gains. Neither can lower the modularity.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use farline::{Client, Completion, Outcome};
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::block::{self, VisitState};
+use crate::forest::{self, Forest};
+use crate::group::Group;
+use crate::level::{Audited, Level};
+use crate::moving;
+use crate::numbering::Tally;
+use crate::share::Share;
+
+/// This many links of each vertex join up nearly all of a community. Only the time depends on it.
+const SAMPLED_LINKS: usize = 3;
+const MOVES_IN_FLIGHT_MAX: usize = 4096;
+
+/// Makes a community of each piece of a community.
+pub fn split(group: &mut Group, level: &mut Level, share: &Share, audited: &Audited) -> Result<()> {
+    let mut forest = Forest::new(share);
+    let sample = |vertex| {
+        let links = share.links(vertex);
+        (vertex, links.start..links.end.min(links.start + SAMPLED_LINKS))
+    };
+    let pairs = inner_edges(&mut group.client, level, share, share.vertices.clone().map(sample))?;
+    forest.join(group, pairs)?;
+
+    // An edge with both ends in its community's core unites nothing new, and any other is followed from outside.
+    let labels = audited.entries.iter().map(|entry| entry.label);
+    let places = labels.zip(forest.roots().iter().copied());
+    let cores = choose_cores(group, share, places.clone())?;
+    let outside = share.vertices.clone().zip(places).filter(|(_, (label, root))| cores[label] != *root);
+    let rows = outside.map(|(vertex, _)| (vertex, share.links(vertex)));
+    let pairs = inner_edges(&mut group.client, level, share, rows)?;
+    forest.join(group, pairs)?;
+    level.relabel(group, share, forest.roots())
+}
+
+/// Those of the links that have some weight and stay in their community.
+fn inner_edges(
+    client: &mut Client,
+    level: &mut Level,
+    share: &Share,
+    rows: impl Iterator<Item = (u32, Range<usize>)>,
+) -> Result<Vec<(u32, u32)>> {
+    let mut pairs = Vec::new();
+    block::visit(client, level, share, rows, usize::MAX, |_, block, visit| {
+        let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
+        for (label, (link, &neighbour)) in block.labels_around(visit).zip(links) {
+            if label == block.label(visit) && share.weight(link) > 0 {
+                pairs.push((visit.vertex, neighbour));
+            }
+        }
+        VisitState::Over
+    })?;
+    Ok(pairs)
+}
+
+/// From the label and root of each of this worker's vertices, the root of each label's *core*: a large set within the
+/// community, the same for all workers.
+fn choose_cores(
+    group: &mut Group,
+    share: &Share,
+    places: impl Iterator<Item = (u32, u32)>,
+) -> Result<HashMap<u32, u32>> {
+    fn largest(sizes: impl Iterator<Item = (u32, (u32, u32))>) -> HashMap<u32, (u32, u32)> {
+        let mut largest = HashMap::default();
+        for (label, set) in sizes {
+            let best = largest.entry(label).or_insert(set);
+            *best = set.max(*best);
+        }
+        largest
+    }
+    let mut sizes = HashMap::<(u32, u32), u32>::default();
+    places.for_each(|place| *sizes.entry(place).or_default() += 1);
+    let own = largest(sizes.into_iter().map(|((label, root), size)| (label, (size, root))));
+    forest::ask(group, share.owners, own, |offers| {
+        let chosen = largest(offers.iter().flatten().copied());
+        move |label| chosen[&label].1
+    })
+}
+
+/// A vertex that is alone, and would gain by joining a community.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Wish {
+    vertex: u32,
+    degree: u64,
+    to: u32,
+    /// Of the vertex's links into that community.
+    weight: u64,
+    /// The community's, before any wish of this round is granted.
+    total: u64,
+}
+
+impl Wish {
+    fn gains(&self, total: u64, share: &Share) -> bool {
+        u128::from(self.weight) * u128::from(share.graph_degree) > u128::from(self.degree) * u128::from(total)
+    }
+}
+
+/// Moves each vertex that is alone to the community that suits it best, and returns how many all workers moved.
+/// Every community must be connected, and labelled with one of its members.
+///
+/// A community's owner admits the vertices in turn, while they still gain, and none if the sole member asks to leave.
+/// So communities stay connected.
+pub fn settle_loners(group: &mut Group, level: &mut Level, share: &Share) -> Result<u64> {
+    let entries = level.read(&mut group.client, share.vertices.clone())?;
+    let own =
+        share.vertices.clone().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
+    let mut loners: Vec<u32> = own.map(|(vertex, _)| vertex).collect();
+    let (mut moves, mut is_first_round) = (0, true);
+    loop {
+        let mut wishes = wishes(&mut group.client, level, share, &loners)?;
+        loners = wishes.iter().map(|wish| wish.vertex).collect();
+        // Two that wish to join each other are both refused, until one of them keeps still.
+        wishes.retain(|_| is_first_round || fastrand::bool());
+        is_first_round = false;
+        let mut messages = vec![(loners.len(), Vec::new()); group.size];
+        wishes.iter().for_each(|&wish| messages[share.owners.owner(wish.to)].1.push(wish));
+        let received = group.exchange(messages)?;
+        if received.iter().all(|&(wish_count, _)| wish_count == 0) {
+            return Ok(moves);
+        }
+
+        let leaving = HashSet::from_iter(wishes.iter().map(|wish| wish.vertex));
+        let mut totals = HashMap::default();
+        let mut granted: Vec<Wish> = received.into_iter().flat_map(|(_, wishes)| wishes).collect();
+        granted.retain(|wish| {
+            let total = totals.entry(wish.to).or_insert(wish.total);
+            let is_granted = !leaving.contains(&wish.to) && wish.gains(*total, share);
+            *total += if is_granted { wish.degree } else { 0 };
+            is_granted
+        });
+        granted
+            .chunks(MOVES_IN_FLIGHT_MAX)
+            .try_for_each(|wishes| commit(&mut group.client, level, wishes))?;
+        moves += group.meet(granted.len() as u64)?.iter().sum::<u64>();
+    }
+}
+
+/// `total` is that of the community with the vertex's own number.
+fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
+    total > 0 && total as u64 == share.degree(vertex)
+}
+
+/// The wishes of those of `vertices` that are still alone.
+fn wishes(client: &mut Client, level: &mut Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
+    let (mut wishes, mut tally) = (Vec::new(), Tally::default());
+    let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
+    block::visit(client, level, share, rows, usize::MAX, |_, block, visit| {
+        let vertex = visit.vertex;
+        if !block.total(vertex).is_some_and(|total| is_alone(share, vertex, total)) {
+            return VisitState::Over;
+        }
+        block.count(visit, share, &mut tally);
+        let Some((to, _)) = moving::choose(share, &tally, block, visit) else { return VisitState::Waiting };
+        let weight = tally.sums().find(|&(community, _)| community == to).map_or(0, |(_, weight)| weight);
+        let total = block.total(to).expect("the choice turned on it") as u64;
+        let wish = Wish { vertex, degree: share.degree(vertex), to, weight, total };
+        wishes.extend((to != vertex && wish.gains(total, share)).then_some(wish));
+        VisitState::Over
+    })?;
+    Ok(wishes)
+}
+
+fn commit(client: &mut Client, level: &Level, wishes: &[Wish]) -> Result<()> {
+    for wish in wishes {
+        client.submit_update(0, level.movement(wish.vertex, wish.degree, wish.vertex, wish.to))?;
+    }
+    let mut open = wishes.len();
+    while open > 0 {
+        client.poll(Duration::from_millis(100));
+        while let Some(Completion::Update { result, .. }) = client.next_completion() {
+            ensure!(result? == Outcome::Committed, "violation: a vertex that was alone had another label");
+            open -= 1;
+        }
+    }
+    Ok(())
+}

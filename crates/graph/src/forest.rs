@@ -1,0 +1,139 @@
+//! Disjoint sets of a level's vertices, spread over its owners. Each keeps the parents of its own vertices alone.
+//!
+//! A parent always has a lower [`rank`] than its child, so there are no cycles, in whatever order pairs are joined.
+
+use anyhow::Result;
+use foldhash::HashMap;
+
+use crate::group::Group;
+use crate::numbering::Numbering;
+use crate::share::{Owners, Share};
+
+/// Pairs sink towards the lowest ranks. If those were the lowest numbers, one worker would get most of them.
+fn rank(vertex: u32) -> u32 {
+    vertex.wrapping_mul(0x9E37_79B1)
+}
+
+fn higher_first(one: u32, other: u32) -> (u32, u32) {
+    if rank(one) > rank(other) { (one, other) } else { (other, one) }
+}
+
+/// One worker's side of the sets. All workers must make the same calls in the same order.
+pub struct Forest<'a> {
+    share: &'a Share,
+    /// By row. Between calls each is a root.
+    parents: Vec<u32>,
+}
+
+impl<'a> Forest<'a> {
+    /// Each vertex is a set of its own.
+    pub fn new(share: &'a Share) -> Self {
+        Self { share, parents: share.vertices.clone().collect() }
+    }
+
+    /// By row, the member that stands for the vertex's set.
+    pub fn roots(&self) -> &[u32] {
+        &self.parents
+    }
+
+    /// Unites the sets of each pair. A worker may bring any pairs of the level.
+    pub fn join(&mut self, group: &mut Group, mut pairs: Vec<(u32, u32)>) -> Result<()> {
+        loop {
+            let mut messages = vec![(!pairs.is_empty(), Vec::new()); group.size];
+            for (child, parent) in stars(&std::mem::take(&mut pairs)) {
+                messages[self.share.owners.owner(child)].1.push((child, parent));
+            }
+            let received = group.exchange(messages)?;
+            if received.iter().all(|(had_pairs, _)| !had_pairs) {
+                return self.flatten(group);
+            }
+            // Of two parents a vertex keeps the lower, and those two are then a pair, of lower rank than this one.
+            for (child, offered) in received.into_iter().flat_map(|(_, pairs)| pairs) {
+                let parent = &mut self.parents[self.share.row(child)];
+                let (higher, lower) = higher_first(*parent, offered);
+                *parent = lower;
+                if higher != child && higher != lower {
+                    pairs.push((higher, lower));
+                }
+            }
+        }
+    }
+
+    /// Makes every parent a root. Each round halves the depth of the trees.
+    fn flatten(&mut self, group: &mut Group) -> Result<()> {
+        let share = self.share;
+        let mut open: Vec<usize> = (0..self.parents.len()).collect();
+        while group.meet(open.len() as u64)?.iter().any(|&count| count > 0) {
+            let asked: HashMap<u32, ()> = open.iter().map(|&row| (self.parents[row], ())).collect();
+            let above = ask(group, share.owners, asked, |_| |vertex| self.parents[share.row(vertex)])?;
+            open.retain(|&row| {
+                let grandparent = above[&self.parents[row]];
+                std::mem::replace(&mut self.parents[row], grandparent) != grandparent
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Sends each key, with a note, to the key's owner, and returns the owners' answers by key.
+/// An owner sees every note that it was sent before it answers.
+pub fn ask<Note, Answer>(
+    group: &mut Group,
+    owners: Owners,
+    notes: HashMap<u32, Note>,
+    consider: impl FnOnce(&[Vec<(u32, Note)>]) -> Answer,
+) -> Result<HashMap<u32, u32>>
+where
+    Note: Clone + serde::Serialize + serde::de::DeserializeOwned,
+    Answer: Fn(u32) -> u32,
+{
+    let mut questions = vec![Vec::new(); group.size];
+    notes.into_iter().for_each(|(key, note)| questions[owners.owner(key)].push((key, note)));
+    let keys: Vec<u32> = questions.iter().flatten().map(|(key, _)| *key).collect();
+    let received = group.exchange(questions)?;
+    let answer = consider(&received);
+    let answers =
+        received.iter().map(|questions| Vec::from_iter(questions.iter().map(|(key, _)| answer(*key))));
+    Ok(keys.into_iter().zip(group.exchange(answers.collect())?.into_iter().flatten()).collect())
+}
+
+/// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.
+fn stars(pairs: &[(u32, u32)]) -> Vec<(u32, u32)> {
+    fn find(parents: &mut [u32], mut place: u32) -> u32 {
+        while parents[place as usize] != place {
+            parents[place as usize] = parents[parents[place as usize] as usize];
+            place = parents[place as usize];
+        }
+        place
+    }
+    let mut places = Numbering::default();
+    places.reset(2 * pairs.len());
+    let pairs =
+        Vec::from_iter(pairs.iter().map(|&(one, other)| [one, other].map(|it| places.number(it) as u32)));
+    let vertices = places.keys();
+    let mut parents: Vec<u32> = (0..vertices.len() as u32).collect();
+    for pair in pairs {
+        let [one, other] = pair.map(|place| find(&mut parents, place));
+        let is_higher = rank(vertices[one as usize]) > rank(vertices[other as usize]);
+        let (child, parent) = if is_higher { (one, other) } else { (other, one) };
+        parents[child as usize] = parent;
+    }
+    let with_root = |(&vertex, place)| (vertex, vertices[find(&mut parents, place) as usize]);
+    vertices.iter().zip(0..).map(with_root).filter(|(vertex, root)| vertex != root).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stars_join_each_member_to_the_lowest_of_its_set() {
+        let mut found = stars(&[(1, 2), (7, 8), (3, 2), (1, 3), (3, 4), (9, 9)]);
+        found.sort();
+        let star = |set: &[u32]| {
+            let lowest = set.iter().copied().min_by_key(|&vertex| rank(vertex)).unwrap();
+            Vec::from_iter(set.iter().filter(|&&vertex| vertex != lowest).map(|&vertex| (vertex, lowest)))
+        };
+        assert_eq!(found, [star(&[1, 2, 3, 4]), star(&[7, 8])].concat());
+    }
+}
