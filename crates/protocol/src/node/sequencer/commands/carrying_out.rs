@@ -1,6 +1,5 @@
 //! Turns a command into the events of a cut, or says why it must wait or can never be carried out.
 
-use super::drops::Dropping;
 use super::{Commands, Owed, is_in_use, restore, tables};
 use crate::Time;
 use crate::model::activity::Eviction;
@@ -101,7 +100,7 @@ impl Commands {
                 }
             }
             Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {
-                if !self.drop_tables(shared, draft, sessions, vec![table]) {
+                if !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, vec![table]) {
                     return Ok(None);
                 }
             }
@@ -120,7 +119,7 @@ impl Commands {
                     });
                     let old = draft.metadata.tables.keys().copied().collect();
                     if !self.has_addresses_for(shared, role, draft.metadata, created.sum())?
-                        || !self.drop_tables(shared, draft, sessions, old)
+                        || !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old)
                     {
                         return Ok(None);
                     }
@@ -163,7 +162,7 @@ impl Commands {
         }
         // Its account is not final while the combiner has decisions on their way to a cut. And a
         // writer that joins before a table goes would only be evicted again.
-        if draft.combiner.owes(|writer| Some(writer) == previous) || self.dropping == Dropping::Clearing {
+        if draft.combiner.owes(|writer| Some(writer) == previous) || self.drops.is_clearing() {
             return Ok(None);
         }
         let session = sessions.join(shared.now, draft, previous, forget).map_err(Response::NotNow)?;

@@ -4,7 +4,7 @@
 //! older than its question. No table changes while a cut is open, so it is enough that the epoch still stands, and the
 //! witnesses show that as they do for a read (C3).
 
-use super::{Commands, is_in_use};
+use super::queue::Queue;
 use crate::Time;
 use crate::model::metadata::{Cut, Event, Metadata};
 use crate::node::context::{Role, RpcId, Shared, purpose};
@@ -14,6 +14,13 @@ use crate::wire::message::{ClientMetadata, Command, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use std::collections::BTreeSet;
+
+/// Whether a description need not wait for this first cut, which was `made` then.
+pub fn may_overtake(now: Time, cut: &Cut, made: Time) -> bool {
+    let concerns_only_writers =
+        |event: &Event| matches!(event, Event::Join(..) | Event::Forget(_) | Event::Pin(_));
+    now >= made + DELAY_LIMIT && cut.events.iter().all(concerns_only_writers)
+}
 
 /// One round of READs, which the witnesses admit only while they serve in this epoch.
 #[derive(Debug, Default)]
@@ -34,31 +41,23 @@ impl Confirmation {
             }
         }
     }
-}
 
-impl Commands {
-    /// The epoch's first `cut` was `made` then, and is being applied. `metadata` is that after it.
-    pub fn describe_meanwhile(
+    /// Answers those of the `waiting` questions that came before the last round, and begins the next.
+    pub fn describe(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         outbox: &mut Outbox,
         metadata: &Metadata,
-        cut: &Cut,
-        made: Time,
+        waiting: &mut Queue,
     ) {
-        let concerns_only_writers =
-            |event: &Event| matches!(event, Event::Join(..) | Event::Forget(_) | Event::Pin(_));
-        let may_describe = shared.now >= made + DELAY_LIMIT
-            && cut.events.iter().all(concerns_only_writers)
-            && is_in_use(shared, metadata, role.map.cluster);
-        let Confirmation { serial, unanswered, questions, next_round } = &mut self.confirmation;
-        if !may_describe || *unanswered > 0 {
+        let Confirmation { serial, unanswered, questions, next_round } = self;
+        if *unanswered > 0 {
             return;
         }
         if !questions.is_empty() {
             let response = Response::Described(ClientMetadata::new(&role.map, metadata));
-            self.waiting.retain(|&(rpc, ..)| {
+            waiting.retain(|&(rpc, ..)| {
                 let is_answered = questions.contains(&rpc);
                 if is_answered {
                     shared.respond(rpc, &response);
@@ -67,13 +66,12 @@ impl Commands {
             });
             questions.clear();
         }
-        if self.waiting.is_empty() || !shared.is_due(*next_round) {
+        if waiting.is_empty() || !shared.is_due(*next_round) {
             return;
         }
         *next_round = shared.now + RETRY_INTERVAL;
-        questions.extend(
-            self.waiting.iter().filter(|(_, command, _)| *command == Command::Describe).map(|it| it.0),
-        );
+        questions
+            .extend(waiting.iter().filter(|(_, command, _)| *command == Command::Describe).map(|it| it.0));
         *serial = shared.serials.take(purpose::CONFIRMATION);
         for &witness in role.map.witnesses().iter().filter(|&&it| it != role.me && !questions.is_empty()) {
             let tag = tags::tag(purpose::CONFIRMATION, *serial, 0);

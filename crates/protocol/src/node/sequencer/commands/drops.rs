@@ -1,7 +1,7 @@
 //! Dropping tables. That evicts every writer, so drops and writers take turns: otherwise a client that keeps dropping
 //! tables would keep any update from happening that takes longer than the gap between two drops.
 
-use super::Commands;
+use super::queue::Queue;
 use crate::Time;
 use crate::model::activity::Eviction;
 use crate::model::ids::{Incarnation, TableId};
@@ -18,7 +18,7 @@ fn drops(command: &Command) -> bool {
 
 /// How far the waiting drops have come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Dropping {
+enum Dropping {
     #[default]
     Nothing,
     /// The writers that had joined again `before` this one may each have an update decided first, `until` then.
@@ -27,13 +27,25 @@ pub enum Dropping {
     Clearing,
 }
 
-impl Commands {
+#[derive(Debug, Default)]
+pub struct Drops {
+    dropping: Dropping,
+    has_dropped: bool,
+}
+
+impl Drops {
+    /// Whether nobody may join.
+    pub fn is_clearing(&self) -> bool {
+        self.dropping == Dropping::Clearing
+    }
+
     /// Drops all of `tables`, or else none yet, and returns which.
-    pub(super) fn drop_tables(
+    pub fn drop_tables(
         &mut self,
         shared: &mut Shared,
         draft: &mut Draft,
         sessions: &mut Sessions,
+        waiting: &mut Queue,
         tables: Vec<TableId>,
     ) -> bool {
         // An epoch's first drop does not yield, or it would begin to wait anew for as long as maps kept coming.
@@ -58,14 +70,14 @@ impl Commands {
             draft.record(Event::Drop(table));
         }
         // The other drops share this eviction.
-        self.waiting.make_contiguous().sort_by_key(|(_, command, _)| !drops(command));
+        waiting.make_contiguous().sort_by_key(|(_, command, _)| !drops(command));
         (self.dropping, self.has_dropped) = (Dropping::Nothing, true);
         true
     }
 
     /// A drop may also leave the queue because its caller has gone.
-    pub(super) fn forget_abandoned_drops(&mut self) {
-        if self.dropping != Dropping::Nothing && !self.waiting.iter().any(|(_, command, _)| drops(command)) {
+    pub fn forget_abandoned(&mut self, waiting: &Queue) {
+        if self.dropping != Dropping::Nothing && !waiting.iter().any(|(_, command, _)| drops(command)) {
             self.dropping = Dropping::Nothing;
         }
     }

@@ -7,6 +7,7 @@ mod address_space;
 mod carrying_out;
 mod descriptions;
 mod drops;
+mod queue;
 mod restore;
 mod tables;
 mod tickets;
@@ -18,7 +19,7 @@ use super::sessions::Sessions;
 use crate::Time;
 use crate::model::ids::{CutNumber, Epoch, Incarnation};
 use crate::model::limits::WRITERS_MAX;
-use crate::model::metadata::{Event, Metadata, Pin};
+use crate::model::metadata::{Cut, Event, Metadata, Pin};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::wire::inbox::Session;
@@ -28,9 +29,9 @@ use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::Label;
 use address_space::AddressSpace;
 use descriptions::Confirmation;
-use drops::Dropping;
+use drops::Drops;
 use farline_verbs::{Outbox, Region};
-use std::collections::VecDeque;
+use queue::Queue;
 use std::sync::Arc;
 use tickets::Tickets;
 
@@ -70,9 +71,6 @@ impl Owed {
     }
 }
 
-/// A command that waits for a cut. An order also has its fence, and the moment at which its ticket runs out.
-type Waiting = (RpcId, Command, Option<(Fence, Time)>);
-
 /// Whether the configuration store is known to record that `cluster` is in use. Any table shows that it does.
 pub fn is_in_use(shared: &Shared, metadata: &Metadata, cluster: u64) -> bool {
     shared.cluster_in_use == Some(cluster) || metadata.table_changes > 0
@@ -82,12 +80,11 @@ pub fn is_in_use(shared: &Shared, metadata: &Metadata, cluster: u64) -> bool {
 pub struct Commands {
     epoch: Epoch,
     control: Arc<Region>,
-    waiting: VecDeque<Waiting>,
+    waiting: Queue,
     tickets: Tickets,
     address_space: AddressSpace,
     confirmation: Confirmation,
-    dropping: Dropping,
-    has_dropped: bool,
+    drops: Drops,
 }
 
 impl Commands {
@@ -95,12 +92,11 @@ impl Commands {
         Commands {
             epoch: role.map.epoch,
             control: Arc::clone(&applier.control),
-            waiting: VecDeque::new(),
+            waiting: Queue::new(),
             tickets: Tickets::default(),
             address_space: AddressSpace::default(),
             confirmation: Confirmation::default(),
-            dropping: Dropping::Nothing,
-            has_dropped: false,
+            drops: Drops::default(),
         }
     }
 
@@ -154,6 +150,22 @@ impl Commands {
         self.address_space.drive(shared, role, outbox);
     }
 
+    /// The epoch's first `cut` was `made` then, and is being applied. `metadata` is that after it.
+    pub fn describe_meanwhile(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        outbox: &mut Outbox,
+        metadata: &Metadata,
+        cut: &Cut,
+        made: Time,
+    ) {
+        if descriptions::may_overtake(shared.now, cut, made) && is_in_use(shared, metadata, role.map.cluster)
+        {
+            self.confirmation.describe(shared, role, outbox, metadata, &mut self.waiting);
+        }
+    }
+
     /// Puts as many of the waiting commands in the cut as can go, and returns what their callers are owed.
     pub fn carry_out_waiting(
         &mut self,
@@ -162,7 +174,7 @@ impl Commands {
         draft: &mut Draft,
         sessions: &mut Sessions,
     ) -> Vec<(RpcId, Owed)> {
-        self.forget_abandoned_drops();
+        self.drops.forget_abandoned(&self.waiting);
         let mut owed = Vec::new();
         for _ in 0..self.waiting.len() {
             let last_change = draft.cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));

@@ -6,6 +6,7 @@ mod evictions;
 mod ready_lines;
 mod room;
 mod settling;
+mod watched;
 
 use super::draft::Draft;
 use crate::Time;
@@ -21,12 +22,12 @@ use crate::wire::inbox::Session;
 use evictions::Evictions;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
-pub use ready_lines::Watched;
 use room::Room;
 use settling::Settling;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+use watched::Watched;
 
 #[derive(Debug)]
 pub struct Sessions {

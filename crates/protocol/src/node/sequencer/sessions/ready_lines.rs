@@ -3,7 +3,7 @@
 use super::Sessions;
 use crate::Time;
 use crate::model::activity::{Statistics, Totals};
-use crate::model::ids::{BatchNumber, Incarnation, WriterId};
+use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event};
 use crate::node::sequencer::draft::Draft;
@@ -12,72 +12,6 @@ use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
 use farline_verbs::rules::Rule;
-use std::time::Duration;
-
-/// What the sequencer has seen of one writer.
-#[derive(Debug)]
-pub struct Watched {
-    pub incarnation: Incarnation,
-    /// The incarnation before, until the writer shows that it has been told what became of that.
-    previous: Option<Incarnation>,
-    has_rejoined: bool,
-    heartbeat: u64,
-    /// When the heartbeat last changed, by `Sessions::running`.
-    heard: Duration,
-    /// Its first lines have no reading, but it could write none before this moment.
-    joined_at: Time,
-    /// Its lines were written after this moment, by the real clock.
-    alive_at: Time,
-    /// How long before that it may have first stopped with the updates that it has under way.
-    backdating: Duration,
-    /// Whether its last line has batches for which there was no room, or that had to wait for the combiner's.
-    is_put_off: bool,
-    pub outcomes_issued: u64,
-    statistics: Statistics,
-}
-
-impl Watched {
-    pub(super) fn new(
-        now: Time,
-        running: Duration,
-        incarnation: Incarnation,
-        previous: Option<Incarnation>,
-    ) -> Watched {
-        Watched {
-            incarnation,
-            previous,
-            has_rejoined: previous.is_some(),
-            heartbeat: 0,
-            heard: running,
-            joined_at: now,
-            alive_at: now,
-            backdating: Duration::ZERO,
-            is_put_off: false,
-            outcomes_issued: 0,
-            statistics: Statistics::default(),
-        }
-    }
-
-    /// It is being told that it has joined.
-    pub fn welcome(&mut self, now: Time) {
-        (self.joined_at, self.alive_at) = (now, now);
-    }
-
-    pub(super) fn waits_for_its_turn(&self) -> bool {
-        self.has_rejoined && self.statistics.committed + self.statistics.refused + self.outcomes_issued == 0
-    }
-
-    /// The moment from which the 2 s of its updates count.
-    pub(super) fn counted_from(&self) -> Time {
-        self.alive_at.saturating_sub(self.backdating)
-    }
-
-    /// A line may land after a later one, which spoke for its updates too. Of two with one reading, the stricter stands.
-    fn hear(&mut self, now: Time, heartbeat: Heartbeat) {
-        let told = (heartbeat.reading.min(now).max(self.joined_at), heartbeat.backdating);
-        (self.alive_at, self.backdating) = told.max((self.alive_at, self.backdating));
-    }
-}
 
 impl Sessions {
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.

@@ -2,25 +2,11 @@
 //!
 //! It stores the cut first, and then all three have (C2). So a witness that is far away costs each cut one trip, and not two.
 
-use super::{Phase, Spreading};
-use crate::Time;
-use crate::model::ids::MemberIndex;
+use super::{HeadStart, Phase, Spreading};
 use crate::node::context::{Role, Shared, purpose};
 use crate::wire::message::{self, CutMessage, Request};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
-use std::time::Duration;
-
-/// The request to apply a cut that has gone to the last witness ahead of the others.
-#[derive(Clone, Copy, Debug)]
-pub struct HeadStart {
-    member: MemberIndex,
-    /// The serial of all the requests to apply this cut.
-    serial: u32,
-    asked_at: Time,
-    /// Whether it was done, and how long that took.
-    response: Option<(bool, Duration)>,
-}
 
 impl Spreading {
     /// Where cuts are quick, the last witness has answered by the time that this would reach it.

@@ -17,8 +17,8 @@ use crate::wire::message::{self, CutMessage, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
-use head_start::HeadStart;
 use smallvec::SmallVec;
+use std::time::Duration;
 
 /// What the members are being asked to do with a cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +42,17 @@ pub struct Spreading {
     /// The witnesses that have yet to say that they have stored it.
     storing: SmallVec<[MemberIndex; COPIES]>,
     head_start: Option<HeadStart>,
+}
+
+/// The request to apply a cut that has gone to the last witness ahead of the others.
+#[derive(Clone, Copy, Debug)]
+struct HeadStart {
+    member: MemberIndex,
+    /// The serial of all the requests to apply this cut.
+    serial: u32,
+    asked_at: Time,
+    /// Whether it was done, and how long that took.
+    response: Option<(bool, Duration)>,
 }
 
 impl Spreading {

@@ -1,0 +1,71 @@
+//! What the sequencer knows of one writer that has a session.
+
+use crate::Time;
+use crate::model::activity::Statistics;
+use crate::model::ids::Incarnation;
+use crate::wire::heartbeat::Heartbeat;
+use std::time::Duration;
+
+#[derive(Debug)]
+pub struct Watched {
+    pub incarnation: Incarnation,
+    /// The incarnation before, until the writer shows that it has been told what became of that.
+    pub(super) previous: Option<Incarnation>,
+    has_rejoined: bool,
+    pub(super) heartbeat: u64,
+    /// When the heartbeat last changed, by `Sessions::running`.
+    pub(super) heard: Duration,
+    /// Its first lines have no reading, but it could write none before this moment.
+    joined_at: Time,
+    /// Its lines were written after this moment, by the real clock.
+    alive_at: Time,
+    /// How long before that it may have first stopped with the updates that it has under way.
+    backdating: Duration,
+    /// Whether its last line has batches for which there was no room, or that had to wait for the combiner's.
+    pub(super) is_put_off: bool,
+    pub outcomes_issued: u64,
+    pub(super) statistics: Statistics,
+}
+
+impl Watched {
+    pub(super) fn new(
+        now: Time,
+        running: Duration,
+        incarnation: Incarnation,
+        previous: Option<Incarnation>,
+    ) -> Watched {
+        Watched {
+            incarnation,
+            previous,
+            has_rejoined: previous.is_some(),
+            heartbeat: 0,
+            heard: running,
+            joined_at: now,
+            alive_at: now,
+            backdating: Duration::ZERO,
+            is_put_off: false,
+            outcomes_issued: 0,
+            statistics: Statistics::default(),
+        }
+    }
+
+    /// It is being told that it has joined.
+    pub fn welcome(&mut self, now: Time) {
+        (self.joined_at, self.alive_at) = (now, now);
+    }
+
+    pub(super) fn waits_for_its_turn(&self) -> bool {
+        self.has_rejoined && self.statistics.committed + self.statistics.refused + self.outcomes_issued == 0
+    }
+
+    /// The moment from which the 2 s of its updates count.
+    pub(super) fn counted_from(&self) -> Time {
+        self.alive_at.saturating_sub(self.backdating)
+    }
+
+    /// A line may land after a later one, which spoke for its updates too. Of two with one reading, the stricter stands.
+    pub(super) fn hear(&mut self, now: Time, heartbeat: Heartbeat) {
+        let told = (heartbeat.reading.min(now).max(self.joined_at), heartbeat.backdating);
+        (self.alive_at, self.backdating) = told.max((self.alive_at, self.backdating));
+    }
+}
