@@ -24,6 +24,8 @@ pub struct Snapshot(pub farline::Snapshot);
 pub struct Client {
     flights: Guarded<Flights>,
     interruption: Interruption,
+    /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
+    _owner: Py<PyAny>,
 }
 
 impl Client {
@@ -101,6 +103,7 @@ impl Client {
     fn new(
         python: Python<'_>,
         cluster: &str,
+        owner: Py<PyAny>,
         timeout_seconds: f64,
         resend_after_pause: bool,
     ) -> PyResult<Client> {
@@ -114,7 +117,7 @@ impl Client {
         };
         let connected = python.detach(|| farline::Client::connect_with(cluster, options));
         let client = interruption.end(connected.map_err(exception))?;
-        Ok(Client { flights: Guarded::new("client", Flights::new(client)), interruption })
+        Ok(Client { flights: Guarded::new("client", Flights::new(client)), interruption, _owner: owner })
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {

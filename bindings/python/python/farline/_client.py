@@ -17,6 +17,7 @@ from ._changes import carry_out
 from ._command import cluster_name
 from ._given import Array, flat
 from ._greenlets import in_turn
+from ._local import LocalCluster
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
@@ -57,7 +58,8 @@ class Client(Reader):
         # as in Louvain.
         resend_after_pause: bool = False,
     ) -> None:
-        self._client = _native.Client(cluster_name(cluster), timeout_seconds, resend_after_pause)
+        name = cluster._native.name if isinstance(cluster, LocalCluster) else cluster_name(cluster)
+        self._client = _native.Client(name, cluster, timeout_seconds, resend_after_pause)
 
     def close(self) -> None:
         """Closes the connections. What is in flight ends as at its deadline, and its `result` says how."""
