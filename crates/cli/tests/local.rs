@@ -12,10 +12,11 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::thread;
 
 use common::{FARLINE, Sandbox, assert_serves, fail, json, signal, stop, succeed, wait_until};
-use farline_admin::local::{LocalCluster, Plan};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use farline_admin::local::{ClusterDirectory, LocalCluster, Plan};
+use rustix::process::{Pid, Signal, getpid, kill_process, kill_process_group};
 use signal_hook::consts::SIGINT;
 
 fn count_files(folder: &Path) -> usize {
@@ -306,7 +307,8 @@ fn down_ends_stopped_nodes_that_others_started_and_that_are_not_members() {
     let mut by_hand = sandbox.farline("node --cluster lab").stderr(Stdio::null()).spawn().unwrap();
     let mut guest = LocalCluster::attach(Path::new(FARLINE), &sandbox.path("lab"), Plan::default()).unwrap();
     let added = guest.add_node().unwrap();
-    wait_until("both have enrolled", || count_files(&sandbox.path("lab/processes")) == 2);
+    let has_enrolled = |pid: u32| guest.directory().has_node(Pid::from_raw(pid as i32).unwrap());
+    wait_until("both have enrolled", || has_enrolled(by_hand.id()) && has_enrolled(added));
     [by_hand.id(), added].into_iter().for_each(stop);
 
     assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 2 nodes"));
@@ -373,6 +375,34 @@ fn an_interrupted_up_leaves_nothing() {
             interrupt_and_expect_nothing_left(&sandbox, up, interrupt);
         }
     }
+}
+
+/// Whoever removes a cluster reads its list at some moment, and stops only the nodes whose entries are whole.
+#[test]
+fn a_nodes_entry_is_whole_from_the_moment_that_it_can_be_seen() {
+    let sandbox = Sandbox::new();
+    let directory = ClusterDirectory::new(&sandbox.path("lab"));
+    directory.create().unwrap();
+    directory.enrol(getpid()).unwrap();
+    let entry = fs::read_dir(sandbox.path("lab/processes")).unwrap().next().unwrap().unwrap().path();
+    let whole = fs::read_to_string(&entry).unwrap();
+    for _ in 0..500 {
+        fs::remove_file(&entry).unwrap();
+        let first_seen = thread::scope(|scope| {
+            scope.spawn(|| directory.enrol(getpid()).unwrap());
+            std::iter::repeat_with(|| fs::read_to_string(&entry)).find_map(Result::ok)
+        });
+        assert_eq!(first_seen.as_ref(), Some(&whole));
+    }
+}
+
+#[test]
+fn down_removes_the_draft_of_an_entry_whose_writer_was_killed() {
+    let sandbox = Sandbox::new();
+    succeed(&mut sandbox.farline("secret --cluster lab"));
+    fs::write(sandbox.path(&format!("lab/processes/{}abc", farline_config::DRAFT_PREFIX)), "").unwrap();
+    succeed(&mut sandbox.farline("down --cluster lab"));
+    sandbox.assert_empty();
 }
 
 #[test]

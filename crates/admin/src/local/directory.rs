@@ -240,10 +240,11 @@ impl ClusterDirectory {
                 thread::sleep(Duration::from_millis(2));
             }
             stopped += running.len();
-            let is_entry = |name: &&String| Process::parse(name).is_some();
-            entries.iter().filter(is_entry).try_for_each(|entry| remove(&folder.join(entry)))?;
+            entries.iter().filter(|name| is_entry(name)).try_for_each(|entry| remove(&folder.join(entry)))?;
             remove_if_empty(&folder)?;
-            if !list(&folder)?.iter().any(|name| is_entry(&name)) {
+            // A list that is empty but still there had a draft in it a moment ago.
+            let left = list(&folder)?;
+            if !folder.exists() || (!left.is_empty() && !left.iter().any(|name| is_entry(name))) {
                 return Ok(stopped);
             }
         }
@@ -263,8 +264,6 @@ impl ClusterDirectory {
             match entry::judge(&folder, process)? {
                 Life::Gone => {}
                 Life::Running(process) => running.push(process),
-                // No older build records its directory's place. So this entry is one that has yet to be filled in.
-                Life::Unproven(_) if self.path.join(PLACE_FILE).exists() => {}
                 Life::Unproven(process) => bail!(
                     "it is in use by a node that an older build seems to have started ({process}); take a checkpoint \
                      with that build, and run its `farline down`"
@@ -286,7 +285,7 @@ impl ClusterDirectory {
         };
         remove_from(&self.path, |name| [SECRET, REGISTER].contains(&name) || name.starts_with(DRAFT_PREFIX))?;
         remove_from(&self.path.join(LOGS), |name| is_numbered(name, ".log"))?;
-        remove_from(&self.path.join(PROCESSES), |name| Process::parse(name).is_some())?;
+        remove_from(&self.path.join(PROCESSES), is_entry)?;
         // Last, or a copy would pass for the original meanwhile.
         remove(&self.path.join(PLACE_FILE))?;
         [LOGS, PROCESSES].iter().try_for_each(|folder| remove_if_empty(&self.path.join(folder)))
@@ -296,6 +295,11 @@ impl ClusterDirectory {
 fn is_ours(name: &str) -> bool {
     [MARK, PROCESSES, LOGS, DATA, SECRET, REGISTER, PLACE_FILE].contains(&name)
         || name.starts_with(DRAFT_PREFIX)
+}
+
+/// Whether this is the name of an entry in the list of processes, or of a draft for one.
+fn is_entry(name: &str) -> bool {
+    Process::parse(name).is_some() || name.starts_with(DRAFT_PREFIX)
 }
 
 /// Whether this is the name of a node's log or data directory, which end in `suffix`.

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use farline_config::host_name;
+use farline_config::{DRAFT_PREFIX, host_name};
 use rustix::fs::{AtFlags, statat};
 use rustix::io::Errno;
 
@@ -46,13 +46,16 @@ fn identity(list: &Path) -> io::Result<String> {
     fs::metadata(list).map(|folder| format!("{} {}", folder.dev(), folder.ino()))
 }
 
-/// Both a node and its parent write the entry, with the same words.
+/// Both a node and its parent write the entry, and the first to do so stands. It gets its name only when it is whole.
+/// Whoever removes the cluster may look at any moment, and would not stop a node whose entry proves nothing.
 pub(super) fn write(list: &Path, process: &Process) -> io::Result<File> {
-    let text = format!("{}\n{}\n", host_name(), identity(list)?);
-    let mut file =
-        File::options().write(true).create(true).truncate(false).open(list.join(process.to_string()))?;
-    file.write_all(text.as_bytes())?;
-    Ok(file)
+    let path = list.join(process.to_string());
+    let mut draft = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(list)?;
+    draft.write_all(format!("{}\n{}\n", host_name(), identity(list)?).as_bytes())?;
+    match draft.persist_noclobber(&path).map_err(|failure| failure.error) {
+        Err(cause) if cause.kind() == ErrorKind::AlreadyExists => File::options().write(true).open(path),
+        other => other,
+    }
 }
 
 pub(super) fn hold(list: &Path, process: &Process) -> io::Result<Enrolment> {
@@ -74,7 +77,7 @@ pub(super) fn judge(list: &Path, process: Process) -> io::Result<Life> {
         other => other?,
     };
     let text = io::read_to_string(&file).unwrap_or_default();
-    // An entry is empty at first, and may be so again after a power cut.
+    // An entry may be empty after a power cut.
     let host = text.lines().next().map_or_else(host_name, str::to_owned);
     let was_entered_here = identity(list).is_ok_and(|here| text.lines().nth(1) == Some(&here));
     if process.is_running() && was_entered_here {
