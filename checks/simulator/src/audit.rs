@@ -35,7 +35,7 @@ pub struct GivenUp {
 }
 
 /// The stamp and the record at a place.
-fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
+pub fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     let mut record = vec![0; place.record_words()];
     let mut lines = vec![0; slot::words(record.len())];
     region.read(place.offset(), &mut lines);

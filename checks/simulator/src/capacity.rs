@@ -15,8 +15,8 @@ const LONG_QUEUE: Duration = millis(100);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Costs {
     /// To send or to receive. Frames that are written together are one message.
-    message: Span,
-    kilobyte: Span,
+    pub message: Span,
+    pub kilobyte: Span,
     /// To apply a cut to one record.
     pub record: Span,
 }

@@ -73,10 +73,11 @@ impl Diary {
         }
     }
 
-    pub fn into_counts(mut self) -> Counts {
-        let happened = self.own.into_iter().filter(|&(_, times)| times > 0);
+    /// All that has been counted since the last call.
+    pub fn take_counts(&mut self) -> Counts {
+        let happened = self.own.drain().filter(|&(_, times)| times > 0);
         self.logged.extend(happened.map(|(what, times)| (what.into(), times)));
-        self.logged
+        std::mem::take(&mut self.logged)
     }
 }
 

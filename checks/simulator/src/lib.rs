@@ -10,7 +10,8 @@
 //! - the `faults` that strike those;
 //! - the checks: [`History`](farline_history::History) for what clients saw, `audit` for what they cannot
 //!   see, `salvage` for what crashes have cost, and `progress` for their waits, given the `outlook`;
-//! - what is told of it: `diary` for one run, and `sweep` for many.
+//! - what is told of it: `diary` for one run, and `sweep` for many;
+//! - the `fleet`, which runs the same processes in large numbers, to measure them.
 
 mod audit;
 mod capacity;
@@ -18,6 +19,7 @@ mod config_store;
 mod diary;
 mod dice;
 mod faults;
+mod fleet;
 mod host;
 mod network;
 mod outlook;
@@ -34,6 +36,7 @@ mod world;
 
 pub use diary::{Counts, Detail};
 pub use faults::script::Script;
+pub use fleet::moves::{Figures, MovesSetup};
 pub use plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
     SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
@@ -97,7 +100,7 @@ pub fn run(script: &Script, detail: Detail) -> Report {
         simulated: world.stage.now,
         longest_stall: world.watch.longest_stall,
         fingerprint: foldhash::fast::FixedState::default().hash_one(&world.history),
-        counts: world.stage.diary.into_counts(),
+        counts: world.stage.diary.take_counts(),
     }
 }
 

@@ -114,7 +114,7 @@ impl Plan {
     pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
         let (mut plan, mut workers) = (Plan::ordinary(dice), dice.usize(3..=7));
         if LARGE_SEEDS.contains(&seed) {
-            plan.nodes = (0..dice.u8(13..=24)).map(Machine).collect();
+            plan.nodes = (0..dice.u8(13..=24)).map(Machine::numbered).collect();
             plan.nodes_max = plan.nodes.len() as u8 + 2;
         } else if RACING_SEEDS.contains(&seed) {
             // A race needs many updates under way, and appliers that are well behind their agents.
@@ -129,7 +129,7 @@ impl Plan {
             plan.tuning.log_bytes = dice.pick(&[None, None, Some(4 << 10), Some(32 << 10)]);
         } else if CRASHING_SEEDS.contains(&seed) {
             // Somebody must be left after three or four crashes.
-            (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine).collect(), plan.spree * 3);
+            (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine::numbered).collect(), plan.spree * 3);
         } else if OVERLOADED_SEEDS.contains(&seed) {
             // The ordinary load must be one that such machines can carry.
             (plan.costs, plan.spree) = (Costs::high(dice), 8);
@@ -170,9 +170,9 @@ impl Plan {
             touch: millis(dice.pick(&[0, 0, 0, 400])),
         };
         let machines = dice.pick(&[3, 3, 4, 4, 5, 5, 5, 5, 6, 7]);
-        let mut nodes: Vec<_> = (0..machines).map(Machine).collect();
+        let mut nodes: Vec<_> = (0..machines).map(Machine::numbered).collect();
         if dice.one_in(4) {
-            nodes.extend((0..dice.u8(1..=2)).map(|_| Machine(dice.u8(..machines))));
+            nodes.extend((0..dice.u8(1..=2)).map(|_| Machine::numbered(dice.u8(..machines))));
         }
         let tuning = Tuning {
             recent_history_bytes: dice.pick(&[0, 16 << 10, 256 << 10]),

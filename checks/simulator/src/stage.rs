@@ -5,6 +5,7 @@ use super::config_store::Visit;
 use super::diary::{Detail, Diary};
 use super::dice::{Dice, micros};
 use super::faults::Remedy;
+use super::fleet::Site;
 use super::network::LinkEvent;
 use super::plan::Weather;
 use farline_protocol::Time;
@@ -25,7 +26,14 @@ pub struct ProcessId(pub usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Machine(pub u8);
+pub struct Machine(pub u16);
+
+impl Machine {
+    /// One of the few that a script has.
+    pub fn numbered(number: u8) -> Machine {
+        Machine(number.into())
+    }
+}
 
 #[derive(Debug)]
 pub enum Event {
@@ -106,6 +114,8 @@ pub struct Stage {
     pub diary: Diary,
     pub weather: Weather,
     pub costs: Costs,
+    /// The machines of a run that measures. With none, the `weather` alone delays frames.
+    pub site: Option<Site>,
     /// When each machine will have done all that it has been asked to.
     pub busy_until: Vec<Time>,
     /// Stands for time zero, for the shipped code that takes an `Instant`. Only differences matter to that.
@@ -130,6 +140,7 @@ impl Stage {
             diary,
             weather,
             costs,
+            site: None,
             busy_until,
             origin,
             processes,

@@ -145,7 +145,8 @@ impl Author<'_> {
                 Fault::CutOff { nodes: vec![self.victim(lasts)?], from, stops, lasts }
             }
             Kind::CutPartly => {
-                let mut others: Vec<_> = (0..self.plan.nodes_max).map(Machine).chain([WORKERS]).collect();
+                let mut others: Vec<_> =
+                    (0..self.plan.nodes_max).map(Machine::numbered).chain([WORKERS]).collect();
                 others.extend(self.dice.bool().then_some(REGISTER));
                 others.retain(|_| self.dice.one_in(3));
                 let nodes = vec![self.victim(lasts)?];
@@ -248,7 +249,7 @@ impl Author<'_> {
     }
 
     fn add_node(&mut self) -> Option<Fault> {
-        let machine = Machine(self.dice.u8(..self.plan.nodes_max));
+        let machine = Machine::numbered(self.dice.u8(..self.plan.nodes_max));
         (self.nodes.len() < self.plan.nodes_max.into()).then(|| {
             self.nodes.push(Some(machine));
             Fault::AddNode(machine)

@@ -61,7 +61,7 @@ impl World {
 
     pub(super) fn cut_off(&mut self, nodes: &[Victim], from: &Others, stops: Traffic, lasts: Span) -> Struck {
         let side: Vec<_> = nodes.iter().map(|&node| self.find_machine(node)).collect::<Option<_>>()?;
-        let machines = (0..self.plan.nodes_max).map(Machine).chain([WORKERS]);
+        let machines = (0..self.plan.nodes_max).map(Machine::numbered).chain([WORKERS]);
         let others: Vec<_> = match from {
             Others::All => machines.chain([REGISTER]).collect(),
             Others::AllButRegister => machines.collect(),

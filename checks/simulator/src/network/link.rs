@@ -1,7 +1,8 @@
 //! One connection, and what is on its way in each direction.
 
+use super::paths::machine_of;
 use super::queue::QueueId;
-use crate::stage::{ProcessId, Stage};
+use crate::stage::{Machine, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
 use farline_transport::stall_detector::StallDetector;
@@ -177,6 +178,11 @@ impl Link {
             pongs: 0,
             is_broken: false,
         }
+    }
+
+    /// The caller's machine, and the callee's.
+    pub fn ends(&self, stage: &Stage) -> [Machine; 2] {
+        [stage[self.caller].machine, machine_of(self.address)]
     }
 
     /// Whether the thread that looks after it runs.

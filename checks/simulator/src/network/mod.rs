@@ -27,7 +27,7 @@ use farline_verbs::Peer;
 use farline_verbs::rules::Rule;
 use foldhash::HashMap;
 use link::{Homeward, Link, Links, Outward, Purpose, Request};
-use paths::{Paths, machine_of};
+use paths::Paths;
 use queue::{Queue, QueueId};
 use relay::Relay;
 use route::Route;
@@ -86,12 +86,14 @@ impl Network {
         let drag = self.listeners.get(&link.address).map_or(Duration::ZERO, |&node| {
             if link.purpose == Purpose::ToRelay { stage.relay_drag(node) } else { stage.drag(node) }
         });
-        let is_gathered = link.purpose == Purpose::Uplink && link.caller_wrote == stage.now;
-        let left = charge(stage, stage[link.caller].machine, &mut link.caller_wrote, frame.words());
+        let is_gathered =
+            (link.purpose == Purpose::Uplink || stage.site.is_some()) && link.caller_wrote == stage.now;
+        let ends = link.ends(stage);
+        let left = charge(stage, ends, &mut link.caller_wrote, frame.words());
         // What a relay has gathered travels together.
         let arrival = match link.outward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
-            None => left + flight(stage, link.purpose) + detour(stage, link) + drag,
+            None => left + crossing(stage, link.purpose, ends) + detour(stage, link) + drag,
         };
         if link.outward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Outward(id)));
@@ -105,8 +107,13 @@ impl Network {
 
     fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
         let link = &mut self.links[id];
-        let left = charge(stage, machine_of(link.address), &mut link.callee_wrote, frame.words());
-        let arrival = left + flight(stage, link.purpose) + detour(stage, link);
+        let is_gathered = stage.site.is_some() && link.callee_wrote == stage.now;
+        let [near, far] = link.ends(stage);
+        let left = charge(stage, [far, near], &mut link.callee_wrote, frame.words());
+        let arrival = match link.homeward.back().filter(|_| is_gathered) {
+            Some(&(arrival, _)) => arrival.max(left),
+            None => left + crossing(stage, link.purpose, [far, near]) + detour(stage, link),
+        };
         if link.homeward.is_empty() {
             stage.schedule(arrival, Event::Link(LinkEvent::Homeward(id)));
         }
@@ -148,10 +155,10 @@ impl Network {
             }
             _ => {}
         }
-        let (mut accepted, mut read) = (Vec::new(), Time::MAX);
+        let (mut accepted, mut read, [near, far]) = (Vec::new(), Time::MAX, self.links[id].ends(stage));
         while let Some((_, frame)) = self.links[id].outward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
-            charge(stage, stage[callee].machine, &mut read, frame.words());
+            charge(stage, [far, near], &mut read, frame.words());
             match frame {
                 Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
@@ -184,7 +191,12 @@ impl Network {
         }
         if !self.queues[queue].is_revoked {
             let memory = stage[node].memory.clone().expect("only nodes listen");
-            self.queues[queue].service.accept(stage, &memory.registry(), key, &body);
+            let (service, registry) = (&mut self.queues[queue].service, memory.registry());
+            if stage.site.is_some() {
+                service.accept_whole(stage, node, &registry, key, &body);
+            } else {
+                service.accept(stage, &registry, key, &body);
+            }
         }
     }
 
@@ -215,12 +227,12 @@ impl Network {
         if !self.is_passable(stage, id, Paths::carry_responses) {
             return self.links[id].is_broken;
         }
-        let mut read = Time::MAX;
+        let (mut read, ends) = (Time::MAX, self.links[id].ends(stage));
         while let Some((_, frame)) =
             self.links[id].homeward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
             stage.tell(Detail::Frames, format_args!("{caller:?} from {address}: {frame:x?}"));
-            charge(stage, stage[caller].machine, &mut read, frame.words());
+            charge(stage, ends, &mut read, frame.words());
             self.deliver(stage, id, frame);
         }
         if let Some(&(arrival, _)) = self.links[id].homeward.front() {
@@ -239,9 +251,12 @@ impl Network {
 }
 
 /// Has a machine send or receive a frame, and returns when it will have. It is a part of the last message if
-/// that was at this very moment.
-fn charge(stage: &mut Stage, machine: Machine, last_message: &mut Time, words: usize) -> Time {
+/// that was at this very moment. On a site, only what passes between two machines comes out of their budgets.
+fn charge(stage: &mut Stage, [machine, other]: [Machine; 2], last_message: &mut Time, words: usize) -> Time {
     let is_new = std::mem::replace(last_message, stage.now) != stage.now;
+    if stage.site.is_some() && machine == other {
+        return stage.now;
+    }
     stage.work(machine, stage.costs.of_traffic(is_new.into(), words))
 }
 
@@ -249,6 +264,14 @@ fn charge(stage: &mut Stage, machine: Machine, last_message: &mut Time, words: u
 fn detour(stage: &mut Stage, link: &Link) -> Duration {
     let Some((_, Some(node))) = link.bridge else { return Duration::ZERO };
     flight(stage, link.purpose) + stage.relay_drag(node)
+}
+
+/// How long a frame takes from one machine until the other has it in hand.
+fn crossing(stage: &mut Stage, purpose: Purpose, [from, to]: [Machine; 2]) -> Duration {
+    match &stage.site {
+        Some(site) => site.crossing(from, to, stage.now),
+        None => flight(stage, purpose),
+    }
 }
 
 /// How long a frame is on its way.

@@ -10,12 +10,13 @@ pub const WORKERS: Machine = Machine(254);
 
 /// The address of the node on `machine` that listens on `port`.
 pub fn address(Machine(machine): Machine, port: u16) -> SocketAddr {
-    SocketAddr::from(([10, 0, 0, machine], port))
+    let [high, low] = machine.to_be_bytes();
+    SocketAddr::from(([10, 0, high, low], port))
 }
 
 pub fn machine_of(address: SocketAddr) -> Machine {
     let IpAddr::V4(ip) = address.ip() else { unreachable!("the simulator gives out every address") };
-    Machine(ip.octets()[3])
+    Machine(ip.to_bits() as u16)
 }
 
 /// What a partition stops. That waits, as TCP would have it, until the path heals or its link breaks.

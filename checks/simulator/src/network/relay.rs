@@ -28,6 +28,7 @@ pub struct Relay {
 struct Uplink {
     link: LinkId,
     unsent: Vec<Outward>,
+    unsent_words: usize,
     is_pressing: bool,
     written: Time,
 }
@@ -64,11 +65,14 @@ impl Network {
         let uplink = self.relay(node).uplinks.entry(address).or_insert_with(|| Uplink {
             link,
             unsent: Vec::new(),
+            unsent_words: 0,
             is_pressing: false,
             written: stage.now,
         });
         uplink.is_pressing |= request.is_pressing;
-        uplink.unsent.push(Outward::Request(request));
+        let frame = Outward::Request(request);
+        uplink.unsent_words += frame.words();
+        uplink.unsent.push(frame);
         self.watch(stage, link);
         if self.queues[id].uplink.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);
@@ -140,29 +144,31 @@ impl Network {
         true
     }
 
-    /// How many answers the relay waits for, on an uplink or for a client.
+    /// How many answers the relay waits for, on an uplink.
     fn outstanding(&self, link: LinkId) -> usize {
         self.links[link].queues.iter().map(|&queue| self.queues[queue].forwarded).sum()
     }
 
     /// Writes the uplinks whose time has come, and returns when the next one's will have.
     fn write_uplinks(&mut self, stage: &mut Stage, node: ProcessId) -> Time {
-        let outstanding =
-            self.relays[&node].uplinks.values().map(|uplink| self.outstanding(uplink.link)).sum();
         let relay = self.relay(node);
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
-        let (mut next, mut writes) = (Time::MAX, Vec::new());
+        let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         for uplink in relay.uplinks.values_mut().filter(|uplink| !uplink.unsent.is_empty()) {
             let due = if uplink.is_pressing { sweep.min(uplink.written + PRESSING_GAP) } else { sweep };
-            if due <= now || 8 * uplink.unsent.iter().map(Outward::words).sum::<usize>() >= AMPLE_BYTES {
-                (uplink.is_pressing, uplink.written) = (false, now);
+            if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
+                (uplink.is_pressing, uplink.written, uplink.unsent_words) = (false, now, 0);
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {
-                stage.diary.count("relay: requests wait for a sweep");
+                waiting += 1;
                 next = next.min(due);
             }
         }
+        stage.diary.add("relay: requests wait for a sweep", waiting);
         if sweep == now && !writes.is_empty() {
+            let outstanding =
+                self.relays[&node].uplinks.values().map(|uplink| self.outstanding(uplink.link)).sum();
+            let relay = self.relay(node);
             relay.uplink_pacer.record(writes.len() as u32, stage.instant());
             relay.uplink_pacer.time(outstanding, stage.instant());
         }
@@ -180,7 +186,7 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + self.relay(node).response_pacer.delay(stage.instant()));
         let (mut next, mut writes) = (Time::MAX, 0);
         for (&link, client) in &mut clients {
-            let is_waiting = self.outstanding(link) > 0;
+            let is_waiting = self.links[link].queues.iter().any(|&queue| self.queues[queue].forwarded > 0);
             if is_waiting {
                 if now >= client.last_told + ALIVE_INTERVAL {
                     client.unsent.push(Homeward::Alive);

@@ -12,6 +12,12 @@ use farline_verbs::{Fault, Key, LINE_BYTES, Line, Region, Registry};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+const NO_SUCH_REGION: &str = "there is no such region";
+
+fn invalid(verb: Verb, why: &str) -> Fault {
+    Fault::Invalid(format!("region {}: {why}", verb.region.0))
+}
+
 /// Words within one line.
 #[derive(Debug)]
 struct Target {
@@ -107,6 +113,51 @@ impl Service {
         }
     }
 
+    /// Carries a request out at once and in order, which takes a fraction of the time to simulate.
+    pub fn accept_whole(
+        &mut self,
+        stage: &mut Stage,
+        node: ProcessId,
+        registry: &Registry,
+        key: Key,
+        body: &[u64],
+    ) {
+        let mut response = Vec::new();
+        let carry_out = |verb: Result<Verb, Fault>| {
+            let verb = verb?;
+            let region = registry.region(verb.region).ok_or_else(|| invalid(verb, NO_SUCH_REGION))?;
+            let start = response.len();
+            response.resize(start + verb.action.response_words(), 0);
+            match verb.action {
+                Action::Read { words, offsets } => {
+                    offsets.iter().for_each(|&offset| region.prefetch(offset));
+                    let places = offsets.iter().zip(response[start..].chunks_mut(words.max(1)));
+                    places.for_each(|(&offset, room)| region.read_settled(offset, room));
+                    return Ok(());
+                }
+                Action::CompareAndSwap { expected, new, offsets } => {
+                    for (&offset, found) in offsets.iter().zip(&mut response[start..]) {
+                        *found = region.compare_and_swap(offset, expected, new);
+                    }
+                }
+                Action::Write { words, items } => {
+                    items
+                        .chunks_exact(words + 1)
+                        .for_each(|item| region.write_unpublished(item[0], &item[1..]));
+                }
+            }
+            if registry.has_doorbell(verb.region) {
+                stage.rouse(node);
+            }
+            Ok(())
+        };
+        let outcome = match registry.admits(key) {
+            true => outbox::parse(body).try_for_each(carry_out),
+            false => Err(Fault::KeyRejected),
+        };
+        self.unanswered.push_back(Unanswered { outcome: outcome.map(|()| response), missing: 0 });
+    }
+
     fn take_apart(
         &mut self,
         dice: &mut Dice,
@@ -115,13 +166,12 @@ impl Service {
         verb: Verb,
         mut position: usize,
     ) -> Result<(), Fault> {
-        let invalid = |why| Fault::Invalid(format!("region {}: {why}", verb.region.0));
-        let region = registry.region(verb.region).ok_or_else(|| invalid("there is no such region"))?;
+        let region = registry.region(verb.region).ok_or_else(|| invalid(verb, NO_SUCH_REGION))?;
         let has_doorbell = registry.has_doorbell(verb.region);
         let lines = |start: u64, words: usize| {
             let end = start.saturating_add(8 * words as u64);
             if !start.is_multiple_of(8) || end > region.bytes() {
-                return Err(invalid("the offset does not fit"));
+                return Err(invalid(verb, "the offset does not fit"));
             }
             Ok((start / LINE_BYTES..end.div_ceil(LINE_BYTES)).map(move |line| {
                 let offset = start.max(line * LINE_BYTES);

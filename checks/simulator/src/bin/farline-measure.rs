@@ -1,0 +1,60 @@
+//! Measures the protocol on a simulated fleet of shared machines.
+
+use clap::{Parser, Subcommand};
+use farline_simulator::{Detail, Figures, MovesSetup, Violation};
+use std::process::ExitCode;
+
+/// Measures farline's state machines on many simulated machines, and checks every answer.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    what: What,
+    /// The first seed. It picks the machines, the moment of their recording, and the operations.
+    #[arg(long, global = true, default_value_t = 0)]
+    seed: u64,
+    /// How much of a run to print as it happens.
+    #[arg(long, global = true, value_enum, default_value_t)]
+    show: Detail,
+}
+
+#[derive(Subcommand)]
+enum What {
+    /// The rate and the waits of `moves`, on machines that keep being late.
+    Moves {
+        #[command(flatten)]
+        setup: MovesSetup,
+        /// How many seeds to run, each on a thread of its own.
+        #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..=16))]
+        draws: u64,
+    },
+}
+
+fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> Result<(), Violation> {
+    let mut all = Figures::default();
+    println!("seed{}", Figures::HEADING);
+    std::thread::scope(|scope| {
+        let draws: Vec<_> =
+            seeds.map(|seed| (seed, scope.spawn(move || setup.measure(seed, show)))).collect();
+        draws.into_iter().try_for_each(|(seed, draw)| {
+            let figures =
+                draw.join().unwrap_or(Err("a panic".into())).map_err(|it| format!("seed {seed}: {it}"))?;
+            println!("{seed:4}{figures}");
+            all.add(figures);
+            Ok::<_, Violation>(())
+        })
+    })?;
+    println!();
+    all.counts.iter().for_each(|(what, times)| println!("{times:>14}  {what}"));
+    println!("\n    {}\n all{all}", Figures::HEADING);
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    let Arguments { what, seed, show } = Arguments::parse();
+    let result = match what {
+        What::Moves { setup, draws } => moves(setup, (0..draws).map(|index| seed.wrapping_add(index)), show),
+    };
+    result
+        .inspect_err(|violation| println!("violation: {violation}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}

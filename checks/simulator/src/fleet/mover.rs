@@ -1,0 +1,201 @@
+//! A worker of the fleet. It keeps a window of visits under way, each a read and then a move, as `bench moves` does.
+
+use super::ledger::{Ledger, Move};
+use crate::Violation;
+use crate::stage::{Input, ProcessId, Stage};
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Failure, Fetched, Token};
+use farline_protocol::model::update::Outcome;
+use farline_verbs::Outbox;
+use hdrhistogram::Histogram;
+use std::time::Duration;
+
+/// The library's default.
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// Reads take these sizes in turn, for a mean of 40/6.
+const READ_SIZES: [usize; 3] = [6, 7, 7];
+
+/// The operations that have ended since it was last taken. Waits are in microseconds.
+#[derive(Clone, Debug)]
+pub struct Tally {
+    pub read_waits: Histogram<u64>,
+    /// Those of refused moves too.
+    pub move_waits: Histogram<u64>,
+    pub committed: u64,
+    pub failed: u64,
+    /// What the last operation to fail was told.
+    pub failure: Option<Failure>,
+}
+
+impl Default for Tally {
+    fn default() -> Tally {
+        let waits = Histogram::new(3).expect("three digits are allowed");
+        Tally { read_waits: waits.clone(), move_waits: waits, committed: 0, failed: 0, failure: None }
+    }
+}
+
+impl Tally {
+    pub fn add(&mut self, other: Tally) {
+        self.read_waits += other.read_waits;
+        self.move_waits += other.move_waits;
+        self.committed += other.committed;
+        self.failed += other.failed;
+        self.failure = other.failure.or(self.failure.take());
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        (self.failed, self.failure) = (self.failed + 1, Some(failure));
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Visit {
+    /// The vertex, the target community and the others, each with its floor in the ledger.
+    records: [(u32, u32); 7],
+    size: usize,
+    sent: Move,
+    /// When its read, or else its move, was handed over.
+    began: Time,
+}
+
+#[derive(Debug)]
+pub struct Mover {
+    pub id: ProcessId,
+    pub engine: ClientEngine,
+    pub outbox: Outbox,
+    /// How many visits it keeps under way.
+    pub window: usize,
+    /// By the tags of their tokens.
+    visits: Vec<Visit>,
+    free_tags: Vec<usize>,
+    last_serial: u64,
+}
+
+impl Mover {
+    pub fn new(stage: &mut Stage, id: ProcessId) -> Mover {
+        let engine = ClientEngine::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
+        let (outbox, visits, free_tags) = Default::default();
+        Mover { id, engine, outbox, window: 0, visits, free_tags, last_serial: 0 }
+    }
+
+    pub fn under_way(&self) -> usize {
+        self.visits.len() - self.free_tags.len()
+    }
+
+    /// Takes one turn. What it has to send is left in its outbox.
+    pub fn run(
+        &mut self,
+        stage: &mut Stage,
+        mut ledger: Option<&mut Ledger>,
+        tally: &mut Tally,
+    ) -> Result<(), Violation> {
+        while let Some(input) = stage[self.id].inputs.pop_front() {
+            let Input::Response(tag, result) = input else { unreachable!("only nodes are sent {input:?}") };
+            self.engine.on_response(tag, result.as_deref().map_err(Clone::clone));
+        }
+        loop {
+            let (wake, serial) =
+                (self.engine.drive(stage.clock(self.id), &mut self.outbox), self.last_serial);
+            self.engine.steps_begun().for_each(drop);
+            if let Some(ledger) = ledger.as_deref_mut() {
+                while let Some(done) = self.engine.next_done() {
+                    self.finish(stage.clock(self.id), ledger, tally, done)?;
+                }
+                let knows_table =
+                    self.engine.description().is_some_and(|it| it.table(ledger.shape.table).is_some());
+                while knows_table && self.under_way() < self.window {
+                    self.begin_visit(stage, ledger);
+                }
+            }
+            if serial == self.last_serial {
+                stage.set_alarm(self.id, wake);
+                return Ok(());
+            }
+        }
+    }
+
+    fn token(&mut self, tag: usize) -> Token {
+        self.last_serial += 1;
+        Token { serial: self.last_serial, tag: tag as u64 }
+    }
+
+    fn begin_visit(&mut self, stage: &mut Stage, ledger: &Ledger) {
+        let tag = self.free_tags.pop().unwrap_or_else(|| {
+            self.visits.push(Visit::default());
+            self.visits.len() - 1
+        });
+        let (token, now, dice) = (self.token(tag), stage.clock(self.id), &mut stage.dice);
+        let ids: [u32; 7] =
+            std::array::from_fn(
+                |it| if it == 1 { ledger.draw_community(dice) } else { ledger.draw_vertex(dice) },
+            );
+        let size = dice.pick(&READ_SIZES);
+        self.visits[tag] =
+            Visit { records: ids.map(|id| (id, ledger.floor(id))), size, began: now, ..Visit::default() };
+        self.engine.read(token, now + TIMEOUT, &ids.map(|id| ledger.shape.place(id.into()))[..size], None);
+    }
+
+    /// Checks what a visit has read, and returns whether a move follows.
+    fn go_on(
+        &mut self,
+        now: Time,
+        ledger: &mut Ledger,
+        tag: usize,
+        fetched: &Fetched,
+    ) -> Result<bool, Violation> {
+        let Visit { records, size, .. } = self.visits[tag];
+        for (index, &(id, floor)) in records[..size].iter().enumerate() {
+            ledger.check(id, fetched.words(index), fetched.snapshot().cut, floor)?;
+        }
+        let Some((sent, steps)) = ledger.propose(records[0].0, fetched.words(0), records[1].0) else {
+            return Ok(false);
+        };
+        (self.visits[tag].sent, self.visits[tag].began) = (sent, now);
+        let token = self.token(tag);
+        self.engine.update(token, now..now + TIMEOUT, &steps);
+        Ok(true)
+    }
+
+    fn finish(
+        &mut self,
+        now: Time,
+        ledger: &mut Ledger,
+        tally: &mut Tally,
+        done: Done,
+    ) -> Result<(), Violation> {
+        let (tag, result) = match done {
+            Done::Read(token, result) => {
+                let tag = token.tag as usize;
+                tally.read_waits += (now - self.visits[tag].began).as_micros() as u64;
+                match result {
+                    Ok(fetched) if self.go_on(now, ledger, tag, &fetched)? => return Ok(()),
+                    Ok(_) => {}
+                    Err(failure) => tally.fail(failure),
+                }
+                self.free_tags.push(tag);
+                return Ok(());
+            }
+            // Its outcome comes late.
+            Done::Update(_, Err(Failure::Unknown(_))) | Done::Asked(..) => return Ok(()),
+            Done::Update(token, result) => (token.tag as usize, result),
+            Done::Late(token, outcome) => {
+                (token.tag as usize, outcome.ok_or(Failure::TimedOut(String::new())))
+            }
+        };
+        let Visit { sent, began, .. } = self.visits[tag];
+        tally.move_waits += (now - began).as_micros() as u64;
+        match result {
+            Ok(Outcome::Committed) => {
+                tally.committed += 1;
+                ledger.commit(sent);
+            }
+            Ok(Outcome::Refused { .. }) => ledger.cancel(sent, true),
+            Err(failure) => {
+                tally.fail(failure);
+                ledger.cancel(sent, false);
+            }
+        }
+        self.free_tags.push(tag);
+        Ok(())
+    }
+}

@@ -1,0 +1,145 @@
+//! Measures `moves` on a fleet: its rate, its waits, and how often the map changes.
+
+use super::mover::Tally;
+use super::{Fleet, Machines};
+use crate::Violation;
+use crate::diary::{Counts, Detail, Listener};
+use hdrhistogram::Histogram;
+use std::fmt;
+use std::time::Duration;
+
+/// The nodes have so long to get to know each other before the load begins, and the load so long before it is measured.
+const IDLE: Duration = Duration::from_secs(2);
+const WARM_UP: Duration = Duration::from_secs(1);
+/// The table has room for so many records for each visit that is under way. Rare vertices that share one then seldom meet.
+const RECORDS_PER_VISIT: u64 = 32;
+
+/// A run of `moves`, in the terms of the real one that it stands for.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct MovesSetup {
+    /// How many machines there are, each with one node.
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(3..=1024))]
+    pub members: u16,
+    /// How many workers run beside each node.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    pub workers: u16,
+    /// How many visits each worker keeps under way.
+    #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..=65536))]
+    pub window: u32,
+    /// How many vertices there are.
+    #[arg(long, default_value_t = 128_000_000)]
+    pub records: u64,
+    /// Each simulated move stands for so many. The window and the records are divided by it, and bytes cost that much more.
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=256))]
+    pub scale: u32,
+    /// For how many simulated seconds a draw is measured.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    // It shows what the machines' hiccups cost. It is off because real machines have them (journal/simulated-weather.md).
+    /// No machine is ever late.
+    #[arg(long)]
+    pub calm: bool,
+}
+
+/// What one draw of machines has measured, or several together.
+#[derive(Clone, Debug, Default)]
+pub struct Figures {
+    tally: Tally,
+    seconds: u32,
+    /// The real moves that the committed ones stand for.
+    moves: u64,
+    /// How often the map changed while it was measured.
+    pub changes_of_map: u64,
+    /// What was counted and logged meanwhile.
+    pub counts: Counts,
+}
+
+impl MovesSetup {
+    /// Runs one draw on the calling thread, and checks every answer.
+    pub fn measure(&self, seed: u64, detail: Detail) -> Result<Figures, Violation> {
+        tracing::subscriber::with_default(Listener, || {
+            let scale = self.scale.min(self.window);
+            let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
+            let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
+            let machines = Machines { count: self.members.into(), scale, is_calm: self.calm };
+            let mut fleet = Fleet::new(seed, machines, detail);
+            fleet.found()?;
+            fleet.connect(self.workers.into(), vertices.min(RECORDS_PER_VISIT * visits), vertices)?;
+            fleet.run_for(IDLE)?;
+            fleet.set_window(window as usize);
+            fleet.run_for(WARM_UP)?;
+            fleet.take_figures(0);
+            fleet.run_for(Duration::from_secs(self.seconds.into()))?;
+            let figures = fleet.take_figures(self.seconds);
+            fleet.audit().map(|()| figures)
+        })
+    }
+}
+
+impl Fleet {
+    /// The figures of the last `seconds`, which is when they were last taken.
+    fn take_figures(&mut self, seconds: u32) -> Figures {
+        let tally = std::mem::take(&mut self.tally);
+        Figures {
+            seconds,
+            moves: tally.committed * u64::from(self.machines.scale),
+            changes_of_map: std::mem::take(&mut self.maps),
+            counts: self.stage.diary.take_counts(),
+            tally,
+        }
+    }
+}
+
+fn milliseconds(waits: &Histogram<u64>, quantile: f64) -> f64 {
+    waits.value_at_quantile(quantile) as f64 / 1e3
+}
+
+impl Figures {
+    /// What goes above a table of these.
+    pub const HEADING: &str =
+        "  M moves/s   read p50    p99   move p50    p99    max ms   refused   failed   changes of map";
+
+    /// Takes in another draw, as if it had followed.
+    pub fn add(&mut self, other: Figures) {
+        self.tally.add(other.tally);
+        self.seconds += other.seconds;
+        self.moves += other.moves;
+        self.changes_of_map += other.changes_of_map;
+        other.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
+    }
+
+    /// Committed moves, as many as the real run would have.
+    pub fn moves_per_second(&self) -> f64 {
+        self.moves as f64 / f64::from(self.seconds)
+    }
+
+    /// The wait that this share of the reads stayed within.
+    pub fn read_ms(&self, quantile: f64) -> f64 {
+        milliseconds(&self.tally.read_waits, quantile)
+    }
+
+    /// The same for moves, committed or not.
+    pub fn move_ms(&self, quantile: f64) -> f64 {
+        milliseconds(&self.tally.move_waits, quantile)
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Tally { committed, failed, .. } = self.tally;
+        let ended = self.tally.move_waits.len();
+        write!(
+            formatter,
+            "{:11.2}{:11.1}{:7.0}{:11.0}{:7.0}{:7.0}{:12.1}%{failed:9}   {} in {} s",
+            self.moves_per_second() / 1e6,
+            self.read_ms(0.5),
+            self.read_ms(0.99),
+            self.move_ms(0.5),
+            self.move_ms(0.99),
+            self.move_ms(1.0),
+            100.0 * ended.saturating_sub(committed + failed) as f64 / ended.max(1) as f64,
+            self.changes_of_map,
+            self.seconds,
+        )
+    }
+}
