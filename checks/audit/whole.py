@@ -20,9 +20,9 @@ from build import HERE
 REVIEW = os.environ.get("AUDIT_REVIEW", "../shared/bugs")
 APART = "unshare --net --mount --pid --fork --mount-proc --kill-child sh -c 'ip link set lo up; {}; exit $?'"
 STORIES = "cargo test --locked -p farline-protocol --all-features --test stories"
-# The rows that each known bug breaks. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
-KNOWN = {"17": "B7 W9", "36": "D42 D94", "37": "D42", "67": "B7 W5", "69": "B7 D1 W7", "78": "D63", "84": "D67", "93": "B5 W15", "107": "B7 W8", "115": "B4 B8 W22",
-         "132": "D85", "133": "D34 D63"}
+# The rows that each known bug breaks, by words of its heading. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
+KNOWN = {"third crash": "B7 W9", "as it publishes": "D42 D94", "every cut": "D42", "both partners": "B7 W5", "no node has room": "B7 D1 W7", "Later snapshots": "D63",
+         "with its watcher": "D67", "hidden pause": "B5 W15", "are rebooted": "B7 W8", "copy of a running": "B4 B8 W22", "its own checkpoint": "D85", "snapshot can end": "D34 D63"}
 # Scripts of the review, which exit with 1 if their bug shows.
 SCRIPTS = {
     "D85": "operator/restore-trusts-clock operator/interrupted-restore-loses-checkpoint",
@@ -60,11 +60,12 @@ def commands():
     found, python = {}, sys.executable
     for rows, name in re.findall(r'^@check\("(.*)"\)\ndef (\w+)', (HERE / "rows.py").read_text(), re.M):
         found[name] = rows, f"{python} checks/audit/rows.py {name}"
-    for bug, line in re.findall(r"^\| (\d+) \| \w+ \| `(.+)` \|$", (HERE.parent / "known/README.md").read_text(), re.M):
+    for issue, line in re.findall(r"^\| (.+?) \| \w+ \| `(.+)` \|$", (HERE.parent / "known/README.md").read_text(), re.M):
+        rows = next((rows for words, rows in KNOWN.items() if words in issue), "")
         if "--test stories" in line:
-            found[f"bug-{bug}-in-the-simulator"] = KNOWN.get(bug, ""), f"{STORIES} -- {line.partition(' -- ')[2]}"
+            found[f"bug-{line.split()[-1]}"] = rows, f"{STORIES} -- {line.partition(' -- ')[2]}"
         elif line.startswith("python3 "):
-            found[f"bug-{bug}-{Path(line.split()[1]).stem}"] = KNOWN.get(bug, ""), APART.format(line.replace("python3", python, 1))
+            found[f"bug-{Path(line.split()[1]).stem}"] = rows, APART.format(line.replace("python3", python, 1))
     for rows, paths in SCRIPTS.items():
         found |= {Path(path).name: (rows, APART.format(f"{python} {REVIEW}/{path}.py")) for path in paths.split()}
     for name, flag in [("ferry-beside-workers", ""), ("ferry-for-every-packet", "--every-packet")]:
