@@ -70,6 +70,9 @@ impl Client {
     }
 
     pub(crate) fn no_such_table(&self, table: TableId) -> Error {
+        if self.guard.has_used(table) {
+            return Error::GroupChanged { is_partial: false };
+        }
         Error::NoSuchTable(self.name_of(table))
     }
 

@@ -1,6 +1,7 @@
 //! Reads and updates, pipelined and blocking.
 
 use crate::connection::Connection;
+use crate::guard::Guard;
 use crate::own_work::{LONG_WORK_RECORDS, OwnWork};
 use crate::{
     CLUSTER_VARIABLE, Error, Handover, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update,
@@ -30,6 +31,7 @@ pub struct Client {
     pub(crate) connection: Connection,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.
     pub(crate) known_tables: BTreeMap<TableId, Table>,
+    pub(crate) guard: Guard,
     last_serial: u64,
     in_flight: usize,
     /// Completions that came while a blocking call was waiting.
@@ -116,6 +118,7 @@ impl Client {
         Ok(Client {
             connection: Connection::open(cluster, options)?,
             known_tables: BTreeMap::new(),
+            guard: Guard::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             in_flight: 0,
@@ -311,13 +314,11 @@ impl Client {
         let now = self.connection.hand_over(lifetime.start);
         let began = handover.map_or(self.connection.stop_in_queue(), |handover| handover.began);
         let handover = handover.unwrap_or(now);
-        if let Some(mistake) = &update.mistake {
-            let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
-            return Err(Error::Invalid(format!("{field} {}", mistake.complaint)));
-        }
-        if update.steps.len() > STEPS_MAX {
+        self.check_for_mistake(update)?;
+        let steps_max = STEPS_MAX - self.guard.step_count();
+        if update.steps.len() > steps_max {
             return Err(Error::Invalid(format!(
-                "one update tests and changes at most {STEPS_MAX} numbers or words"
+                "one update tests and changes at most {steps_max} numbers or words"
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
@@ -330,8 +331,16 @@ impl Client {
         if let Some(began) = self.connection.attendance.paused_work(handover) {
             self.connection.engine.count_as_paused(began);
         }
-        self.connection.engine.update(token, began.unwrap_or(lifetime.start)..lifetime.end, &update.steps);
+        let steps = self.guard.attach(&update.steps);
+        self.connection.engine.update(token, began.unwrap_or(lifetime.start)..lifetime.end, steps);
         Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn check_for_mistake(&mut self, update: &Update) -> Result<()> {
+        let Some(mistake) = &update.mistake else { return Ok(()) };
+        let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
+        Err(Error::Invalid(format!("{field} {}", mistake.complaint)))
     }
 
     /// From now to the deadline. Submitted operations come by the million, and an exact clock would be a cost to each.
@@ -344,7 +353,7 @@ impl Client {
 
     /// Fetches the view if a table is news. That may show that an earlier one has gone, which the engine then finds.
     #[inline]
-    fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
+    pub(crate) fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
         let mut checked = None;
         for place in places {
             if checked.replace(place.table()) != Some(place.table()) && !self.is_live(place.table()) {

@@ -21,7 +21,7 @@ impl From<u64> for UpdateId {
     }
 }
 
-/// Every error but [`Unknown`](Error::Unknown) and [`Partial`](Error::Partial) means that nothing has
+/// Every error but [`Unknown`](Error::Unknown), [`Partial`](Error::Partial) and a partial [`GroupChanged`](Error::GroupChanged) means that nothing has
 /// changed, and nothing will. [`may_have_happened`](Error::may_have_happened) tells them apart.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -68,6 +68,13 @@ pub enum Error {
         "the update did not happen, because this client was paused or not polled, and it could not appear within 2 s of that"
     )]
     Paused,
+    /// A member of this client's group of workers was lost, or one has come or gone. The client's
+    /// [guard](crate::Client::set_guard) lets no update happen until it has joined the group again.
+    #[error("the group has changed: join it again")]
+    GroupChanged {
+        /// Whether the call takes several updates, as a load does, and some of them may have happened.
+        is_partial: bool,
+    },
     /// A load, a checkpoint or a restore stopped after it had changed something, or may have. These take
     /// many steps, and running one again does no harm.
     #[error("stopped part of the way, and can be run again: {0}")]
@@ -96,13 +103,14 @@ pub enum Error {
 impl Error {
     /// Whether the change that was asked for, or a part of it, may have happened.
     pub fn may_have_happened(&self) -> bool {
-        matches!(self, Error::Unknown { .. } | Error::Partial(_))
+        matches!(self, Error::Unknown { .. } | Error::Partial(_) | Error::GroupChanged { is_partial: true })
     }
 
     /// What this error comes to when it stops longer work, whose earlier steps have changed something.
     pub fn into_partial(self) -> Error {
         match self {
             Error::Partial(_) => self,
+            Error::GroupChanged { .. } => Error::GroupChanged { is_partial: true },
             // Their own words speak of the one step, and would be untrue of the whole.
             Error::TimedOut(reason) | Error::Unknown { reason, .. } => {
                 Error::Partial(format!("timed out: {reason}"))

@@ -133,6 +133,11 @@ impl Shape {
         Place { offset, table: self.table, shard: ShardId(shard as u16), record_bytes: self.record_bytes }
     }
 
+    /// The id of the record at one of this table's places.
+    pub fn id_of(self, place: Place) -> u64 {
+        self.occupant(place.offset).1
+    }
+
     /// The reverse of [`place`](Self::place). In the last row, the id may be out of range.
     pub(crate) fn occupant(self, offset: u64) -> (ShardId, u64) {
         let (shard, row) = (offset / self.shard_bytes(), offset % self.shard_bytes() / self.slot_bytes());
