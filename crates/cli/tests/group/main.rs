@@ -1,0 +1,57 @@
+//! Groups of workers on real clusters.
+
+mod calls;
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod job;
+mod membership;
+
+use std::time::Duration;
+
+use farline::{Client, Field, Schema, Table, Type};
+use farline_admin::local::LocalCluster;
+use farline_group::{Group, Plan, View};
+
+/// A group that begins with so many members, and does not wait long for one that is silent.
+fn plan(partitions: u32, min_members: u32) -> Plan {
+    Plan { min_members, silence: Duration::from_secs(2), window_bytes: 4096, ..Plan::new(partitions) }
+}
+
+/// Runs `member` on a thread for each of the plan's first members, once it has joined. The results are by rank.
+fn together<T: Send>(
+    cluster: &LocalCluster,
+    name: &str,
+    plan: &Plan,
+    member: impl Fn(&mut Group, &mut Client, View) -> T + Sync,
+) -> Vec<T> {
+    let (cluster, member) = (cluster.name(), &member);
+    let start = |number| {
+        let mut client = Client::connect(cluster).unwrap();
+        Group::create(&mut client, name, plan).unwrap();
+        let mut group = Group::open(&mut client, name, Some(number)).unwrap();
+        let view = group.join(&mut client).unwrap().unwrap();
+        // The group outlasts the thread, since to leave would fail those who are still in their last call.
+        (member(&mut group, &mut client, view), group)
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..plan.min_members).map(|number| scope.spawn(move || start(number))));
+        let ends = Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()));
+        ends.into_iter().map(|(result, _)| result).collect()
+    })
+}
+
+fn counters(client: &mut Client, name: &str, count: u64) -> (Table, Field<u64>) {
+    let table = client.create_table(name, &Schema::new().counter("count", Type::U64), count).unwrap();
+    let field = table.field("count").unwrap();
+    (table, field)
+}
+
+fn counts(client: &mut Client, table: &Table) -> Vec<u64> {
+    common::export(client, table).as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect()
+}
+
+fn table_names(client: &mut Client, prefix: &str) -> Vec<String> {
+    let names = client.tables().unwrap().into_iter().map(|table| table.name().to_owned());
+    names.filter(|name| name.starts_with(prefix)).collect()
+}

@@ -1,0 +1,170 @@
+//! The barrier, and passing bytes on the way through it. Every collective call is made of these two.
+//!
+//! A member arrives by adding to the counters of one record, which takes no lock, and then reads only that record.
+//! There are two such records, and each member has two windows of mail, all used in turn. Nobody can be two meetings
+//! ahead, so what it overwrites has been read by all.
+
+use std::collections::HashMap;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use farline::{Client, Error, Result, Update};
+use twox_hash::XxHash3_64;
+
+use crate::exchange::Buffers;
+use crate::generation::Generation;
+use crate::kept::{Keeping, Shelf};
+use crate::pages::{self, PAGE_BYTES};
+use crate::patience::Patience;
+use crate::plan::Plan;
+use crate::queue::Queue;
+use crate::tables::insist;
+
+/// A member's mail begins with where each piece starts and the last ends, in one page.
+pub const PIECES_MAX: usize = PAGE_BYTES / 8 - 1;
+/// So much mail travels in the update with which its sender arrives.
+const CARRIED_BYTES_MAX: usize = 32 << 10;
+
+/// Names a collective call, so that members which make different ones are told so.
+pub fn call(name: &str, arguments: impl Hash) -> u64 {
+    let mut hasher = XxHash3_64::new();
+    (name, arguments).hash(&mut hasher);
+    hasher.finish()
+}
+
+/// All that a member keeps for the length of one generation.
+pub struct Session {
+    pub generation: Arc<Generation>,
+    pub rank: usize,
+    pub meetings: u64,
+    window_bytes: usize,
+    /// The counters of each of the barrier's records, as its last meeting left them: arrivals, calls and words.
+    sums: [[u64; 3]; 2],
+    /// Kept from one step to the next, since fresh memory is slow.
+    stream: Vec<u8>,
+    pub buffers: Buffers,
+    pub keeping: Option<Keeping>,
+    pub shelves: HashMap<String, Arc<Shelf>>,
+    pub queues: HashMap<String, Queue>,
+}
+
+impl Session {
+    pub fn new(generation: Arc<Generation>, rank: usize, plan: &Plan) -> Session {
+        let (sums, stream, buffers, keeping, shelves, queues) = Default::default();
+        let window_bytes = Generation::window_pages(plan) * PAGE_BYTES;
+        Session {
+            generation,
+            rank,
+            meetings: 0,
+            window_bytes,
+            sums,
+            stream,
+            buffers,
+            keeping,
+            shelves,
+            queues,
+        }
+    }
+
+    pub fn barrier(&mut self, client: &mut Client, call: u64) -> Result<()> {
+        self.meet(client, call, 0, Update::new()).map(drop)
+    }
+
+    /// Arrives with `update`, waits for every member, and returns the sum of their words.
+    fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
+        let Generation { guard, count, calls, words, .. } = &*self.generation;
+        let (turn, size) = (self.meetings % 2, self.generation.size() as u64);
+        self.meetings += 1;
+        update.add(turn, *count, 1).add(turn, *calls, call).add(turn, *words, word);
+        let _unconditional = insist(client, &update)?;
+
+        let (before, patience) = (&mut self.sums[turn as usize], Patience::among(size as usize));
+        let now = loop {
+            let records = client.read(guard, &[turn])?;
+            if records.get(0, *count) - before[0] >= size {
+                break [count, calls, words].map(|field| records.get(0, *field));
+            }
+            patience.wait(client);
+        };
+        let [_, calls, words] = [0, 1, 2].map(|index| now[index].wrapping_sub(before[index]));
+        *before = now;
+        if calls != call.wrapping_mul(size) {
+            return Err(Error::Invalid(
+                "the members of the group made different calls, or gave them different arguments".into(),
+            ));
+        }
+        Ok(words)
+    }
+
+    /// Posts `pieces`, and appends each `wanted` piece, by its sender's rank and its place there, to a buffer of `received`.
+    /// They may be of any length, and pass through the store a window at a time. It returns whether any member raised its `flag`.
+    pub fn swap(
+        &mut self,
+        client: &mut Client,
+        call: u64,
+        flag: bool,
+        pieces: &[Vec<u8>],
+        wanted: &[(usize, usize)],
+        received: &mut [Vec<u8>],
+    ) -> Result<bool> {
+        assert!(pieces.len() <= PIECES_MAX && wanted.len() == received.len());
+        let generation = Arc::clone(&self.generation);
+        let Some(mail) = &generation.mail else { return Ok(flag) };
+        let mut stream = std::mem::take(&mut self.stream);
+        fill(&mut stream, pieces);
+        let (guard, window_bytes) = (generation.record_of(self.rank), self.window_bytes);
+        let mut ranges = Vec::new();
+        for start in (0..).step_by(window_bytes) {
+            let turn = self.meetings as usize % 2;
+            let window = |rank: usize| (2 * rank + turn) * window_bytes;
+            let bytes = &stream[start.min(stream.len())..(start + window_bytes).min(stream.len())];
+            let (first_page, mut update) = ((window(self.rank) / PAGE_BYTES) as u64, Update::new());
+            if bytes.len() <= CARRIED_BYTES_MAX {
+                pages::set(&mut update, mail, first_page, bytes);
+            } else {
+                pages::load(client, mail, first_page, bytes)?;
+            }
+            let has_more = stream.len() > start + window_bytes;
+            let words = self.meet(client, call, u64::from(flag) << 32 | u64::from(has_more), update)?;
+
+            if start == 0 {
+                let first_pages =
+                    Vec::from_iter(wanted.iter().map(|it| (mail, window(it.0)..window(it.0) + PAGE_BYTES)));
+                let mut pages = vec![Vec::new(); wanted.len()];
+                pages::fetch(client, guard, &first_pages, &mut pages)?;
+                for ((&(_, piece), page), buffer) in wanted.iter().zip(&pages).zip(&mut *received) {
+                    let (from, to) = (pages::word(&page[8 * piece..]), pages::word(&page[8 * piece + 8..]));
+                    buffer.extend_from_slice(&page[from.min(PAGE_BYTES)..to.min(PAGE_BYTES)]);
+                    ranges.push(from.max(PAGE_BYTES)..to.max(PAGE_BYTES));
+                }
+            }
+            let within = |rank, offset: usize| window(rank) + offset.saturating_sub(start).min(window_bytes);
+            let parts = wanted
+                .iter()
+                .zip(&ranges)
+                .map(|(it, range)| (mail, within(it.0, range.start)..within(it.0, range.end)));
+            pages::fetch(client, guard, &Vec::from_iter(parts), received)?;
+            if words as u32 == 0 {
+                if stream.len() <= 2 * window_bytes {
+                    self.stream = stream;
+                }
+                return Ok(words > 0);
+            }
+        }
+        unreachable!("the windows have no end")
+    }
+}
+
+fn fill(stream: &mut Vec<u8>, pieces: &[Vec<u8>]) {
+    stream.clear();
+    if pieces.is_empty() {
+        return;
+    }
+    let mut offset = 8 * (pieces.len() + 1);
+    for length in std::iter::once(0).chain(pieces.iter().map(Vec::len)) {
+        offset += length;
+        stream.extend((offset as u64).to_le_bytes());
+    }
+    pieces.iter().for_each(|piece| stream.extend_from_slice(piece));
+    stream.resize(stream.len().next_multiple_of(PAGE_BYTES), 0);
+}

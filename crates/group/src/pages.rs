@@ -1,0 +1,96 @@
+//! Runs of bytes of any length, laid over the records of a table.
+
+use std::ops::Range;
+
+use farline::{Client, Error, RecordId, Result, Schema, Table, Type, Update};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const PAGE_BYTES: usize = 1024;
+/// A stored value begins with its length.
+const LENGTH_BYTES: usize = 8;
+/// A load that a pause cuts short is sent again, but not without end.
+const LOAD_TRIES: usize = 3;
+
+pub fn schema() -> Schema {
+    Schema::new().plain("page", Type::Bytes(PAGE_BYTES as _))
+}
+
+pub fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(|error| Error::Invalid(format!("cannot encode a value: {error}")))
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::Invalid(format!("cannot understand another member of the group: {error}")))
+}
+
+pub fn word(bytes: &[u8]) -> usize {
+    u64::from_le_bytes(*bytes.first_chunk().expect("there is a word")) as usize
+}
+
+/// Overwrites records from `first` on. The last is filled up with zeros.
+pub fn set(update: &mut Update, table: &Table, first: u64, bytes: &[u8]) {
+    for (id, chunk) in (first..).zip(bytes.chunks(table.record_bytes())) {
+        let mut record = chunk.to_vec();
+        record.resize(table.record_bytes(), 0);
+        update.set_record(table, id, &record);
+    }
+}
+
+/// As [`set`], for many whole records.
+pub fn load(client: &mut Client, table: &Table, first: u64, bytes: &[u8]) -> Result<()> {
+    for _ in 1..LOAD_TRIES {
+        match client.load(table, first, bytes) {
+            Err(Error::Paused | Error::Partial(_)) => {}
+            other => return other,
+        }
+    }
+    client.load(table, first, bytes)
+}
+
+pub fn set_value(update: &mut Update, table: &Table, first: u64, value: &impl Serialize) -> Result<()> {
+    let bytes = encode(value)?;
+    set(update, table, first, &[&(bytes.len() as u64).to_le_bytes()[..], &bytes].concat());
+    Ok(())
+}
+
+/// What [`set_value`] has left there, from one committed state.
+pub fn read_value<T: DeserializeOwned>(client: &mut Client, table: &Table, first: u64) -> Result<Option<T>> {
+    let mut count = 1;
+    loop {
+        let records = client.read_set((first..first + count).map(|id| table.record(id)))?;
+        let end = LENGTH_BYTES + word(records.bytes(0));
+        let needed = end.div_ceil(table.record_bytes()) as u64;
+        if needed <= count {
+            let bytes = Vec::from_iter((0..records.len()).map(|index| records.bytes(index))).concat();
+            return (end > LENGTH_BYTES).then(|| decode(&bytes[LENGTH_BYTES..end])).transpose();
+        }
+        count = needed.min(table.record_count() + 1);
+    }
+}
+
+/// Appends each range of bytes of a table of pages to its buffer. The read includes `guard`, so it fails rather than
+/// show what a later generation has written there.
+pub fn fetch(
+    client: &mut Client,
+    guard: RecordId,
+    ranges: &[(&Table, Range<usize>)],
+    buffers: &mut [Vec<u8>],
+) -> Result<()> {
+    let wanted = ranges.iter().enumerate().filter(|(_, (_, range))| !range.is_empty());
+    let pages = Vec::from_iter(wanted.flat_map(|(buffer, (_, range))| {
+        (range.start / PAGE_BYTES..range.end.div_ceil(PAGE_BYTES)).map(move |page| (buffer, page))
+    }));
+    if pages.is_empty() {
+        return Ok(());
+    }
+    let ids = pages.iter().map(|&(buffer, page)| ranges[buffer].0.record(page as u64));
+    let records = client.read_set(std::iter::once(guard).chain(ids))?;
+    for (index, &(buffer, page)) in pages.iter().enumerate() {
+        let within = |offset: usize| offset.saturating_sub(page * PAGE_BYTES).min(PAGE_BYTES);
+        let range = &ranges[buffer].1;
+        buffers[buffer].extend_from_slice(&records.bytes(1 + index)[within(range.start)..within(range.end)]);
+    }
+    Ok(())
+}

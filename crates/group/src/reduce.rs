@@ -1,0 +1,141 @@
+//! Combining a value of each member into one that all get. Large groups do it in a tree, so that nobody reads everybody's.
+
+use farline::{Client, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Group;
+use crate::meeting::{Session, call};
+use crate::pages::{decode, encode};
+
+/// Every member combines the last few values by itself, which saves a meeting.
+const TOP_MAX: usize = 16;
+const FAN_IN: usize = 64;
+
+/// How [`Group::all_reduce`] combines two numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Operation {
+    /// Integers wrap around.
+    Sum,
+    /// A float that is not a number wins.
+    Min,
+    /// The same.
+    Max,
+}
+
+/// The numbers that [`Group::all_reduce`] takes.
+pub trait Reducible: Copy + PartialOrd + Serialize + DeserializeOwned {
+    #[doc(hidden)]
+    const NAME: &str;
+    #[doc(hidden)]
+    fn plus(self, other: Self) -> Self;
+}
+
+macro_rules! reducible {
+    ($($number:ty: $plus:expr),*) => {$(
+        impl Reducible for $number {
+            const NAME: &str = stringify!($number);
+
+            fn plus(self, other: Self) -> Self {
+                $plus(self, other)
+            }
+        }
+    )*};
+}
+
+reducible!(u64: u64::wrapping_add, i64: i64::wrapping_add, f64: std::ops::Add::add);
+
+impl Operation {
+    fn combine<T: Reducible>(self, one: T, other: T) -> T {
+        let is_no_number = other.partial_cmp(&other).is_none();
+        match self {
+            Operation::Sum => one.plus(other),
+            Operation::Min if other < one || is_no_number => other,
+            Operation::Max if other > one || is_no_number => other,
+            Operation::Min | Operation::Max => one,
+        }
+    }
+}
+
+impl Group {
+    /// Combines the members' `values`, place by place. Every member gets the same result, to the last bit.
+    pub fn all_reduce<T: Reducible>(
+        &mut self,
+        client: &mut Client,
+        values: &[T],
+        operation: Operation,
+    ) -> Result<Vec<T>> {
+        let call = call("all_reduce", (T::NAME, values.len(), operation));
+        let combine =
+            |one: Vec<T>, other| one.into_iter().zip(other).map(|(a, b)| operation.combine(a, b)).collect();
+        self.together(client, |session, client| session.reduce(client, call, values.to_vec(), combine))
+    }
+
+    /// As [`all_reduce`](Self::all_reduce), for any value. `combine` must be associative, and is given the lower ranks' first.
+    pub fn all_reduce_with<T: Serialize + DeserializeOwned>(
+        &mut self,
+        client: &mut Client,
+        value: T,
+        combine: impl FnMut(T, T) -> T,
+    ) -> Result<T> {
+        self.together(client, |session, client| {
+            session.reduce(client, call("all_reduce_with", ()), value, combine)
+        })
+    }
+
+    /// Every member's value, by rank. Each member reads them all, so in a large group they should be small.
+    pub fn gather<T: Serialize + DeserializeOwned>(
+        &mut self,
+        client: &mut Client,
+        value: T,
+    ) -> Result<Vec<T>> {
+        self.together(client, |session, client| session.gather(client, call("gather", ()), value))
+    }
+}
+
+impl Session {
+    pub fn gather<T: Serialize + DeserializeOwned>(
+        &mut self,
+        client: &mut Client,
+        call: u64,
+        value: T,
+    ) -> Result<Vec<T>> {
+        self.reduce(client, call, vec![value], |mut lower, higher| {
+            lower.extend(higher);
+            lower
+        })
+    }
+
+    fn reduce<T: Serialize + DeserializeOwned>(
+        &mut self,
+        client: &mut Client,
+        call: u64,
+        mut value: T,
+        mut combine: impl FnMut(T, T) -> T,
+    ) -> Result<T> {
+        let (size, rank) = (self.generation.size(), self.rank);
+        // The members whose ranks are multiples of this hold the values of those up to the next.
+        let mut stride = 1;
+        if size == 1 {
+            return Ok(value);
+        }
+        loop {
+            let (is_top, span) = (size.div_ceil(stride) <= TOP_MAX, stride * FAN_IN);
+            let senders = match is_top {
+                true => 0..size,
+                false if rank.is_multiple_of(span) => rank..size.min(rank + span),
+                false => 0..0,
+            };
+            let wanted = Vec::from_iter(senders.step_by(stride).map(|sender| (sender, 0)));
+            let pieces = Vec::from_iter(rank.is_multiple_of(stride).then(|| encode(&value)).transpose()?);
+            let mut received = vec![Vec::new(); wanted.len()];
+            self.swap(client, call, false, &pieces, &wanted, &mut received)?;
+            let values = received.iter().map(|bytes| decode(bytes)).collect::<Result<Vec<T>>>()?;
+            value = values.into_iter().reduce(&mut combine).unwrap_or(value);
+            if is_top {
+                return Ok(value);
+            }
+            stride = span;
+        }
+    }
+}
