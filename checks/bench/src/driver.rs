@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Completion, Counters, Outcome, Records, Update};
+use farline::{Client, Completion, Counters, Outcome, Records, StageTimes, Update};
 use signal_hook::consts::SIGCONT;
 
 use crate::clock::{self, SECOND_NS};
@@ -73,6 +73,7 @@ pub struct Driver<'run> {
     planted: Option<usize>,
     counters_taken: Counters,
     cpu_taken_ns: u64,
+    stages_taken: StageTimes,
 }
 
 impl<'run> Driver<'run> {
@@ -103,6 +104,7 @@ impl<'run> Driver<'run> {
             planted: None,
             counters_taken: client.counters(),
             cpu_taken_ns: 0,
+            stages_taken: client.stage_times(),
             client,
         })
     }
@@ -170,7 +172,7 @@ impl<'run> Driver<'run> {
         }
         let measuring = (self.schedule.measure_ns..self.schedule.end_ns).contains(&self.now_ns);
         if measuring != self.measuring {
-            self.take_cpu();
+            self.take_times();
             self.measuring = measuring;
         }
         Ok(())
@@ -303,7 +305,7 @@ impl<'run> Driver<'run> {
 
     /// All that has been counted since the last call.
     pub fn take_tally(&mut self) -> Tally {
-        self.take_cpu();
+        self.take_times();
         self.enter_brought();
         let before = std::mem::replace(&mut self.counters_taken, self.client.counters());
         self.tally[Count::TornReadsCaught] += self.counters_taken.torn_reads - before.torn_reads;
@@ -311,9 +313,13 @@ impl<'run> Driver<'run> {
         std::mem::take(&mut self.tally)
     }
 
-    fn take_cpu(&mut self) {
+    fn take_times(&mut self) {
         let before_ns = std::mem::replace(&mut self.cpu_taken_ns, clock::cpu_ns());
         self.measure(Count::CpuNanoseconds, self.cpu_taken_ns - before_ns);
+        let before = std::mem::replace(&mut self.stages_taken, self.client.stage_times());
+        if self.measuring {
+            self.tally.stages = self.tally.stages + (self.stages_taken - before);
+        }
     }
 
     /// The change as its conditions are to be sent.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use farline::StageMeans;
 use serde::Serialize;
 
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
@@ -35,6 +36,8 @@ pub struct Report {
     read_p50_ms: f64,
     read_p99_ms: f64,
     read_max_ms: f64,
+    move_stages_ms: StageMeans,
+    read_stages_ms: StageMeans,
     longest_stall_ms: f64,
     cpu_cores: f64,
     node_cpu_cores: f64,
@@ -147,6 +150,8 @@ impl Report {
             read_p50_ms: quantile_ms(&tally.read_waits, 0.5),
             read_p99_ms: quantile_ms(&tally.read_waits, 0.99),
             read_max_ms: milliseconds(tally.read_waits.longest_ns),
+            move_stages_ms: tally.stages.update_means(),
+            read_stages_ms: tally.stages.read_means(),
             longest_stall_ms: stalls.first().map_or(0.0, |stall| stall.ms),
             cpu_cores: nodes.cpu_cores + per_second(Count::CpuNanoseconds) / SECOND_NS as f64,
             node_cpu_cores: nodes.cpu_cores,
@@ -192,6 +197,7 @@ impl fmt::Display for Report {
             out,
             "            p50 {move_p50_ms:.3} ms, p99 {move_p99_ms:.3} ms, longest {move_max_ms:.3} ms"
         )?;
+        writeln!(out, "            {}", self.move_stages_ms)?;
         if let Some(fill) = self.popular_fill {
             let Self { refused_for_limit_per_s, refused_for_label_per_s, refusals_checked, .. } = self;
             write!(out, "limits      {refused_for_limit_per_s:.0} refused a second for want of room, ")?;
@@ -205,6 +211,7 @@ impl fmt::Display for Report {
             out,
             "            p50 {read_p50_ms:.3} ms, p99 {read_p99_ms:.3} ms, longest {read_max_ms:.3} ms"
         )?;
+        writeln!(out, "            {}", self.read_stages_ms)?;
         for SetReport { records, reads, finished_under_load, p50_ms, max_ms, .. } in &self.big_reads {
             write!(out, "            {reads} sets of {records}: p50 {p50_ms:.1} ms, ")?;
             writeln!(out, "longest {max_ms:.1} ms, {finished_under_load} finished under load")?;

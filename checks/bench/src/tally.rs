@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
+use farline::StageTimes;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +84,8 @@ pub struct Tally {
     counts: [u64; COUNTS],
     pub move_waits: Waits,
     pub read_waits: Waits,
+    /// Of all reads and updates, while the run is measured.
+    pub stages: StageTimes,
     /// Those of the updates that keep the closed sets and beacons changing.
     pub probe_waits: Waits,
     /// Those of the large reads, by size. They are in `read_waits` too. Here a read is unfinished
@@ -125,6 +128,7 @@ impl Tally {
         }
         self.move_waits.merge(&other.move_waits);
         self.read_waits.merge(&other.read_waits);
+        self.stages = self.stages + other.stages;
         self.probe_waits.merge(&other.probe_waits);
         for (size, waits) in other.set_waits {
             self.set_waits.entry(size).or_default().merge(&waits);

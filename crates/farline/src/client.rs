@@ -148,6 +148,11 @@ impl Client {
         }
     }
 
+    /// Where this client's reads and updates have spent their time so far.
+    pub fn stage_times(&self) -> crate::StageTimes {
+        self.connection.engine.stage_times()
+    }
+
     /// Reads records of one table from one committed state.
     pub fn read(&mut self, table: &Table, ids: &[u64]) -> Result<Records> {
         self.read_set(ids.iter().map(|&id| table.record(id)))

@@ -57,6 +57,7 @@ pub use connection::{CLUSTER_VARIABLE, Options};
 pub use error::{Error, Result, UpdateId};
 pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
+pub use farline_protocol::model::stages::{Stage, StageMeans, StageTimes};
 pub use farline_protocol::model::update::{Comparison, Outcome};
 pub use field::{Bytes, Field, FieldType, Number, Untyped};
 pub use handover::{Handover, Queueing};

@@ -83,6 +83,7 @@ const FINGERPRINTS: &[&str] = &[
     "e2063e7af3906a95",
     "d11ebeba5f2bcf3a",
     "3ea199493af09df7",
+    "3bf74a1cbead4b6c",
 ];
 
 #[test]
@@ -186,6 +187,7 @@ fn layouts() -> Vec<String> {
         shape.lasting_link(640).0,
         control::ready(writer_id),
         control::acknowledgement(writer_id),
+        control::stages(writer_id),
     ];
     let lock = Lock::held_by(writer, batch);
     let locks = [Lock::FREE, lock, lock.wanted(), Lock::combiner(Incarnation::combiner(map.epoch))];

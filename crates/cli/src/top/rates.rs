@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use farline::{StageMeans, StageTimes};
 use farline_admin::{Activity, BusyRecord, Eviction, NodeStatus, Status, Totals, Waits};
 use serde::Serialize;
 
@@ -22,6 +23,9 @@ pub struct Rates {
     pub lines_read_per_second: f64,
     pub commits: Durations,
     pub cuts: Durations,
+    /// Of the clients that also update.
+    pub read_stages_ms: StageMeans,
+    pub update_stages_ms: StageMeans,
     /// By reason, since the present members started.
     pub evictions: BTreeMap<&'static str, u64>,
     pub nodes: Vec<NodeRates>,
@@ -117,6 +121,9 @@ impl Rates {
         let evictions = |(index, reason): (usize, Eviction)| {
             (reason.name(), activities().map(|activity| activity.totals.evictions[index]).sum())
         };
+        let stages = spans.iter().fold(StageTimes::default(), |sum, Span { before, after }| {
+            sum + (after.activity.totals.stages - before.activity.totals.stages)
+        });
         let mut nodes: Vec<_> = spans.iter().map(Span::node_rates).collect();
         // Trouble comes first, since a large cluster does not fit on the screen.
         nodes.sort_by_key(|node| node.healthy);
@@ -133,6 +140,8 @@ impl Rates {
             lines_read_per_second: nodes.iter().map(|node| node.lines_read_per_second).sum(),
             commits: durations(&spans, |totals| &totals.commits),
             cuts: durations(&spans, |totals| &totals.cuts),
+            read_stages_ms: stages.read_means(),
+            update_stages_ms: stages.update_means(),
             evictions: Eviction::ALL.into_iter().enumerate().map(evictions).collect(),
             nodes,
             hottest: busiest(activities().flat_map(|activity| &activity.hottest)),

@@ -11,7 +11,7 @@ use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparklin
 
 use super::rates::{Durations, NodeRates, Rates};
 
-const SUMMARY_LINES: u16 = 6;
+const SUMMARY_LINES: u16 = 8;
 const TEXT_COLUMNS: u16 = 130;
 
 pub struct Screen<'a> {
@@ -92,6 +92,8 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
         trouble.map_or(Line::from_iter([heading.bold(), health]), |trouble| trouble.red().bold().into()),
         line("updates", updates),
         line("reads", format!("{}/s lines of 64 bytes", short(rates.lines_read_per_second))),
+        line("an update", rates.update_stages_ms.to_string()),
+        line("a read", rates.read_stages_ms.to_string()),
         line("batches", waits(&rates.commits)),
         line("cuts", waits(&rates.cuts)),
         line(

@@ -39,6 +39,8 @@ fn it_names_the_hot_counter_and_the_contended_record_and_forgets_them() {
                 "/lines_read_per_second",
                 "/commits/mean_seconds",
                 "/cuts/p99_below_seconds",
+                "/update_stages_ms/lock",
+                "/read_stages_ms/first_trip",
             ];
             figures.iter().all(|path| is_positive(top.pointer(path).unwrap()))
                 && (&top["hottest"][0]["table"], &top["hottest"][0]["id"])

@@ -5,6 +5,7 @@ use crate::Time;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
 use crate::model::rescued::Rescued;
+use crate::model::stages::StageTimes;
 use crate::model::table::Place;
 use crate::wire::message::ClientMetadata;
 use crate::wire::snapshot::Snapshot;
@@ -97,6 +98,7 @@ pub struct Shared {
     pub serials: tags::Serials,
     pub done: VecDeque<Done>,
     pub counters: Counters,
+    pub stage_times: StageTimes,
     /// Set by whoever has a reason to think that the view is out of date.
     pub is_view_stale: bool,
     /// The last thing that went wrong, to explain a timeout.

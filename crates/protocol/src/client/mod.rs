@@ -22,6 +22,7 @@ pub use operation::{Counters, Done, Failure, Token};
 pub use pauses::Pauses;
 
 use crate::Time;
+use crate::model::stages::{Census, StageTimes};
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
@@ -44,6 +45,8 @@ pub struct ClientEngine {
     names: names::Names,
     reader: read::Reader,
     writer: commit::Writer,
+    /// Where its operations were when it was last driven.
+    census: Census,
     next_expiry: Time,
     pauses: Pauses,
     /// The updates that were handed over before this moment have been ended, or marked as lapsed.
@@ -66,6 +69,7 @@ impl ClientEngine {
                 serials: tags::Serials::default(),
                 done: VecDeque::new(),
                 counters: Counters::default(),
+                stage_times: StageTimes::default(),
                 is_view_stale: false,
                 trouble: String::new(),
                 obstacle: None,
@@ -77,6 +81,7 @@ impl ClientEngine {
             names: names::Names::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
+            census: Census::default(),
             next_expiry: Time::ZERO,
             pauses: Pauses::default(),
             lapsed_before: Time::ZERO,
@@ -142,6 +147,7 @@ impl ClientEngine {
     /// Reads records from one committed state: `at`, or else the latest.
     /// Their places must be in range.
     pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+        self.shared.stage_times.note_read();
         if at.zip(self.view.as_ref()).is_some_and(|(at, view)| !view.had_tables_at(at, places)) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
         }
@@ -154,6 +160,7 @@ impl ClientEngine {
     /// Carries out an update as one step. Its places must be in range.
     /// `time` runs from when the caller handed it over to its deadline.
     pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
+        self.shared.stage_times.note_update();
         let has_lapsed = time.start < self.lapsed_before;
         match self.refusal(steps.iter().map(|step| step.place)).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
@@ -214,6 +221,11 @@ impl ClientEngine {
     /// What the engine has seen so far.
     pub fn counters(&self) -> Counters {
         self.shared.counters
+    }
+
+    /// Where its operations have spent their time so far.
+    pub fn stage_times(&self) -> StageTimes {
+        self.shared.stage_times
     }
 
     /// The steps of commits that have begun since the last call, and whose requests are in the outbox.
@@ -280,6 +292,7 @@ impl ClientEngine {
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
         self.attend(now);
+        self.shared.stage_times.pass(now - self.shared.now, &self.census);
         self.shared.now = now;
         self.shared.wake = Time::MAX;
         self.names.drive(&mut self.shared, outbox);
@@ -316,6 +329,9 @@ impl ClientEngine {
         if !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {
             shared.is_due(self.next_expiry);
         }
+        self.census = Census::default();
+        self.reader.count_stages(&mut self.census);
+        self.writer.count_stages(&mut self.census);
         shared.wake
     }
 

@@ -1,6 +1,7 @@
 //! What a node has done and how it stands, for operators. Nothing in the protocol depends on it.
 
 use crate::model::ids::{BatchNumber, Incarnation};
+use crate::model::stages::StageTimes;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -85,6 +86,8 @@ pub struct Totals {
     pub cuts: Waits,
     /// From a writer's starting a batch to its learning that the batch's cut has closed.
     pub commits: Waits,
+    /// What the writers have said of their reads and updates.
+    pub stages: StageTimes,
 }
 
 /// Why a writer was evicted.

@@ -11,5 +11,6 @@ pub mod rescued;
 pub mod schema;
 pub mod session_outcome;
 pub mod slot;
+pub mod stages;
 pub mod table;
 pub mod update;

@@ -65,8 +65,9 @@ pub mod control {
     const LASTING_HORIZON: u64 = WRITERS + 8;
     const READY: u64 = LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
+    const STAGES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
     /// The size of the control region.
-    pub const BYTES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
+    pub const BYTES: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;
 
     /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
     pub fn readable_until(word: u64) -> Option<Time> {
@@ -82,6 +83,12 @@ pub mod control {
     /// taken, a heartbeat that changes with every write, and four words of figures for operators.
     pub fn ready(writer_id: WriterId) -> u64 {
         READY + LINE_BYTES * u64::from(writer_id.0)
+    }
+
+    /// On the sequencer, from a writer: where its operations have spent their time since it last said. The sequencer
+    /// clears what it has taken.
+    pub fn stages(writer_id: WriterId) -> u64 {
+        STAGES + LINE_BYTES * u64::from(writer_id.0)
     }
 
     /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer

@@ -5,8 +5,8 @@
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
 use super::policy::{
-    LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, USUAL_WAITS_RELYING,
-    WAITS_PER_CONTEST,
+    LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, STAGES_INTERVAL,
+    USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
 };
 use super::pulse::{Pulse, Way};
 use super::queues::Queues;
@@ -17,6 +17,7 @@ use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
+use crate::model::stages::StageTimes;
 use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
@@ -55,6 +56,8 @@ pub struct Acknowledgements {
     /// What the ready line last said.
     told_ready: BatchNumber,
     told_outcomes_taken: u64,
+    /// When it last told of its operations' stages, and their times until then.
+    told_stages: (Time, StageTimes),
     pub pulse: Pulse,
     /// R13: what the last response to a ready line brought, by the sequencer's clock.
     pub readable_until: Option<Time>,
@@ -77,6 +80,7 @@ impl Acknowledgements {
     pub fn renewed(&self, shared: &mut Shared) -> Acknowledgements {
         Acknowledgements {
             serial: shared.serials.take(purpose::ACKNOWLEDGEMENT),
+            told_stages: self.told_stages,
             pulse: self.pulse.after(shared.now),
             ..Acknowledgements::default()
         }
@@ -179,7 +183,7 @@ impl Acknowledgements {
             self.outcomes_taken > self.told_outcomes_taken
         };
         if newly_ready || is_due {
-            self.tell(now, view.sequencer(), outbox, key, session, first_stop());
+            self.tell(shared, view.sequencer(), outbox, key, session, first_stop());
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_poll.max(now));
@@ -202,14 +206,14 @@ impl Acknowledgements {
     /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
     fn tell(
         &mut self,
-        now: Time,
+        shared: &Shared,
         sequencer: Peer,
         outbox: &mut Outbox,
         key: Key,
         session: Session,
         first_stop: Option<Time>,
     ) {
-        let (heartbeat, way) = self.pulse.beat(now, self.ready_bytes, first_stop);
+        let (heartbeat, way) = self.pulse.beat(shared.now, self.ready_bytes, first_stop);
         let (sequencer, part) = match way {
             Way::Usual => (sequencer, TELL),
             Way::Detour => (outbox.direct_peer(outbox.address(sequencer)), TELL_BY_DETOUR),
@@ -224,8 +228,16 @@ impl Acknowledgements {
             self.outcomes_taken,
             heartbeat.to_words(),
         );
-        outbox
-            .request(sequencer, key, tag)
+        let mut request = outbox.request(sequencer, key, tag);
+        if shared.now >= self.told_stages.0 + STAGES_INTERVAL {
+            let (_, told) = std::mem::replace(&mut self.told_stages, (shared.now, shared.stage_times));
+            request.write(
+                CONTROL,
+                control::stages(session.writer_id),
+                &(shared.stage_times - told).to_line(),
+            );
+        }
+        request
             .write(CONTROL, control::ready(session.writer_id), &line)
             .read(CONTROL, 2, [control::CLOCK])
             .read(CONTROL, 1, [control::READABLE_UNTIL]);

@@ -29,6 +29,7 @@ use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::session_outcome::SessionOutcome;
+use crate::model::stages::{self, Census};
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
 use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
@@ -96,6 +97,20 @@ impl Writer {
     /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
         self.queues.updates() + self.batches.iter().map(Batch::updates).sum::<usize>()
+    }
+
+    pub fn count_stages(&self, census: &mut Census) {
+        let forwarded = self.queues.forwarded.len();
+        census[stages::Stage::UpdateQueue as usize] = self.queues.updates() - forwarded;
+        census[stages::Stage::Combiner as usize] = forwarded;
+        for batch in &self.batches {
+            let stage = match batch.stage {
+                Stage::Locking => stages::Stage::Lock,
+                Stage::Posting => stages::Stage::Post,
+                Stage::Ready => stages::Stage::Commit,
+            };
+            census[stage as usize] += batch.updates();
+        }
     }
 
     pub fn parked_updates(&self) -> usize {

@@ -37,6 +37,9 @@ pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 pub const LATE_AFTER: Duration = Duration::from_secs(1);
 pub const LATE_UPDATES_MAX: usize = 16_384;
 
+/// How often a writer tells the sequencer where its operations spend their time.
+pub const STAGES_INTERVAL: Duration = Duration::from_millis(250);
+
 /// A shorter pause between two polls is left out. Cuts are that quick only under a light load, where
 /// polls cost little, and a timer and the sleep that it ends would be a large part of the wait.
 pub const PAUSE_MIN: Duration = Duration::from_micros(300);

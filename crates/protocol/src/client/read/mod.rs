@@ -19,6 +19,7 @@ use crate::Time;
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
 use crate::model::metadata::Pin;
+use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Command, Request, Response};
@@ -120,6 +121,13 @@ impl Reader {
             && self.pinning.is_empty()
             && self.vigil.is_empty()
             && self.outages.is_empty()
+    }
+
+    pub fn count_stages(&self, census: &mut Census) {
+        let pinning: usize = self.pinning.iter().map(|pinning| pinning.reads.len()).sum();
+        census[Stage::ReadQueue as usize] =
+            self.waiting.len() + pinning + self.vigil.reads() + self.outages.reads();
+        self.rounds.iter().for_each(|round| census[round.stage() as usize] += round.reads.len());
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {

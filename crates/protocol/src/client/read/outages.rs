@@ -33,6 +33,10 @@ impl Outages {
         self.0.is_empty()
     }
 
+    pub fn reads(&self) -> usize {
+        self.0.values().map(|outage| outage.reads.len()).sum()
+    }
+
     pub fn note(&mut self, now: Time, member: MemberIndex) {
         self.0.entry(member).or_insert_with(|| Outage { since: now, ..Outage::default() });
     }

@@ -19,6 +19,7 @@ use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex, TableId};
 use crate::model::metadata::Pin;
 use crate::model::slot::{self, Ring};
+use crate::model::stages::Stage;
 use crate::model::table::Place;
 use crate::timing::{SNAPSHOT_WAIT_MAX, VERSION_CHAIN_MAX, retry_interval};
 use crate::wire::fanout::{Fanout, Part};
@@ -155,6 +156,10 @@ impl Round {
         self.probes.clear();
         self.fetches.clear();
         self.failed.clear();
+    }
+
+    pub fn stage(&self) -> Stage {
+        if self.trips + self.laps == 0 { Stage::FirstTrip } else { Stage::LaterTrips }
     }
 
     pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {

@@ -38,6 +38,10 @@ impl Vigil {
         self.late.is_empty() && self.overtaken.is_empty()
     }
 
+    pub fn reads(&self) -> usize {
+        self.late.len() + self.overtaken.len()
+    }
+
     pub fn has_late_reads(&self) -> bool {
         !self.late.is_empty()
     }

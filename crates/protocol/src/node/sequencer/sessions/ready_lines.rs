@@ -6,6 +6,7 @@ use crate::model::activity::{Statistics, Totals};
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event};
+use crate::model::stages::StageTimes;
 use crate::node::sequencer::draft::Draft;
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
@@ -63,6 +64,10 @@ impl Sessions {
                 self.settling.note(watched.counted_from());
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
+                let take = |line: &mut [u64; 8]| {
+                    totals.stages = totals.stages + StageTimes::from_line(std::mem::take(line));
+                };
+                self.control.change_line(control::stages(writer_id), take);
             }
             if batch > session_outcome.last_batch || outcomes_taken > session_outcome.outcomes_taken {
                 advances.push(Advance { writer_id, batch, outcomes_taken });
