@@ -2,10 +2,12 @@
 
 use super::script::{Caller, LinkPart, Others, Span, Traffic, Victim};
 use super::{Remedy, Struck};
+use crate::Violation;
 use crate::network::LinkId;
 use crate::network::paths::{Barrier, REGISTER, WORKERS, machine_of};
 use crate::stage::Machine;
 use crate::world::World;
+use std::time::Duration;
 
 /// What stands between a machine that is cut off and another.
 fn barriers(stops: Traffic, near: Machine, far: Machine) -> Vec<Barrier> {
@@ -43,11 +45,15 @@ impl World {
     }
 
     /// One reset is no excuse for dropping a node, so this does not count as links having failed.
-    pub(super) fn reset_link(&mut self, from: Caller, to: usize) -> Struck {
-        let link = self.find_link(from, to)?;
-        self.disturb("fault: link reset");
-        self.network.reset(&mut self.stage, link);
-        Some(())
+    /// While links flap, it waits for the next if this one happens to be down.
+    pub(super) fn reset_link(&mut self, from: Caller, to: usize) -> Result<Struck, Violation> {
+        if self.network.flapping > 0 {
+            self.run_until(Duration::from_secs(1), |world| world.find_link(from, to).is_some())?;
+        }
+        Ok(self.find_link(from, to).map(|link| {
+            self.disturb("fault: link reset");
+            self.network.reset(&mut self.stage, link);
+        }))
     }
 
     pub(super) fn lose_peers(&mut self, victim: Victim, peers: &[Machine], lasts: Span) -> Struck {
