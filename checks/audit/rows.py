@@ -153,7 +153,7 @@ def calm_and_relapse():
 @check("D72")
 def copy_goes_on():
     with cluster(5, 2_000_000, proxied=True) as (lab, _, _):
-        lab.network.rate[5] = 12e6
+        lab.network.limit({5: 12e6})
         lab.start(5), wait_for("the copy is half done", lambda: lab.metric(5, "bytes_copied_total") > 24e6 if "opened" in lab.log(5) else 0, 40)
         before = lab.map()
         victim = next(number for number in before.members[1:] if number != 5)
@@ -167,7 +167,7 @@ def copy_goes_on():
 def far_member():
     with cluster(5, 100_000, proxied=True) as (lab, _, _), workers(lab, 1, add_some):
         victim, causes = lab.map().members[2], set()
-        lab.network.delay = lambda caller, callee: 0.2 * (victim in (caller, callee))
+        lab.network.delay(lambda caller, callee: 0.2 * (victim in (caller, callee)))
         began = now()
         while "Behind" not in causes and now() < began + 15:
             causes.add(lab.map().trailing.get(victim)), sleep(0.01)
@@ -967,7 +967,7 @@ def false_statement():
         if (answer := lab.salvage(*far))[0]:
             raise CannotRun(answer)
         lab.must("update", "t", f"{id}.b=1")
-        lab.network.is_cut = lambda caller, callee: caller in far if callee not in far else caller is not None and caller not in far
+        lab.network.cut(lambda caller, callee: caller in far if callee not in far else caller is not None and caller not in far)
         os.rename(f"{lab.cluster}/register", f"{lab.cluster}/away"), lab.resume(*far)
         with contextlib.suppress(farline.Error):
             expect(old.read(table, [id])["b"][0] == 1, "a client that had been idle read a record without an update that had been acknowledged")

@@ -3,15 +3,13 @@
 //!
 //! One thread, `conductor`, hands operations to `worker` processes and records their replies in `pages`,
 //! which the simulator's checker then judges; `waits` judges how long they took. Another thread,
-//! `nemesis`, strikes the `machines`, which reach each other through a `network` that it can cut.
+//! `nemesis`, strikes the `machines`, which reach each other through a [`farline_lab::Network`] that it can cut.
 //! A third, `watcher`, notes which members trail.
 
 mod burst;
 mod conductor;
-mod gate;
 mod machines;
 mod nemesis;
-mod network;
 mod pages;
 mod report;
 mod timeline;
@@ -20,8 +18,6 @@ mod watcher;
 mod worker;
 
 pub use burst::Burst;
-pub use gate::Gate;
-pub use network::Network;
 pub use report::Report;
 pub use timeline::Timeline;
 pub use worker::run as run_worker;

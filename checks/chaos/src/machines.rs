@@ -1,12 +1,11 @@
 //! The machines of a run: each may have a node, and one is spare. What the configuration store says of them.
 
-use crate::gate::Gate;
-use crate::network::Network;
 use crate::to_pid;
 use anyhow::{Context, Result, ensure};
 use farline::{Client, Options, Route};
 use farline_admin::local::{LocalCluster, Plan, Site};
 use farline_config::{ClusterName, ConfigStore, host_name};
+use farline_lab::{Gate, Network};
 use farline_protocol::map::{COPIES, Cause, Configuration, Map};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal, kill_process};

@@ -4,11 +4,11 @@
 //! again and no member trails. So every promise applies throughout.
 
 use crate::machines::Machines;
-use crate::network::Path;
 use crate::watcher::Spell;
 use crate::{Burst, Settings, now};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_admin::Admin;
+use farline_lab::Path;
 use farline_protocol::Time;
 use farline_protocol::map::Map;
 use fastrand::Rng;

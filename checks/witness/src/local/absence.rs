@@ -12,9 +12,9 @@ use farline_admin::{Admin, Status};
 use rustix::process::{Signal, kill_process};
 
 use super::cluster::Program::Node;
-use super::network::machine_name;
 use super::scenes::{Stage, rest};
 use crate::recording::Harm;
+use farline_lab::hosts::machine_name;
 
 /// A node without which no map can open is never set aside.
 pub const ASIDE_SECONDS_MAX: u64 = 8;

@@ -13,7 +13,7 @@ use farline::{Client, Options};
 use farline_admin::{Admin, Status};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::network::{Network, machine_name};
+use farline_lab::hosts::{Hosts, machine_name};
 
 pub const NODE_PORT: u16 = 7400;
 const ETCD_PORT: u16 = 12379;
@@ -34,7 +34,7 @@ pub enum Register {
 /// Every machine has a node and, unless the register is a directory, a member of etcd.
 pub struct Cluster {
     pub name: String,
-    pub network: Network,
+    pub network: Hosts,
     directory: PathBuf,
     farline: PathBuf,
     /// What every node is told beside its place.
@@ -45,7 +45,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(
-        network: Network,
+        network: Hosts,
         directory: PathBuf,
         farline: PathBuf,
         node_options: Vec<String>,

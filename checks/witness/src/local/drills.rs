@@ -12,11 +12,11 @@ use farline_admin::{Admin, Status};
 use rustix::process::Signal;
 
 use super::cluster::Program::Node;
-use super::network::machine_name;
 use super::scenes::{Stage, rest};
 use crate::crew::Order;
 use crate::recording::{Event, Harm, Heading, Recorder, Role};
 use crate::{audit, ballast, beacons, pauses, stops};
+use farline_lab::hosts::machine_name;
 
 /// For the cluster to set a node aside, or to become whole.
 const PATIENCE: Duration = Duration::from_secs(30);

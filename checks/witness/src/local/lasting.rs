@@ -7,9 +7,9 @@ use rustix::process::{Signal, kill_process};
 
 use super::cluster::NODE_PORT;
 use super::cluster::Program::Node;
-use super::network::Connection;
 use super::scenes::{Stage, rest};
 use crate::recording::Harm;
+use farline_lab::hosts::Connection;
 
 /// More than twice the bound, so that a wait which begins late in the fault is not cut short by its end.
 const LASTING_MS: u64 = 12_000;

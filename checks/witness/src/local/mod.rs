@@ -6,7 +6,6 @@ mod cluster;
 mod drills;
 mod last_two;
 mod lasting;
-mod network;
 mod salvage;
 mod scenes;
 mod three;
@@ -33,9 +32,9 @@ use crate::plan::Shape;
 use crate::recording::{Clock, Heading, Role, Span};
 use crate::tables::Tables;
 use cluster::{Cluster, Program, Register};
+use farline_lab::hosts::Hosts;
+pub use farline_lab::hosts::SOURCE_VARIABLE;
 use last_two::Decline;
-use network::Network;
-pub use network::SOURCE_VARIABLE;
 use salvage::Disaster;
 use scenes::{Scene, Stage};
 
@@ -142,12 +141,12 @@ impl Local {
         let directory = std::path::absolute(&self.directory)?;
         move_home(&directory)?;
         let network = if self.loopback {
-            Network::loopback(self.shape.machines.into())
+            Hosts::loopback(self.shape.machines.into())
         } else if self.gates {
-            Network::gated(self.shape.machines.into())?
+            Hosts::gated(self.shape.machines.into())?
         } else {
-            network::enter_namespace()?;
-            Network::routed(self.shape.machines.into())?
+            farline_lab::hosts::enter_namespace()?;
+            Hosts::routed(self.shape.machines.into())?
         };
         fs::create_dir(&directory).context("making the run's directory")?;
         let mut node_options: Vec<String> =
@@ -202,7 +201,7 @@ impl Local {
                 };
                 let launcher = cluster.network.launcher(machine.into());
                 let command = move || {
-                    let mut command = network::launch(&launcher, program);
+                    let mut command = farline_lab::hosts::launch(&launcher, program);
                     command.envs(
                         (machine < self.direct_machines).then_some((farline::ROUTE_VARIABLE, "direct")),
                     );

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use farline::{Outcome, Schema, Type, Update};
 use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_lab::{Reception, Road, Streams, Way, Wire};
 use farline_protocol::model::ids::MemberIndex;
 
 use crate::common::{FARLINE, connect, map};
-use crate::proxy::{self, Wire};
+use crate::proxy;
 use crate::rig::{
     assert_replicas_agree, farline, finish_load, kill, share_processors, start_load, wait_until_whole,
 };
@@ -25,24 +26,38 @@ type Cuts = Arc<Mutex<Vec<(IpAddr, IpAddr)>>>;
 /// As the caller of a cut, this stands for all new connections. They are never answered, and those that are open go on.
 const NEWCOMERS: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 
+struct RoadTo {
+    cuts: Cuts,
+    node: IpAddr,
+}
+
+impl Road for RoadTo {
+    type Wire = Link;
+
+    fn receive(&self, _: IpAddr) -> Reception {
+        let is_answered = !self.cuts.lock().unwrap().contains(&(NEWCOMERS, self.node));
+        if is_answered { Reception::Now } else { Reception::Never }
+    }
+
+    fn wire(&self, caller: IpAddr, _: &Streams) -> Option<Link> {
+        Some(Link { cuts: self.cuts.clone(), ends: (caller, self.node) })
+    }
+}
+
 struct Link {
     cuts: Cuts,
     ends: (IpAddr, IpAddr),
 }
 
 impl Wire for Link {
-    fn is_cut(&self) -> bool {
-        self.cuts.lock().unwrap().contains(&self.ends)
+    fn is_held(&self, way: Way) -> bool {
+        way == Way::ToNode && self.cuts.lock().unwrap().contains(&self.ends)
     }
 }
 
 /// A machine with an address of its own, which others reach through `cuts`.
 fn site(cuts: &Cuts) -> Site {
-    let cuts = cuts.clone();
-    let site = proxy::site(move |caller, node| {
-        let is_answered = !cuts.lock().unwrap().contains(&(NEWCOMERS, node));
-        is_answered.then(|| Link { cuts: cuts.clone(), ends: (caller, node) })
-    });
+    let site = proxy::site(|node| RoadTo { cuts: cuts.clone(), node });
     let Some(SocketAddr::V4(address)) = site.listen else { unreachable!() };
     Site { source: Some(*address.ip()), ..site }
 }

@@ -1,14 +1,16 @@
 //! A stretch of network in front of a node, which can slow its responses so that a rebuild takes long, or delay them.
 
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use farline_admin::local::{LocalCluster, Plan, Site};
+use farline_lab::{Delay, Road, Streams, Way, Wire};
 
 use crate::common::FARLINE;
-use crate::proxy::{self, Delay, Wire};
+use crate::proxy;
 
 /// For each link. One READ of a stream then takes a quarter of a second, which gets nobody suspected.
 const BYTES_PER_SECOND: u32 = 2 << 20;
@@ -59,21 +61,29 @@ impl Throttle {
 
     /// A place for a node that others reach through this throttle.
     pub fn site(&self) -> Site {
-        let throttle = self.clone();
-        proxy::site(move |_, _| {
-            let is_spared = throttle.censor.get().is_some_and(|censor| censor.spares_new_links.load(SeqCst));
-            Some(Link { throttle: throttle.clone(), is_spared })
-        })
+        proxy::site(|_| self.clone())
     }
 }
 
-struct Link {
+impl Road for Throttle {
+    type Wire = Link;
+
+    fn wire(&self, _: IpAddr, _: &Streams) -> Option<Link> {
+        let is_spared = self.censor.get().is_some_and(|censor| censor.spares_new_links.load(SeqCst));
+        Some(Link { throttle: self.clone(), is_spared })
+    }
+}
+
+pub struct Link {
     throttle: Throttle,
     is_spared: bool,
 }
 
 impl Wire for Link {
-    fn delay(&self, piece: &[u8]) -> Option<Delay> {
+    fn carry(&self, way: Way, piece: &mut [u8]) -> Option<Delay> {
+        if way == Way::ToNode {
+            return Some(Delay::default());
+        }
         let Throttle { is_on, delay_ms, latency_ms, censor } = &self.throttle;
         if let Some(censor) = censor.get().filter(|_| !self.is_spared)
             && piece.windows(censor.words.len()).any(|bytes| bytes == censor.words.as_bytes())

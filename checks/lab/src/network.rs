@@ -1,16 +1,16 @@
 //! A network on loopback that can be cut, and needs no privilege.
 //!
 //! Each machine has an address of its own in 127/8, which its processes' links leave from. Each node
-//! advertises a [gate](crate::gate), a proxy that passes real connections on to it. So a gate knows both ends of
+//! advertises a [`Gate`], a proxy that passes real connections on to it. So a gate knows both ends of
 //! every connection. Across a cut no byte moves and no end is told, and when the cut heals the bytes that
 //! were held arrive late, as TCP's would. A gate can also flip a bit.
 
-use mio::Waker;
-use mio::net::TcpStream;
+use crate::flow::{Delay, Way, Wire};
+use crate::gate::{Gate, Reception, Road, Streams};
 use rustix::net::sockopt::set_socket_linger;
 use std::collections::BTreeSet;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Shutdown};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
@@ -32,34 +32,64 @@ pub struct Network {
     subnet: [u8; 2],
     /// Apart from the rest, since all gates look at it all the time.
     cuts: RwLock<BTreeSet<Path>>,
-    state: Mutex<State>,
+    connections: Mutex<Vec<Weak<Connection>>>,
     flips_next: AtomicBool,
 }
 
-#[derive(Debug, Default)]
-struct State {
-    connections: Vec<Weak<Connection>>,
-    wakers: Vec<Weak<Waker>>,
+/// The way to one machine's node.
+struct RoadTo {
+    network: Arc<Network>,
+    machine: usize,
 }
 
-impl State {
-    fn connections(&self) -> impl Iterator<Item = Arc<Connection>> {
-        self.connections.iter().filter_map(Weak::upgrade)
-    }
-}
-
-#[derive(Debug)]
-pub(crate) struct Connection {
-    pub path: Path,
-    /// To the caller, and to the node.
-    pub streams: [TcpStream; 2],
+struct Connection {
+    network: Arc<Network>,
+    path: Path,
+    streams: Streams,
     /// Changed only under the network's lock.
     is_stalled: AtomicBool,
 }
 
-impl Connection {
-    pub fn is_stalled(&self) -> bool {
-        self.is_stalled.load(Relaxed)
+impl Road for RoadTo {
+    type Wire = Arc<Connection>;
+    const THREADS: usize = 4;
+
+    fn receive(&self, caller: IpAddr) -> Reception {
+        let (from, to) = (self.network.machine_at(caller), self.machine);
+        // Even a refusal takes a packet each way.
+        let is_cut = self.network.is_cut((from, to)) || self.network.is_cut((to, from));
+        if is_cut { Reception::Later } else { Reception::Now }
+    }
+
+    /// Lists the connection for as long as it is kept, so that it can be stalled or reset.
+    fn wire(&self, caller: IpAddr, streams: &Streams) -> Option<Arc<Connection>> {
+        let connection = Arc::new(Connection {
+            network: Arc::clone(&self.network),
+            path: (self.network.machine_at(caller), self.machine),
+            streams: Arc::clone(streams),
+            is_stalled: AtomicBool::new(false),
+        });
+        let mut connections = self.network.connections();
+        connections.retain(|connection| connection.strong_count() > 0);
+        (connections.len() < CONNECTIONS_MAX).then(|| {
+            connections.push(Arc::downgrade(&connection));
+            connection
+        })
+    }
+}
+
+impl Wire for Arc<Connection> {
+    fn is_held(&self, way: Way) -> bool {
+        let (caller, node) = self.path;
+        let path = if way == Way::ToNode { (caller, node) } else { (node, caller) };
+        self.network.is_cut(path) || self.is_stalled.load(Relaxed)
+    }
+
+    fn carry(&self, _: Way, piece: &mut [u8]) -> Option<Delay> {
+        if piece.len() >= FLIPPED_BYTES_MIN && self.network.flips_next.swap(false, Relaxed) {
+            piece[fastrand::usize(..piece.len())] ^= 1 << fastrand::u8(..8);
+        }
+        Some(Delay::default())
     }
 }
 
@@ -70,9 +100,20 @@ impl Network {
         Arc::new(Network {
             subnet,
             cuts: RwLock::default(),
-            state: Mutex::default(),
+            connections: Mutex::default(),
             flips_next: AtomicBool::new(false),
         })
+    }
+
+    /// Starts the proxy for that machine's node.
+    pub fn open_gate(self: &Arc<Self>, machine: usize) -> io::Result<Gate> {
+        // No link leaves from this address, so the port is free there too.
+        let inside = |outside: SocketAddr| (self.address_of(127 + machine), outside.port()).into();
+        Gate::open(
+            (self.address_of(machine), 0).into(),
+            inside,
+            RoadTo { network: Arc::clone(self), machine },
+        )
     }
 
     /// Where that machine's links must leave from.
@@ -81,7 +122,7 @@ impl Network {
     }
 
     /// Anybody else is on a machine that no cut names.
-    pub(crate) fn machine_at(&self, address: IpAddr) -> usize {
+    fn machine_at(&self, address: IpAddr) -> usize {
         (0..127).find(|&machine| address == self.address_of(machine)).unwrap_or(usize::MAX)
     }
 
@@ -92,30 +133,23 @@ impl Network {
 
     /// Ends all cuts and stalls.
     pub fn heal(&self) {
-        let state = self.state();
         self.cuts.write().expect(NO_PANIC).clear();
-        state.connections().for_each(|connection| connection.is_stalled.store(false, Relaxed));
-        for waker in state.wakers.iter().filter_map(Weak::upgrade) {
-            waker.wake().expect("a gate can be woken");
-        }
+        self.for_chosen(|_| true, |connection| connection.is_stalled.store(false, Relaxed));
     }
 
     /// Holds the bytes of the chosen connections, both ways, until the network heals.
-    pub fn stall(&self, mut is_chosen: impl FnMut(Path) -> bool) {
-        let state = self.state();
-        let chosen = state.connections().filter(|connection| is_chosen(connection.path));
-        chosen.for_each(|connection| connection.is_stalled.store(true, Relaxed));
+    pub fn stall(&self, is_chosen: impl FnMut(Path) -> bool) {
+        self.for_chosen(is_chosen, |connection| connection.is_stalled.store(true, Relaxed));
     }
 
     /// Resets the chosen connections, and loses what is on its way through them.
-    pub fn reset(&self, mut is_chosen: impl FnMut(Path) -> bool) {
-        let state = self.state();
-        for connection in state.connections().filter(|connection| is_chosen(connection.path)) {
-            for stream in &connection.streams {
+    pub fn reset(&self, is_chosen: impl FnMut(Path) -> bool) {
+        self.for_chosen(is_chosen, |connection| {
+            for stream in &*connection.streams {
                 let _ = set_socket_linger(stream, Some(Duration::ZERO));
                 let _ = stream.shutdown(Shutdown::Read);
             }
-        }
+        });
     }
 
     /// Flips one bit in the next bytes that any gate carries and that are enough to hold records.
@@ -123,34 +157,21 @@ impl Network {
         self.flips_next.store(true, Relaxed);
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect(NO_PANIC)
+    fn connections(&self) -> MutexGuard<'_, Vec<Weak<Connection>>> {
+        self.connections.lock().expect(NO_PANIC)
     }
 
-    pub(crate) fn wake_on_healing(&self, waker: &Arc<Waker>) {
-        self.state().wakers.push(Arc::downgrade(waker));
+    fn for_chosen(&self, mut is_chosen: impl FnMut(Path) -> bool, act: impl Fn(Arc<Connection>)) {
+        let connections = self.connections();
+        connections
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|connection| is_chosen(connection.path))
+            .for_each(act);
     }
 
-    pub(crate) fn is_cut(&self, path: Path) -> bool {
+    fn is_cut(&self, path: Path) -> bool {
         self.cuts.read().expect(NO_PANIC).contains(&path)
-    }
-
-    /// Lists a connection for as long as it is kept, so that it can be stalled or reset.
-    pub(crate) fn admit(&self, path: Path, streams: [TcpStream; 2]) -> io::Result<Arc<Connection>> {
-        let connection = Arc::new(Connection { path, streams, is_stalled: AtomicBool::new(false) });
-        let connections = &mut self.state().connections;
-        connections.retain(|connection| connection.strong_count() > 0);
-        if connections.len() == CONNECTIONS_MAX {
-            return Err(io::Error::other("the gates have too many connections"));
-        }
-        connections.push(Arc::downgrade(&connection));
-        Ok(connection)
-    }
-
-    pub(crate) fn flip_if_due(&self, bytes: &mut [u8]) {
-        if bytes.len() >= FLIPPED_BYTES_MIN && self.flips_next.swap(false, Relaxed) {
-            bytes[fastrand::usize(..bytes.len())] ^= 1 << fastrand::u8(..8);
-        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Makes one machine look like several. Each gets a network namespace and a host name of its own, and
 //! all traffic between them is routed through this process's namespace, where it can be dropped in silence.
-//! Or else all share the loopback device, perhaps behind the *gates* of `farline chaos`, which need no privilege.
+//! Or else all share the loopback device, perhaps behind gates, which need no privilege.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -10,42 +10,51 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use farline_chaos::Gate;
+
+use crate::{Gate, Network};
 
 /// Set once this program has moved into a network namespace of its own.
-const INSIDE_VARIABLE: &str = "FARLINE_WITNESS_INSIDE";
+const INSIDE_VARIABLE: &str = "FARLINE_LAB_INSIDE";
 /// The address that a client's links leave from, by which the gates know it.
-pub const SOURCE_VARIABLE: &str = "FARLINE_WITNESS_SOURCE";
+pub const SOURCE_VARIABLE: &str = "FARLINE_LAB_SOURCE";
 /// This process's address, through which the machines reach each other.
 const HUB: &str = "10.9.0.254";
 
-pub struct Network {
+/// The machines of a run, and the network between them.
+pub struct Hosts {
     /// A process in each machine's namespaces; none if all machines share the loopback device.
     holders: Vec<Child>,
+    /// Each machine's address.
     pub hosts: Vec<String>,
     /// Those of the cuts in force.
     rules: Vec<String>,
     /// One for each node.
-    gates: Option<(Arc<farline_chaos::Network>, Vec<Gate>)>,
+    gates: Option<(Arc<Network>, Vec<Gate>)>,
 }
 
 /// A TCP connection, as the machine that opened it sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct Connection {
+    /// The machine that opened it.
     pub from: usize,
+    /// The machine that it leads to.
     pub to: usize,
     /// At the end that opened it.
     pub port: u16,
+    /// The process that opened it.
     pub process: i32,
+    /// What that process has received so far.
     pub received_bytes: u64,
 }
 
 impl Connection {
+    /// Whether the two are one connection, seen at different times.
     pub fn is(&self, other: &Connection) -> bool {
         (self.from, self.to, self.port) == (other.from, other.to, other.port)
     }
 }
 
+/// A machine's host name.
 pub fn machine_name(machine: usize) -> String {
     format!("machine-{machine}")
 }
@@ -69,27 +78,29 @@ fn run_script(mut shell: Command, script: &str) -> Result<()> {
     Ok(())
 }
 
-impl Network {
+impl Hosts {
     /// Addresses that nothing else is likely to use, and links that cannot be cut.
-    pub fn loopback(machines: usize) -> Network {
+    pub fn loopback(machines: usize) -> Hosts {
         let prefix = format!("127.{}.{}", fastrand::u8(1..255), fastrand::u8(..));
         let hosts = (1..=machines).map(|machine| format!("{prefix}.{machine}")).collect();
-        Network { holders: vec![], hosts, rules: vec![], gates: None }
+        Hosts { holders: vec![], hosts, rules: vec![], gates: None }
     }
 
     /// Every node is reached through a proxy. To those, a machine's clients are apart from its node.
-    pub fn gated(machines: usize) -> Result<Network> {
-        let network = farline_chaos::Network::new();
+    pub fn gated(machines: usize) -> Result<Hosts> {
+        let network = Network::new();
         let hosts = (0..machines).map(|machine| network.address_of(machine).to_string()).collect();
         let gates = (0..machines).map(|machine| network.open_gate(machine)).collect::<Result<_, _>>()?;
-        Ok(Network { holders: vec![], hosts, rules: vec![], gates: Some((network, gates)) })
+        Ok(Hosts { holders: vec![], hosts, rules: vec![], gates: Some((network, gates)) })
     }
 
+    /// That of this machine's node, if there are gates.
     pub fn gate(&self, machine: usize) -> Option<&Gate> {
         self.gates.as_ref().map(|(_, gates)| &gates[machine])
     }
 
-    pub fn gates(&self) -> Result<&farline_chaos::Network> {
+    /// What the gates obey. Fails if there are none.
+    pub fn gates(&self) -> Result<&Network> {
         Ok(&self.gates.as_ref().context("this scene needs `--gates`")?.0)
     }
 
@@ -104,8 +115,9 @@ impl Network {
         Ok(())
     }
 
-    pub fn routed(machines: usize) -> Result<Network> {
-        let mut network = Network { holders: vec![], hosts: vec![], rules: vec![], gates: None };
+    /// Each machine has namespaces of its own. This process must have [entered one](enter_namespace) too.
+    pub fn routed(machines: usize) -> Result<Hosts> {
+        let mut network = Hosts { holders: vec![], hosts: vec![], rules: vec![], gates: None };
         run_script(Command::new("sh"), &format!("ip link set lo up; ip address add {HUB}/32 dev lo"))?;
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
         for machine in 0..machines {
@@ -134,6 +146,7 @@ impl Network {
         Ok(network)
     }
 
+    /// Whether packets can be dropped, which takes namespaces.
     pub fn can_be_cut(&self) -> bool {
         !self.holders.is_empty()
     }
@@ -154,6 +167,7 @@ impl Network {
         }
     }
 
+    /// Runs `program` on `machine`.
     pub fn command(&self, machine: usize, program: impl AsRef<OsStr>) -> Command {
         launch(&self.launcher(machine), program)
     }
@@ -209,6 +223,7 @@ impl Network {
         run_script(self.command(connection.from, "sh"), &format!("{yield_place}\n{rules}"))
     }
 
+    /// Ends all that [`cut`](Self::cut) has begun.
     pub fn heal(&mut self) -> Result<()> {
         change_rules("delete", &std::mem::take(&mut self.rules))
     }
@@ -219,6 +234,7 @@ fn change_rules(verb: &str, rules: &[String]) -> Result<()> {
     run_script(Command::new("sh"), &format!("printf '{lines}' | ip -batch -"))
 }
 
+/// Runs `program` behind the arguments that [`Hosts::launcher`] gave.
 pub fn launch(launcher: &[String], program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new(&launcher[0]);
     command.args(&launcher[1..]).arg(program);
