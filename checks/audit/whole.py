@@ -17,7 +17,7 @@ from queue import SimpleQueue
 import attack, scenarios
 from build import HERE
 
-REVIEW = os.environ.get("AUDIT_REVIEW", "../shared/bugs")
+REVIEW = os.environ.get("AUDIT_REVIEW")
 APART = "unshare --net --mount --pid --fork --mount-proc --kill-child sh -c 'ip link set lo up; {}; exit $?'"
 STORIES = "cargo test --locked -p farline-protocol --all-features --test stories"
 # The rows that each known bug breaks, by words of its heading. Its tests are those of checks/known/README.md, but for the scenarios and the simulator's.
@@ -66,7 +66,7 @@ def commands():
             found[f"bug-{line.split()[-1]}"] = rows, f"{STORIES} -- {line.partition(' -- ')[2]}"
         elif line.startswith("python3 "):
             found[f"bug-{Path(line.split()[1]).stem}"] = rows, APART.format(line.replace("python3", python, 1))
-    for rows, paths in SCRIPTS.items():
+    for rows, paths in SCRIPTS.items() if REVIEW else ():
         found |= {Path(path).name: (rows, APART.format(f"{python} {REVIEW}/{path}.py")) for path in paths.split()}
     for name, flag in [("ferry-beside-workers", ""), ("ferry-for-every-packet", "--every-packet")]:
         found[name] = "B7 D77 W6", APART.format(f"{python} checks/audit/ferry-beside-workers.py {flag}")

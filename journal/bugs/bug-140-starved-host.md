@@ -1,6 +1,6 @@
 # Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time
 
-The [check of the promises at ab2b251f](../../checks/audit/verdicts/ab2b251f.md#findings) found it, and the one before had seen some of it. No answer was wrong.
+The check of the promises at ab2b251f (`git show b1e808a7:checks/audit/verdicts/ab2b251f.md`) found it, and the one before had seen some of it. No answer was wrong.
 
 **How it showed.** All of these were seen while the hypervisor took 40 to 60% of the time.
 
