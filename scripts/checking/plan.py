@@ -27,6 +27,7 @@ RELEASED = f"export FARLINE={shlex.quote(str(TARGET / 'plain/release/farline'))}
 
 BUILD = Step("build", f"cargo test {WORKSPACE} --no-run --quiet")
 BUILD_RELEASE = Step("build-release", f"{PLAIN} cargo build --locked --quiet --release --package farline-cli")
+BUILD_PYTHON = Step("build-python", f"{PLAIN} {VENVS} scripts/check-python --install")
 
 
 def nextest(kind: str, only: str) -> str:
@@ -48,11 +49,11 @@ def quick_steps(only: str) -> list[Step]:
 
 
 def all_steps(only: str) -> list[Step]:
-    # The command is run as the README runs it, naming no package.
-    plain = "cargo run --locked --quiet -- --version; cargo build --locked --quiet --package"
-    build_plain = Step("build-plain", f"{PLAIN} {plain} farline-c; cargo build -q --locked -p farline-cli")
-    build_python = Step("build-python", f"{PLAIN} {VENVS} scripts/check-python --install")
-    first = [*quick_steps(only), BUILD_RELEASE, build_python, build_plain]
+    # The first names no package, as the README does. The others are what the C and Slurm tests build.
+    plain = ["run -- --version", "build --package farline-c", "build --package farline-cli"]
+    build_plain = Step("build-plain", PLAIN + ";".join(f" cargo --locked --quiet {line}" for line in plain))
+    build_known = Step("build-known", f"{RELEASED} checks/known/run --build always", [BUILD, BUILD_RELEASE])
+    first = [*quick_steps(only), BUILD_RELEASE, BUILD_PYTHON, build_plain, build_known]
     # What the builds have left to write would hold up the tests that sync a file.
     flush = Step("flush", f"sync --file-system {shlex.quote(str(TARGET))}", after=first)
     alone = "scripts/on-cores 4"
@@ -60,19 +61,18 @@ def all_steps(only: str) -> list[Step]:
         *first,
         flush,
         Step("timed", nextest("timed", only), [BUILD, flush]),
-        Step("python", f"{VENVS} {alone} scripts/check-python --installed", [build_python, flush]),
+        Step("python", f"{VENVS} {alone} scripts/check-python --installed", [BUILD_PYTHON, flush]),
         Step("c", f"{PLAIN} {alone} bindings/c/tests/run", [build_plain, flush]),
         Step("slurm", f"{PLAIN} {alone} deploy/slurm/test", [build_plain, flush]),
-        Step("known", f"{RELEASED} checks/known/run always", [BUILD, BUILD_RELEASE, flush]),
+        Step("known", f"{RELEASED} checks/known/run always", [build_known, flush]),
     ]
 
 
 def long_steps() -> list[Step]:
     """One follows another, since the models take all the cores, and so does the audit."""
-    build_python = Step("build-python", f"{PLAIN} {VENVS} scripts/check-python --install")
     models = Step("models", "model/check.sh; model/trailing/check.sh")
-    first = [BUILD_RELEASE, build_python, models]
-    known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, build_python], first)
+    first = [BUILD_RELEASE, BUILD_PYTHON, models]
+    known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
     return [*first, known, Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])]
 
 
