@@ -1,4 +1,4 @@
-"""The network of a lab: a gate of checks/lab before each node. A caller is a node's number, or None for a client."""
+"""A gate of checks/lab before each node. A caller is a node's number, or None for a client."""
 
 import json
 import subprocess
