@@ -8,9 +8,9 @@ mod dataset;
 mod driver;
 mod grapevine;
 mod intent_log;
-mod meeting;
 mod moves;
 mod part;
+mod parts;
 mod pool;
 mod probes;
 mod record;
@@ -38,8 +38,8 @@ pub use trace::Trace;
 pub use worker::run_worker;
 
 use audit::Books;
-use meeting::Meeting;
 use part::Part;
+use parts::Parts;
 use pool::{Pool, Remains};
 use tally::{Count, Tally};
 use usage::Meter;
@@ -55,28 +55,27 @@ pub fn run(
     launcher: &Launcher,
 ) -> Result<(Trace, Option<Report>)> {
     let part = Part::new(cluster, settings, number)?;
-    Meeting::refuse_restart(&part)?;
+    Parts::refuse_restart(&part)?;
     let owner = (number == 0).then(|| tables::Owner::create(cluster, settings, part.dataset.record_count));
     let owner = owner.transpose()?;
-    let (mut meeting, run) = match &owner {
-        Some(owner) => (Meeting::host(&part, &owner.run)?, owner.run.clone()),
-        None => Meeting::join(&part)?,
+    let (mut parts, run) = match &owner {
+        Some(owner) => (Parts::host(&part, &owner.run)?, owner.run.clone()),
+        None => Parts::join(&part)?,
     };
-    for (other, theirs) in meeting.exchange(settings.clone())?.iter().enumerate() {
+    for (other, theirs) in parts.gather(settings.clone())?.iter().enumerate() {
         ensure!(theirs == settings, "part {other} was given {theirs:?}, but this one {settings:?}");
     }
 
     let mut client = farline_workers::connect(cluster)?;
     let (records, receipts) = tables::open(&mut client, &run, settings)?;
     let loading = Instant::now();
-    let mut books = audit::load(&part, &records, &meeting.parts)?;
+    let mut books = audit::load(&part, &records, &parts.numbers)?;
     eprintln!("loaded in {:.1} s", loading.elapsed().as_secs_f64());
 
     let node = client.status()?.nodes.first().context("the cluster has no nodes")?.address;
     let (pool, addresses) = Pool::prepare(&part, launcher, &run, node)?;
     let metering_client = (number == 0).then(|| farline_workers::connect(cluster)).transpose()?;
-    let addresses = meeting.exchange(addresses)?.concat();
-    ensure!(meeting.parts.len() == settings.parts, "a part was lost before the run began");
+    let addresses = parts.gather(addresses)?.concat();
 
     let (start_ns, cpu_before_ns) = (clock::now_ns(), clock::cpu_ns());
     let measure_ns = start_ns + settings.warm_up.as_nanos() as u64;
@@ -88,21 +87,19 @@ pub fn run(
     let usage = meter.map(Meter::finish).transpose()?.unwrap_or_default();
 
     // The table is at rest only when every part's workers have ended.
-    meeting.exchange(())?;
+    parts.await_survivors()?;
     eprintln!("auditing");
-    let auditors = meeting.parts.clone();
+    let auditors = parts.numbers.clone();
     for log in &logs {
         audit::settle(&part, &mut client, &receipts, log, &mut books, &mut tally)?;
     }
     audit::inspect(&part, &records, &auditors, &mut books, &mut tally)?;
 
     let first_finding = tally.findings.values().next().map(|finding| finding.first.clone());
-    let Some(results) = meeting.gather((books, tally))? else {
-        meeting.leave();
+    let Some(results) = parts.report((books, tally))? else {
         return first_finding
             .map_or(Ok((trace, None)), |finding| Err(anyhow::anyhow!("violation: {finding}")));
     };
-    ensure!(meeting.parts == auditors, "a part was lost during the audit, so some records went unchecked");
     let (mut books, mut tally) = (Books::default(), Tally::default());
     for (more_books, more_tally) in results {
         books.merge(more_books);

@@ -37,6 +37,11 @@ impl<'run> Part<'run> {
         Ok(())
     }
 
+    /// A client whose calls Ctrl-C ends.
+    pub fn connect(&self) -> farline::Result<Client> {
+        farline_workers::connect_until(self.cluster, &self.interrupted, Duration::ZERO)
+    }
+
     pub fn retry<T>(&self, mut operation: impl FnMut() -> farline::Result<T>) -> Result<T> {
         for _ in 1..TRIES {
             self.check_interrupt()?;

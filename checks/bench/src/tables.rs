@@ -14,7 +14,7 @@ use crate::settings::Settings;
 
 pub const RECORDS: &str = "records";
 pub const RECEIPTS: &str = "receipts";
-pub const MEETING: &str = "meeting";
+pub const PARTS: &str = "parts";
 
 /// Making a table of billions of records takes as long as touching its memory.
 const CREATION_TIMEOUT: Duration = Duration::from_secs(300);
@@ -124,8 +124,9 @@ pub fn drop_abandoned(client: &mut Client) -> Result<()> {
 }
 
 fn is_abandoned(table: &str, this_machine: &str) -> bool {
-    let ["bench", _, machine, pid, RECORDS | RECEIPTS | MEETING] = table.split('-').collect::<Vec<_>>()[..]
-    else {
+    // The tables of the parts' group have more after a slash.
+    let words = Vec::from_iter(table.split('/').take(1).flat_map(|name| name.split('-')));
+    let ["bench", _, machine, pid, RECORDS | RECEIPTS | PARTS] = words[..] else {
         return false;
     };
     machine == this_machine && has_gone(pid)

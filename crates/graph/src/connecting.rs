@@ -12,8 +12,8 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{self, VisitState};
+use crate::crew::Crew;
 use crate::forest::{self, Forest};
-use crate::group::Group;
 use crate::level::{Audited, Level};
 use crate::moving;
 use crate::numbering::Tally;
@@ -24,7 +24,7 @@ const SAMPLED_LINKS: usize = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 4096;
 
 /// Makes a community of each piece of a community.
-pub fn split(group: &mut Group, level: &mut Level, share: &Share, audited: &Audited) -> Result<()> {
+pub fn split(group: &mut Crew, level: &mut Level, share: &Share, audited: &Audited) -> Result<()> {
     let mut forest = Forest::new(share);
     let sample = |vertex| {
         let links = share.links(vertex);
@@ -67,7 +67,7 @@ fn inner_edges(
 /// From the label and root of each of this worker's vertices, the root of each label's *core*: a large set within the
 /// community, the same for all workers.
 fn choose_cores(
-    group: &mut Group,
+    group: &mut Crew,
     share: &Share,
     places: impl Iterator<Item = (u32, u32)>,
 ) -> Result<HashMap<u32, u32>> {
@@ -111,7 +111,7 @@ impl Wish {
 ///
 /// A community's owner admits the vertices in turn, while they still gain, and none if the sole member asks to leave.
 /// So communities stay connected.
-pub fn settle_loners(group: &mut Group, level: &mut Level, share: &Share) -> Result<u64> {
+pub fn settle_loners(group: &mut Crew, level: &mut Level, share: &Share) -> Result<u64> {
     let entries = level.read(&mut group.client, share.vertices.clone())?;
     let own =
         share.vertices.clone().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
@@ -142,7 +142,7 @@ pub fn settle_loners(group: &mut Group, level: &mut Level, share: &Share) -> Res
         granted
             .chunks(MOVES_IN_FLIGHT_MAX)
             .try_for_each(|wishes| commit(&mut group.client, level, wishes))?;
-        moves += group.meet(granted.len() as u64)?.iter().sum::<u64>();
+        moves += group.sum(granted.len() as u64)?;
     }
 }
 

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::share::{Edge, Owners};
 
 /// After a parcel's last link, so that every link can be taken with one load of the same size.
@@ -67,14 +67,14 @@ pub struct Hand {
 
 impl Hand {
     /// Each worker brings any edges, and each edge becomes a link at both its ends.
-    pub fn deal(group: &mut Group, owners: Owners, edges: &[Edge]) -> Result<Self> {
+    pub fn deal(group: &mut Crew, owners: Owners, edges: &[Edge]) -> Result<Self> {
         let largest = edges.iter().map(|edge| edge.weight).filter(|&weight| weight != 1).max();
-        let largest = group.meet(largest.map_or(0, |weight| weight.max(1)))?.into_iter().max();
-        let packing = Packing::new(owners, largest.filter(|&weight| weight > 0));
+        let largest = group.max(largest.map_or(0, |weight| weight.max(1)))?;
+        let packing = Packing::new(owners, (largest > 0).then_some(largest));
 
         // A window at a time, so that the same buffers serve throughout.
         let step_edges = (group.window_room_bytes() / (2 * packing.bytes)).max(1);
-        let step_count = group.meet(edges.len().div_ceil(step_edges) as u64)?.into_iter().max().unwrap_or(0);
+        let step_count = group.max(edges.len().div_ceil(step_edges) as u64)?;
         let (mut outgoing, mut parcels) = (vec![Vec::new(); group.size], vec![Vec::new(); group.size]);
         let mut steps = edges.chunks(step_edges);
         for _ in 0..step_count {

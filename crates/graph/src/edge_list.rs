@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::share::Edge;
 
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
@@ -48,7 +48,7 @@ impl EdgeList {
     }
 
     /// A name's hash picks the part that numbers it, so no part holds all the names.
-    pub fn agree(self, parts: &mut Group) -> Result<Numbered> {
+    pub fn agree(self, parts: &mut Crew) -> Result<Numbered> {
         let scale = self.agree_on_scale(parts)?;
         let (mut asked, mut askers) = (vec![Vec::new(); parts.size], vec![Vec::new(); parts.size]);
         let mut global = vec![0; self.numbers.len()];
@@ -62,7 +62,7 @@ impl EdgeList {
         let mut numbers = HashMap::default();
         let answer = |names: Vec<Name>| names.iter().map(|name| number(&mut numbers, name)).collect();
         let answers: Vec<Vec<u32>> = parts.exchange(asked)?.into_iter().map(answer).collect::<Result<_>>()?;
-        let counts = parts.meet(numbers.len() as u64)?;
+        let counts = parts.gather(numbers.len() as u64)?;
         let vertices =
             u32::try_from(counts.iter().sum::<u64>()).context("the graph has too many vertices")?;
         ensure!(vertices > 0, "the graph has no edges");
@@ -86,7 +86,7 @@ impl EdgeList {
     }
 
     /// Modularity does not change when every weight is multiplied alike.
-    fn agree_on_scale(&self, parts: &mut Group) -> Result<impl Fn(f64) -> f64 + use<>> {
+    fn agree_on_scale(&self, parts: &mut Crew) -> Result<impl Fn(f64) -> f64 + use<>> {
         let weights = || self.edges.iter().map(|&(_, _, weight)| weight);
         let shares = parts.gather((weights().sum::<f64>(), weights().all(|weight| weight.fract() == 0.0)))?;
         let sum: f64 = shares.iter().map(|&(sum, _)| sum).sum();

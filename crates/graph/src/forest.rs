@@ -5,7 +5,7 @@
 use anyhow::Result;
 use foldhash::HashMap;
 
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::numbering::Numbering;
 use crate::share::{Owners, Share};
 
@@ -37,7 +37,7 @@ impl<'a> Forest<'a> {
     }
 
     /// Unites the sets of each pair. A worker may bring any pairs of the level.
-    pub fn join(&mut self, group: &mut Group, mut pairs: Vec<(u32, u32)>) -> Result<()> {
+    pub fn join(&mut self, group: &mut Crew, mut pairs: Vec<(u32, u32)>) -> Result<()> {
         loop {
             let mut messages = vec![(!pairs.is_empty(), Vec::new()); group.size];
             for (child, parent) in stars(&std::mem::take(&mut pairs)) {
@@ -60,10 +60,10 @@ impl<'a> Forest<'a> {
     }
 
     /// Makes every parent a root. Each round halves the depth of the trees.
-    fn flatten(&mut self, group: &mut Group) -> Result<()> {
+    fn flatten(&mut self, group: &mut Crew) -> Result<()> {
         let share = self.share;
         let mut open: Vec<usize> = (0..self.parents.len()).collect();
-        while group.meet(open.len() as u64)?.iter().any(|&count| count > 0) {
+        while group.sum(open.len() as u64)? > 0 {
             let asked: HashMap<u32, ()> = open.iter().map(|&row| (self.parents[row], ())).collect();
             let above = ask(group, share.owners, asked, |_| |vertex| self.parents[share.row(vertex)])?;
             open.retain(|&row| {
@@ -78,7 +78,7 @@ impl<'a> Forest<'a> {
 /// Sends each key, with a note, to the key's owner, and returns the owners' answers by key.
 /// An owner sees every note that it was sent before it answers.
 pub fn ask<Note, Answer>(
-    group: &mut Group,
+    group: &mut Crew,
     owners: Owners,
     notes: HashMap<u32, Note>,
     consider: impl FnOnce(&[Vec<(u32, Note)>]) -> Answer,

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use farline::{Client, Comparison, Field, RecordId, Records, Schema, Table, Type, Update};
 use foldhash::HashMap;
 
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::share::Share;
 
 /// Records in one read or load of those steps.
@@ -54,7 +54,7 @@ impl Level {
     }
 
     /// Creates the table, with each vertex in a community of its own.
-    pub fn create(group: &mut Group, prefix: &str, depth: usize, share: &Share) -> Result<Self> {
+    pub fn create(group: &mut Crew, prefix: &str, depth: usize, share: &Share) -> Result<Self> {
         if group.rank == 0 {
             let schema = Schema::new()
                 .plain("label", Type::U32)
@@ -68,13 +68,13 @@ impl Level {
     }
 
     /// Puts each vertex in a community of its own.
-    pub fn separate(&self, group: &mut Group, share: &Share) -> Result<()> {
+    pub fn separate(&self, group: &mut Crew, share: &Share) -> Result<()> {
         let alone = |vertex| Entry { label: vertex, coarse: 0, total: share.degree(vertex) as i64 };
         self.write(group, share, &share.vertices.clone().map(alone).collect::<Vec<_>>())
     }
 
     /// Gives this worker's vertices these labels, and every community the total that follows from them.
-    pub fn relabel(&self, group: &mut Group, share: &Share, labels: &[u32]) -> Result<()> {
+    pub fn relabel(&self, group: &mut Crew, share: &Share, labels: &[u32]) -> Result<()> {
         let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, coarse: 0, total: 0 }));
         for (community, sum) in sum_degrees(group, share, labels.iter().copied())? {
             entries[share.row(community)].total += sum as i64;
@@ -114,7 +114,7 @@ impl Level {
     }
 
     /// Overwrites this worker's records, and waits for the others to do so.
-    fn write(&self, group: &mut Group, share: &Share, entries: &[Entry]) -> Result<()> {
+    fn write(&self, group: &mut Crew, share: &Share, entries: &[Entry]) -> Result<()> {
         for (chunk, first) in entries.chunks(CHUNK_RECORDS).zip(share.vertices.clone().step_by(CHUNK_RECORDS))
         {
             let words = chunk.iter().map(|entry| entry.encode().map(u64::to_le_bytes)).collect::<Vec<_>>();
@@ -125,12 +125,12 @@ impl Level {
 
     /// Checks that every total is the sum of its members' degrees, and numbers the communities
     /// that have members.
-    pub fn audit(&mut self, group: &mut Group, share: &Share) -> Result<Audited> {
+    pub fn audit(&mut self, group: &mut Crew, share: &Share) -> Result<Audited> {
         let entries = self.read(&mut group.client, share.vertices.clone())?;
         let sums = sum_degrees(group, share, entries.iter().map(|entry| entry.label))?;
         let occupied = occupied_rows(share.vertices.clone(), &entries, sums)?;
 
-        let counts = group.meet(occupied.len() as u64)?;
+        let counts = group.gather(occupied.len() as u64)?;
         Ok(Audited {
             communities: counts.iter().sum::<u64>() as u32,
             entries,
@@ -140,7 +140,7 @@ impl Level {
     }
 
     /// Records each community's number on the next level.
-    pub fn publish(&self, group: &mut Group, share: &Share, audited: &Audited) -> Result<()> {
+    pub fn publish(&self, group: &mut Crew, share: &Share, audited: &Audited) -> Result<()> {
         let mut numbers = audited.first_coarse..;
         for rows in audited.occupied.chunks(NUMBERS_PER_UPDATE) {
             let mut update = Update::new();
@@ -154,7 +154,7 @@ impl Level {
 
     /// Gives each vertex the label that its community ended with on the level above. That level
     /// is no larger, so its labels serve here as they are, with their totals.
-    pub fn inherit(&mut self, group: &mut Group, share: &Share, above: &mut Level) -> Result<()> {
+    pub fn inherit(&mut self, group: &mut Crew, share: &Share, above: &mut Level) -> Result<()> {
         let client = &mut group.client;
         let own = self.read(client, share.vertices.clone())?;
         let communities = self.read(client, own.iter().map(|entry| entry.label))?;
@@ -182,7 +182,7 @@ pub struct Audited {
 
 /// From the labels of this worker's vertices, what each worker's vertices add to the totals that this one owns.
 fn sum_degrees<Labels: Iterator<Item = u32>>(
-    group: &mut Group,
+    group: &mut Crew,
     share: &Share,
     labels: Labels,
 ) -> Result<impl Iterator<Item = (u32, u64)> + use<Labels>> {

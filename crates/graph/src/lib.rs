@@ -5,7 +5,7 @@
 //!
 //! | file | role |
 //! | --- | --- |
-//! | `part`, `heartbeat` | the parent: input, workers, progress, output, and watching the other parts |
+//! | `part` | the parent: input, workers, progress and output |
 //! | `publishing`, `tables`, `watcher` | replacing every part's output or none, and leaving no table behind |
 //! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
 //! | `worker` | the way up through the levels, and back down |
@@ -15,15 +15,14 @@
 //! | `level` | one level's table, and the check of its totals |
 //! | `share`, `dealing` | a worker's edges, and how they reach it |
 //! | `numbering` | the small hash tables of blocks and visits |
-//! | `group` | barriers and messages through the store |
+//! | `crew` | the parts and the workers as two groups of `farline-group` |
 
 mod block;
 mod connecting;
+mod crew;
 mod dealing;
 mod edge_list;
 mod forest;
-mod group;
-mod heartbeat;
 mod input;
 mod level;
 mod moving;
@@ -46,6 +45,9 @@ pub use planted::Planted;
 pub use publishing::InDoubt;
 pub use watcher::run_watcher;
 pub use worker::run_worker;
+
+/// Asked now and then during long work, which an error ends.
+type Check<'a> = &'a dyn Fn() -> anyhow::Result<()>;
 
 /// Where the graph comes from.
 #[derive(Clone, Debug)]

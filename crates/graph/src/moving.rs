@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{self, Block, Visit, VisitState};
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::level::Level;
 use crate::numbering::Tally;
 use crate::share::Share;
@@ -48,7 +48,7 @@ pub struct Sweep {
 /// Sweeps until the level settles, telling `swept` what all the workers did in each sweep.
 /// With `in_turn`, a level's only owner has no two blocks under way at once.
 pub fn settle(
-    group: &mut Group,
+    group: &mut Crew,
     level: &mut Level,
     share: &Share,
     start: Start,
@@ -165,7 +165,7 @@ impl<'a> Mover<'a> {
     }
 
     /// Waits for the others. Returns what all did, and this worker's vertices for the next sweep.
-    fn end_sweep(&mut self, group: &mut Group) -> Result<(Sweep, Vec<u32>)> {
+    fn end_sweep(&mut self, group: &mut Crew) -> Result<(Sweep, Vec<u32>)> {
         let own = std::mem::take(&mut self.sweep);
         let words = |vertices: Range<u32>| {
             (vertices.start / CALLS_PER_WORD) as usize..vertices.end.div_ceil(CALLS_PER_WORD) as usize

@@ -1,34 +1,51 @@
 //! The parent process of one part: it reads the input, runs the workers, shows their progress,
 //! writes the result, and drops the run's tables however it ends.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::Cell;
+use std::fmt;
 use std::io::{BufWriter, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use farline::{Client, Table};
+use farline::{Client, Error};
+use farline_group::{Group, Loss};
 use farline_workers::output::{Destination, Draft};
 use farline_workers::{Event, Launcher, Workers, eprintln};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::Check;
+use crate::crew::Crew;
 use crate::edge_list::{Name, Numbered};
-use crate::group::{Check, Group};
-use crate::heartbeat::{Heartbeat, Latecomer, PATIENCE, Stopwatch};
 use crate::level::Level;
 use crate::publishing::{self, CANNOT_WRITE, InDoubt};
-use crate::tables::{ENDING_TIMEOUT, Tables};
+use crate::tables::{self, ENDING_TIMEOUT, Tables};
 use crate::worker::{self, Edges, Order, Report};
 use crate::{Options, Source, Summary, input};
 
 const TICK: Duration = Duration::from_millis(100);
+/// How long a part may take to start, or stay silent. It is well above the time of a failover.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// How long a call that is under way may go on after a signal.
 const SIGNAL_GRACE: Duration = Duration::from_secs(1);
 const PARTS_WINDOW_BYTES: usize = 1 << 20;
 /// A worker's window has a byte for each of its edges, so dealing them out takes about 10 windows.
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WORKER_WINDOW_BYTES: std::ops::RangeInclusive<u64> = (32 << 10)..=(2 << 20);
+
+/// The error of a process that came for a place in a run that is not its own.
+#[derive(Debug)]
+struct Latecomer;
+
+impl fmt::Display for Latecomer {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(
+            "a part cannot join a run that has begun, and the cluster holds the tables of one with this \
+             name; if it has lost a part, start every part again with another --run",
+        )
+    }
+}
 
 /// Runs one part. `launcher` must start a process that calls [`work`](crate::run_worker). Setting
 /// `interrupted` ends the run with an error. Any error but [`InDoubt`] means that the older output is as it was.
@@ -42,16 +59,9 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     let client = farline_workers::connect_until(&options.cluster, interrupted, SIGNAL_GRACE)?;
     let mut tables =
         Tables::new(farline_workers::connect_until(&options.cluster, interrupted, ENDING_TIMEOUT)?, run);
-    let (prefix, has_place) = (tables.prefix.clone(), Cell::new(false));
-    let result = if *part == 0 && tables.clear_abandoned(*parts == 1)? {
-        Err(anyhow!(Latecomer))
-    } else {
-        Part { options, prefix: &prefix, interrupted, has_place: &has_place }.run(
-            launcher,
-            client,
-            &mut tables,
-        )
-    };
+    let (prefix, (has_place, loss)) = (tables.prefix.clone(), Default::default());
+    let this = Part { options, prefix, interrupted, has_place, loss };
+    let result = this.run(launcher, client, &mut tables);
     // A signal cuts calls short, and is the better explanation of their errors.
     let result = result.map_err(|error| {
         let is_in_doubt = error.is::<InDoubt>();
@@ -59,21 +69,20 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     });
 
     tables.client.set_timeout(ENDING_TIMEOUT);
-    if result.as_ref().is_err_and(|error| error.is::<Latecomer>()) {
-        // Without the mark the run's parts still notice a loss, only later.
-        let _ = Heartbeat::challenge(&mut tables.client, &prefix, *part);
-    }
     // With no place in the run, this process may be a mistake and the run well, so the tables are left to its parts.
-    if !has_place.get() || (*part != 0 && result.is_ok()) {
+    if !this.has_place.get() || (*part != 0 && result.is_ok()) {
         return result;
     }
     // A part that fails drops the tables too, which stops the others.
     let all = tables.client.tables();
     tables.drop_own(&all);
     result.map_err(|error| {
-        let Ok(all) = &all else { return error };
-        tables.name_other_runs(all);
-        match *parts > 1 && tables.are_gone(all) {
+        all.iter().for_each(|all| tables.name_other_runs(all));
+        let error = match this.loss.get() {
+            Some(Loss { member, cause }) => anyhow!("part {member} {cause}"),
+            None => error,
+        };
+        match *parts > 1 && (this.loss.get().is_some() || all.is_ok_and(|all| tables.are_gone(&all))) {
             true => error.context("another part has failed or was lost, which ends the run"),
             false => error,
         }
@@ -82,10 +91,12 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
 
 struct Part<'a> {
     options: &'a Options,
-    prefix: &'a str,
+    prefix: String,
     interrupted: &'a Arc<AtomicBool>,
     /// Whether this process has made the run's tables, or taken its place in them.
-    has_place: &'a Cell<bool>,
+    has_place: Cell<bool>,
+    /// The loss that has ended the run, if that was this part's error.
+    loss: Cell<Option<Loss>>,
 }
 
 /// This part's share of the graph, on its way to the workers.
@@ -106,23 +117,43 @@ struct Output {
 
 impl Part<'_> {
     fn run(&self, launcher: &Launcher, mut client: Client, tables: &mut Tables) -> Result<Summary> {
-        let uninterrupted = &|| {
-            ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-            Ok(())
-        };
         let started = Instant::now();
-        let options = self.options;
-        let name = format!("{}parts", self.prefix);
-        let beats = self.open(&mut client, &name, tables, uninterrupted)?;
-        let heartbeat = OnceCell::<Heartbeat>::new();
-        let check = &|| uninterrupted().and_then(|()| heartbeat.get().map_or(Ok(()), Heartbeat::check));
-        let mut parts = Group::join(client, &name, options.part, check)?;
-        ensure!(parts.size == options.parts, "part 0 was told that there are {} parts", parts.size);
-        if options.parts > 1 {
-            let client = farline_workers::connect_until(&options.cluster, self.interrupted, SIGNAL_GRACE)?;
-            let _ = heartbeat.set(Heartbeat::start(client, beats, options.part)?);
-            self.has_place.set(true);
+        let group = self.open(&mut client, tables)?;
+        let mut parts = Crew::new(client, group, self.options.part);
+        ensure!(parts.size == self.options.parts, "part 0 was told that there are {} parts", parts.size);
+        let joined = parts.join();
+        self.has_place.set(self.has_place.get() || matches!(joined, Ok(()) | Err(Error::Failed(_))));
+        ensure!(!matches!(joined, Err(Error::Invalid(_))), Latecomer);
+        let result =
+            joined.map_err(Into::into).and_then(|()| self.work(launcher, &mut parts, tables, started));
+        if let Some(Error::GroupChanged { .. } | Error::Failed(_)) =
+            result.as_ref().err().and_then(|it| it.downcast_ref())
+        {
+            // This fails as soon as the group's thread knows what has happened.
+            let _ = parts.join();
+            self.loss.set(parts.group.last_loss());
         }
+        result
+    }
+
+    fn check_interruption(&self) -> Result<()> {
+        ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
+        Ok(())
+    }
+
+    fn check(&self, parts: &Crew) -> Result<()> {
+        self.check_interruption()?;
+        Ok(parts.group.check()?)
+    }
+
+    fn work(
+        &self,
+        launcher: &Launcher,
+        parts: &mut Crew,
+        tables: &mut Tables,
+        started: Instant,
+    ) -> Result<Summary> {
+        let options = self.options;
         let destination = options.out.as_deref().map(Destination::check).transpose()?;
         let plans = parts.gather((options.workers, matches!(options.source, Source::File(..))))?;
         ensure!(
@@ -130,20 +161,28 @@ impl Part<'_> {
             "all parts need the same number of workers, and either all or none a file"
         );
 
-        refuse_shared_output(&mut parts, destination.as_ref())?;
+        refuse_shared_output(parts, destination.as_ref())?;
 
         // Workers find their tables by name, and one that wakes late must not find those of a later run.
-        let prefix = &format!("{}{:08x}-", self.prefix, parts.meet(fastrand::u32(..).into())?[0]);
+        let prefix = &format!("{}{:08x}-", self.prefix, parts.gather(fastrand::u32(..))?[0]);
 
-        let Input { vertices, edge_count, edges, output } = self.input(&mut parts, check)?;
+        let Input { vertices, edge_count, edges, output } = self.input(parts)?;
         if options.part == 0 {
             let size = options.parts * options.workers;
             let window =
                 (edge_count / size as u64).clamp(*WORKER_WINDOW_BYTES.start(), *WORKER_WINDOW_BYTES.end());
-            Group::create(&mut parts.client, &worker::group_name(prefix), size, window as usize)?;
+            // A worker waits for as long as it takes: its parent ends it if any other has died.
+            Crew::create(
+                &mut parts.client,
+                &worker::group_name(prefix),
+                size,
+                window as usize,
+                Duration::MAX,
+            )?;
         }
         parts.barrier()?;
 
+        let check = &|| self.check(parts);
         let mut workers = Workers::spawn(launcher, options.workers)?;
         for (worker, edges) in edges.into_iter().enumerate() {
             let (cluster, prefix) = (options.cluster.clone(), prefix.clone());
@@ -156,36 +195,50 @@ impl Part<'_> {
 
         let write = |destination| Self::write(&mut parts.client, prefix, output, destination);
         let draft = destination.map(write).transpose().context(CANNOT_WRITE)?;
-        publishing::publish(draft, &mut parts, tables, check).map(|()| summary)
+        publishing::publish(draft, parts, tables, &|| self.check_interruption()).map(|()| summary)
     }
 
-    /// Part 0 creates the tables in which the parts meet, and the others wait for them. It returns the heartbeat's.
-    fn open(&self, client: &mut Client, name: &str, tables: &mut Tables, check: Check) -> Result<Table> {
-        let Options { part, parts, .. } = self.options;
-        if *part == 0 {
-            let created = Heartbeat::create(client, self.prefix, *parts);
-            self.has_place.set(!matches!(created, Err(farline::Error::TableExists(_))));
-            ensure!(self.has_place.get(), Latecomer);
-            tables.heartbeat = Some(created?);
+    /// Part 0 creates the tables in which the parts meet, and the others wait for them.
+    fn open(&self, client: &mut Client, tables: &mut Tables) -> Result<Group> {
+        let Options { part, parts, .. } = *self.options;
+        let (name, verdict) = (format!("{}parts", self.prefix), tables::verdict_name(&self.prefix));
+        if part == 0 {
+            let created = match tables.clear_abandoned(parts == 1)? {
+                true => Err(Error::TableExists(verdict.clone())),
+                false => client.create_table(&verdict, &publishing::verdict_schema(), 1),
+            };
+            if let Err(Error::TableExists(_)) = created {
+                // Without this, the other parts of that run still notice a loss, only later.
+                let _ = (parts > 1).then(|| challenge_first_part(client, &name));
+                bail!(Latecomer);
+            }
+            self.has_place.set(true);
+            tables.verdict = Some(created?);
             tables.claim(&self.options.cluster, self.options.watcher.as_ref())?;
-            Group::create(client, name, *parts, if *parts > 1 { PARTS_WINDOW_BYTES } else { 0 })?;
+            Crew::create(client, &name, parts, PARTS_WINDOW_BYTES, PATIENCE)?;
         }
-        let mut wait = Stopwatch::start();
-        while !Group::exists(client, name)? {
-            check()?;
-            ensure!(wait.look() < PATIENCE, "part 0 did not start within {PATIENCE:?}");
-            std::thread::sleep(TICK);
+        // Counting leaves out the time for which this process is suspended.
+        for _ in 0..PATIENCE.as_millis() / TICK.as_millis() {
+            match Group::open(client, &name, Some(part.try_into()?)) {
+                Err(Error::NoSuchTable(_)) => std::thread::sleep(TICK),
+                opened => {
+                    let group = opened?;
+                    tables.verdict =
+                        Some(tables.verdict.clone().map_or_else(|| client.open_table(&verdict), Ok)?);
+                    return Ok(group);
+                }
+            }
+            self.check_interruption()?;
         }
-        let heartbeat = tables.heartbeat.clone().map_or_else(|| Heartbeat::open(client, self.prefix), Ok)?;
-        Ok(tables.heartbeat.insert(heartbeat).clone())
+        bail!("part 0 did not start within {PATIENCE:?}")
     }
 
-    fn input(&self, parts: &mut Group, check: Check) -> Result<Input> {
+    fn input(&self, parts: &mut Crew) -> Result<Input> {
         let workers = self.options.workers;
         match &self.options.source {
             Source::File(path, layout) => {
                 let bar = progress("reading {wide_bar} {bytes} of {total_bytes}");
-                let (list, notes) = input::read(path, *layout, parts.size > 1, &bar, check)?;
+                let (list, notes) = input::read(path, *layout, parts.size > 1, &bar, &|| self.check(parts))?;
                 bar.finish_and_clear();
                 notes.iter().for_each(|note| eprintln!("{}: {note}", path.display()));
                 let Numbered { vertices, edges, names, first_named } = list.agree(parts)?;
@@ -193,7 +246,7 @@ impl Part<'_> {
                 let slice = |worker| Edges::Listed(edges[start(worker)..start(worker + 1)].to_vec());
                 Ok(Input {
                     vertices,
-                    edge_count: parts.meet(edges.len() as u64)?.iter().sum(),
+                    edge_count: parts.sum(edges.len() as u64)?,
                     edges: (0..workers).map(slice).collect(),
                     output: Output {
                         vertices: first_named..first_named + names.len() as u32,
@@ -233,18 +286,27 @@ impl Part<'_> {
     }
 }
 
+/// Asks for part 0's place in a run that has begun. That is refused, and tells the other parts if part 0 has died.
+fn challenge_first_part(client: &mut Client, name: &str) -> farline::Result<()> {
+    let mut group = Group::open(client, name, Some(0))?;
+    if group.living_members(client)?.is_some_and(|living| !living.contains(&0)) {
+        group.join(client)?;
+    }
+    Ok(())
+}
+
 /// Of parts that write one file, only the last one's share would be left.
-fn refuse_shared_output(parts: &mut Group, destination: Option<&Destination>) -> Result<()> {
+fn refuse_shared_output(parts: &mut Crew, destination: Option<&Destination>) -> Result<()> {
     if parts.size == 1 {
         return Ok(());
     }
     let own = fastrand::u64(..);
     let _mark = destination.map(|destination| destination.mark(own)).transpose()?;
-    let tags = parts.meet(own)?;
+    let tags = parts.gather(own)?;
     let is_shared =
         |&tag: &u64| tag != own && destination.is_some_and(|destination| destination.is_marked(tag));
-    let verdicts = parts.meet(tags.iter().any(is_shared).into())?;
-    match verdicts.iter().position(|&is_shared| is_shared != 0) {
+    let verdicts = parts.gather(tags.iter().any(is_shared))?;
+    match verdicts.iter().position(|&is_shared| is_shared) {
         Some(part) => {
             bail!("part {part} has the same --out as another, and each part needs a file of its own")
         }

@@ -8,13 +8,19 @@
 use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail};
+use farline::{Client, Comparison, Schema, Table, Type, Update};
 use farline_workers::output::{Draft, Undecided};
 
-use crate::group::{Check, Group};
-use crate::heartbeat::Heartbeat;
+use crate::Check;
+use crate::crew::Crew;
 use crate::tables::{ENDING_TIMEOUT, Tables};
 
 pub const CANNOT_WRITE: &str = "cannot write the communities";
+
+/// The states of the verdict.
+const OPEN: u64 = 0;
+const PUBLISHED: u64 = 1;
+const ABANDONED: u64 = 2;
 
 /// The error of a part that could put neither its new output nor its older one in place.
 #[derive(Debug)]
@@ -26,8 +32,24 @@ impl fmt::Display for InDoubt {
     }
 }
 
+pub fn verdict_schema() -> Schema {
+    Schema::new().plain("verdict", Type::U64)
+}
+
+/// Whether the run's new output stands. The first to ask decides that, by `all_have_published`.
+pub fn settle_verdict(client: &mut Client, table: &Table, all_have_published: bool) -> Result<bool> {
+    let (verdict, mut update) = (table.field::<u64>("verdict")?, Update::new());
+    update.require(0, verdict, Comparison::Equal, OPEN);
+    update.set(0, verdict, if all_have_published { PUBLISHED } else { ABANDONED });
+    match client.update(update).and_then(|_first_or_not| client.read(table, &[0])) {
+        // Only a run that has failed loses this table before every part has read the verdict.
+        Err(farline::Error::NoSuchTable(_)) => Ok(false),
+        other => Ok(other?.get(0, verdict) == PUBLISHED),
+    }
+}
+
 /// Any error but [`InDoubt`] means that the older file is as it was.
-pub fn publish(draft: Option<Draft>, parts: &mut Group, tables: &mut Tables, check: Check) -> Result<()> {
+pub fn publish(draft: Option<Draft>, parts: &mut Crew, tables: &mut Tables, check: Check) -> Result<()> {
     draft.as_ref().map(Draft::sync).transpose().context(CANNOT_WRITE)?;
     check()?;
     if parts.size == 1 {
@@ -38,8 +60,8 @@ pub fn publish(draft: Option<Draft>, parts: &mut Group, tables: &mut Tables, che
     let meeting = parts.barrier();
 
     tables.client.set_timeout(ENDING_TIMEOUT);
-    let heartbeat = tables.heartbeat.as_ref().expect("the part has met the others");
-    let verdict = Heartbeat::settle_verdict(&mut tables.client, heartbeat, meeting.is_ok());
+    let table = tables.verdict.as_ref().expect("the part has met the others");
+    let verdict = settle_verdict(&mut tables.client, table, meeting.is_ok());
     tables.keeps_verdict = !matches!(verdict, Ok(false));
     let is_replaced = match verdict {
         Ok(is_replaced) => is_replaced,
@@ -60,6 +82,6 @@ pub fn publish(draft: Option<Draft>, parts: &mut Group, tables: &mut Tables, che
         return meeting.and(Err(anyhow!("another part gave up as the output was being replaced")));
     }
     // Part 0 drops the tables once all are here, so only it is sure to see that they were.
-    tables.keeps_verdict = parts.barrier().is_err();
+    tables.keeps_verdict = parts.group.close(&mut parts.client).is_err();
     Ok(())
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::crew::Crew;
 use crate::dealing::{Hand, Link};
-use crate::group::Group;
 use crate::numbering::Tally;
 
 /// A level with less than this for each worker goes to fewer: workers that decide at the same
@@ -70,22 +70,22 @@ pub struct Share {
 
 impl Share {
     /// Each worker brings any edges of the graph, and leaves with its own vertices'. At most `owners_max` get any.
-    pub fn deal(group: &mut Group, vertices: u32, edges: Vec<Edge>, owners_max: usize) -> Result<Self> {
-        let owners = Owners::new(vertices, group.meet(2 * edges.len() as u64)?.iter().sum(), owners_max);
+    pub fn deal(group: &mut Crew, vertices: u32, edges: Vec<Edge>, owners_max: usize) -> Result<Self> {
+        let owners = Owners::new(vertices, group.sum(2 * edges.len() as u64)?, owners_max);
         let hand = Hand::deal(group, owners, &edges)?;
         drop(edges);
         let mut share = Self::build(owners, owners.range(group.rank), hand.links(), hand.is_weighted());
-        share.graph_degree = group.meet(share.degrees.iter().sum())?.iter().sum();
+        share.graph_degree = group.sum(share.degrees.iter().sum())?;
         Ok(share)
     }
 
     /// The whole level's modularity with each vertex in a community of its own. Every worker gets the same number.
-    pub fn modularity_alone(&self, group: &mut Group) -> Result<f64> {
+    pub fn modularity_alone(&self, group: &mut Crew) -> Result<f64> {
         let whole = self.graph_degree as f64;
         let term =
             |(&degree, &inside): (&u64, &u64)| 2.0 * inside as f64 / whole - (degree as f64 / whole).powi(2);
         let own: f64 = self.degrees.iter().zip(&self.loop_weights).map(term).sum();
-        Ok(group.meet(own.to_bits())?.into_iter().map(f64::from_bits).sum())
+        Ok(group.gather::<f64>(own)?.iter().sum())
     }
 
     fn build(

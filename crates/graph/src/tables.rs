@@ -10,7 +10,7 @@ use anyhow::Result;
 use farline::{Client, Table};
 use farline_workers::{Launcher, eprintln, owner};
 
-use crate::heartbeat::{self, Heartbeat};
+use crate::publishing;
 use crate::watcher::{self, Watcher};
 
 /// For each call that ends a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
@@ -21,7 +21,7 @@ pub struct Tables {
     pub client: Client,
     pub prefix: String,
     /// The run's first table, once this process has seen it. Unlike the name, it is this run's alone.
-    pub heartbeat: Option<Table>,
+    pub verdict: Option<Table>,
     /// Whether the table with the run's verdict must stay, for a part that may not have read it.
     pub keeps_verdict: bool,
     watcher: Option<Watcher>,
@@ -29,13 +29,7 @@ pub struct Tables {
 
 impl Tables {
     pub fn new(client: Client, run: &str) -> Self {
-        Self {
-            client,
-            prefix: format!("louvain-{run}-"),
-            heartbeat: None,
-            keeps_verdict: false,
-            watcher: None,
-        }
+        Self { client, prefix: format!("louvain-{run}-"), verdict: None, keeps_verdict: false, watcher: None }
     }
 
     /// Drops what killed runs have left, and returns whether this run's name is still in use. Other parts may
@@ -51,8 +45,8 @@ impl Tables {
                 let prefix = format!("louvain-{run}-");
                 let mut left = Vec::from_iter(all.iter().filter(|table| table.name().starts_with(&prefix)));
                 // A part that stands still has yet to read that its new output is to stay.
-                if let Some(at) = left.iter().position(|table| table.name() == heartbeat::table_name(&prefix))
-                    && Heartbeat::settle_verdict(&mut self.client, left[at], false)?
+                if let Some(at) = left.iter().position(|table| table.name() == verdict_name(&prefix))
+                    && publishing::settle_verdict(&mut self.client, left[at], false)?
                 {
                     let kept = left.remove(at).name();
                     eprintln!(
@@ -76,14 +70,14 @@ impl Tables {
         Ok(())
     }
 
-    /// Whether a part has dropped the run's tables, of which the heartbeat's is the first to go.
+    /// Whether a part has dropped the run's tables, of which the verdict's is the first to go.
     pub fn are_gone(&self, all: &[Table]) -> bool {
-        self.heartbeat.as_ref().is_some_and(|own| all.iter().all(|table| table.record(0) != own.record(0)))
+        self.verdict.as_ref().is_some_and(|own| all.iter().all(|table| table.record(0) != own.record(0)))
     }
 
     /// Drops the run's tables, or says which are left. `all` is what the cluster holds.
     pub fn drop_own(&mut self, all: &farline::Result<Vec<Table>>) {
-        let (prefix, verdict) = (&self.prefix, heartbeat::table_name(&self.prefix));
+        let (prefix, verdict) = (&self.prefix, verdict_name(&self.prefix));
         // While this process stood still, its run may have failed, and another begun under the same name.
         if all.as_ref().is_ok_and(|all| self.are_gone(all) && all.iter().any(|table| table.name() == verdict))
         {
@@ -118,6 +112,10 @@ impl Tables {
             );
         }
     }
+}
+
+pub fn verdict_name(prefix: &str) -> String {
+    format!("{prefix}verdict")
 }
 
 /// Oldest first, which stops the other parts; but the owner's name goes last, in case this process is killed too.

@@ -1,9 +1,11 @@
 //! A worker process. On the way up each level settles and its communities become the next level's
 //! vertices; on the way down each level takes the labels from above and settles again.
 
+use std::mem::ManuallyDrop;
 use std::time::Instant;
 
 use anyhow::{Result, bail};
+use farline_group::Group;
 use farline_workers::Parent;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::Summary;
 use crate::block::{self, Block, Visit, VisitState};
 use crate::connecting;
-use crate::group::Group;
+use crate::crew::Crew;
 use crate::level::{Audited, Level};
 use crate::moving::{self, Start};
 use crate::numbering::Tally;
@@ -71,41 +73,43 @@ pub fn run_worker() -> Result<()> {
 }
 
 fn detect(order: Order, parent: &mut Parent<Order, Report>) -> Result<Summary> {
-    // A worker waits for as long as it takes: its parent ends it if any other has died.
-    let client = farline_workers::connect(&order.cluster)?;
-    let mut group = Group::join(client, &group_name(&order.prefix), order.rank, &|| Ok(()))?;
+    let mut client = farline_workers::connect(&order.cluster)?;
+    let group = Group::open(&mut client, &group_name(&order.prefix), Some(order.rank.try_into()?))?;
+    // A worker never leaves, which would fail the others before its own report is heard. Its parent ends them if need be.
+    let group = &mut *ManuallyDrop::new(Crew::new(client, group, order.rank));
+    group.join()?;
     let edges = match order.edges {
         Edges::Listed(edges) => edges,
         Edges::Planted(planted) => planted.edges(group.rank, group.size)?.collect(),
     };
     let vertices = order.vertices;
-    let edge_count = group.meet(edges.len() as u64)?.iter().sum();
+    let edge_count = group.sum(edges.len() as u64)?;
     parent.send(&Report::Started)?;
     let summary = Summary { vertices: vertices.into(), edges: edge_count, ..Summary::default() };
     let mut worker =
         Worker { in_turn: false, group, parent, prefix: order.prefix, started: Instant::now(), summary };
 
     let workers = worker.group.size;
-    let share = Share::deal(&mut worker.group, vertices, edges, workers)?;
+    let share = Share::deal(worker.group, vertices, edges, workers)?;
     if share.graph_degree == 0 {
         bail!("the graph has no edge of any weight");
     }
     let (mut level, audited) = worker.solve(&share, 0)?;
     let found = audited.communities;
-    connecting::split(&mut worker.group, &mut level, &share, &audited)?;
+    connecting::split(worker.group, &mut level, &share, &audited)?;
     drop(audited);
     worker.finish(&mut level, &share, found)?;
     // Moves on the way down can collide too, and nothing else checks those.
-    if worker.summary.modularity < share.modularity_alone(&mut worker.group)? - ROUNDING {
-        level.separate(&mut worker.group, &share)?;
+    if worker.summary.modularity < share.modularity_alone(worker.group)? - ROUNDING {
+        level.separate(worker.group, &share)?;
         worker.finish(&mut level, &share, vertices)?;
     }
-    let Worker { mut group, summary, .. } = worker;
-    Ok(Summary { reads: group.meet(summary.reads)?.iter().sum(), ..summary })
+    let Worker { group, summary, .. } = worker;
+    Ok(Summary { reads: group.sum(summary.reads)?, ..summary })
 }
 
 struct Worker<'a> {
-    group: Group<'a>,
+    group: &'a mut Crew,
     parent: &'a mut Parent<Order, Report>,
     prefix: String,
     started: Instant,
@@ -119,7 +123,7 @@ impl Worker<'_> {
     /// Finds the communities of a level, with the help of all the levels above it.
     fn solve(&mut self, share: &Share, depth: usize) -> Result<(Level, Audited)> {
         self.summary.levels += 1;
-        let mut level = Level::create(&mut self.group, &self.prefix, depth, share)?;
+        let mut level = Level::create(self.group, &self.prefix, depth, share)?;
         let (audited, gain) = self.settle(&mut level, share, Start::Alone, &format!("level {depth}"))?;
         let is_top = gain < moving::GAIN_MIN;
         let has_merged = audited.communities < share.owners.vertices;
@@ -129,21 +133,20 @@ impl Worker<'_> {
             return Ok((level, audited));
         }
         let workers = self.group.size;
-        let mut coarse = coarsen(&mut self.group, &mut level, share, &audited, workers)?;
+        let mut coarse = coarsen(self.group, &mut level, share, &audited, workers)?;
         // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
         // many may join a community that had room for one. The next level shows what was really gained.
         if may_have_collided
-            && (!has_merged
-                || coarse.modularity_alone(&mut self.group)? < share.modularity_alone(&mut self.group)?)
+            && (!has_merged || coarse.modularity_alone(self.group)? < share.modularity_alone(self.group)?)
         {
-            level.separate(&mut self.group, share)?;
-            let audited = level.audit(&mut self.group, share)?;
+            level.separate(self.group, share)?;
+            let audited = level.audit(self.group, share)?;
             if is_top {
                 return Ok((level, audited));
             }
             // The next level is this one again, with fewer owners, or else with one block at a time.
             self.in_turn |= share.owners.count == 1;
-            coarse = coarsen(&mut self.group, &mut level, share, &audited, (share.owners.count / 2).max(1))?;
+            coarse = coarsen(self.group, &mut level, share, &audited, (share.owners.count / 2).max(1))?;
         } else if is_top {
             return Ok((level, audited));
         }
@@ -151,7 +154,7 @@ impl Worker<'_> {
         let (mut above, audited) = self.solve(&coarse, depth + 1)?;
         drop((coarse, audited));
 
-        level.inherit(&mut self.group, share, &mut above)?;
+        level.inherit(self.group, share, &mut above)?;
         self.summary.reads += above.reads;
         let (audited, _) =
             self.settle(&mut level, share, Start::Inherited, &format!("level {depth} again"))?;
@@ -161,8 +164,8 @@ impl Worker<'_> {
     /// Settles the vertices that are alone among connected communities, and sums up the result. There were `found`
     /// communities before they were made connected.
     fn finish(&mut self, level: &mut Level, share: &Share, found: u32) -> Result<()> {
-        let moves = connecting::settle_loners(&mut self.group, level, share)?;
-        let audited = level.audit(&mut self.group, share)?;
+        let moves = connecting::settle_loners(self.group, level, share)?;
+        let audited = level.audit(self.group, share)?;
         let seconds = self.started.elapsed().as_secs_f64();
         self.parent.send(&Report::Milestone(format!(
             "       to {seconds:6.2} s  connecting: {found} communities became {}, {moves} moves",
@@ -170,7 +173,7 @@ impl Worker<'_> {
         )))?;
         self.summary.moves += moves;
         self.summary.reads += std::mem::take(&mut level.reads);
-        let modularity = modularity_share(&mut self.group, level, share, &audited)?;
+        let modularity = modularity_share(self.group, level, share, &audited)?;
         level.reads = 0;
         let shares = self.group.gather((modularity, seconds))?;
         self.summary.modularity = shares.iter().map(|share| share.0).sum();
@@ -189,7 +192,7 @@ impl Worker<'_> {
     ) -> Result<(Audited, f64)> {
         let began_seconds = self.started.elapsed().as_secs_f64();
         let (mut sweeps, mut moves, mut gain) = (0, 0, 0.0);
-        moving::settle(&mut self.group, level, share, start, self.in_turn, |sweep| {
+        moving::settle(self.group, level, share, start, self.in_turn, |sweep| {
             sweeps += 1;
             moves += sweep.moves;
             gain += sweep.gain;
@@ -198,7 +201,7 @@ impl Worker<'_> {
             self.parent.send(&Report::Progress(text))
         })?;
         self.summary.moves += moves;
-        let audited = level.audit(&mut self.group, share)?;
+        let audited = level.audit(self.group, share)?;
         self.parent.send(&Report::Milestone(format!(
             "{began_seconds:6.2} to {:6.2} s  {stage}: {} vertices in {} communities, {sweeps} sweeps, {moves} moves",
             self.started.elapsed().as_secs_f64(),
@@ -211,7 +214,7 @@ impl Worker<'_> {
 
 /// Visits every edge once, community by community.
 fn visit_edges(
-    group: &mut Group,
+    group: &mut Crew,
     level: &mut Level,
     share: &Share,
     audited: &Audited,
@@ -228,7 +231,7 @@ fn visit_edges(
 
 /// Louvain's second phase: builds the graph whose vertices are this level's communities.
 fn coarsen(
-    group: &mut Group,
+    group: &mut Crew,
     level: &mut Level,
     share: &Share,
     audited: &Audited,
@@ -259,7 +262,7 @@ fn coarsen(
 }
 
 /// What this worker's vertices and communities add to the modularity.
-fn modularity_share(group: &mut Group, level: &mut Level, share: &Share, audited: &Audited) -> Result<f64> {
+fn modularity_share(group: &mut Crew, level: &mut Level, share: &Share, audited: &Audited) -> Result<f64> {
     let (mut inside, mut tally) = (0, Tally::default());
     visit_edges(group, level, share, audited, |block, visit| {
         block.count(visit, share, &mut tally);

@@ -346,7 +346,14 @@ impl<'a> Member<'a> {
             return self.change(head);
         };
         let Some(rank) = generation.layout.rank_of(holder) else { return self.change(head) };
-        if watch::census(&mut self.client, &self.tables.plan, &generation, &[rank])?.is_empty() {
+        // Where it cannot take that place, it only tells the others. With none at work, the whole group may be suspended.
+        let may_replace = self.tables.plan.policy == Policy::Replace;
+        let asked = if may_replace { vec![rank] } else { (0..generation.size()).collect() };
+        let living = watch::census(&mut self.client, &self.tables.plan, &generation, &asked)?;
+        if living.is_empty() && !may_replace {
+            return Ok(self.refusal());
+        }
+        if !living.contains(&rank) {
             let during = generation.layout.generation;
             self.tables.roster.vacate(&mut self.client, during, &[holder], Some(Cause::Restarted))?;
             return Ok(Next::AtOnce);

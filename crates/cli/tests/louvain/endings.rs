@@ -183,8 +183,8 @@ fn a_killed_runs_verdict_that_its_output_stands_is_kept_for_its_other_parts() {
     let (mut killed, _) = scene.start_stuck("--run killed");
     killed.kill().unwrap();
     killed.wait().unwrap();
-    let mut publish = scene.sandbox.farline("update louvain-killed-heartbeat 0.verdict=1");
+    let mut publish = scene.sandbox.farline("update louvain-killed-verdict 0.verdict=1");
     common::succeed(publish.env("FARLINE_CLUSTER", scene.cluster.name()));
     succeed(scene.start("louvain --vertices 3000 --workers 1"));
-    assert_eq!(scene.tables(), ["louvain-killed-heartbeat"]);
+    assert_eq!(scene.tables(), ["louvain-killed-verdict"]);
 }

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use crate::group::Check;
+use crate::Check;
 
 const PIECE_BYTES: usize = 1 << 18;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);

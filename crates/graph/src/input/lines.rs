@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::comments::Comments;
 use super::{Layout, foreign, gzip};
+use crate::Check;
 use crate::edge_list::EdgeList;
-use crate::group::Check;
 
 pub const LINE_BYTES_MAX: u64 = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();

@@ -33,7 +33,7 @@ use indicatif::ProgressBar;
 pub use fields::Separator;
 
 use super::edge_list::EdgeList;
-use super::group::Check;
+use crate::Check;
 use aside::ReadAside;
 use lines::Lines;
 
