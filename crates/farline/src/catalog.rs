@@ -70,7 +70,8 @@ impl Client {
     }
 
     pub(crate) fn no_such_table(&self, table: TableId) -> Error {
-        if self.guard.has_used(table) {
+        // The others may drop any table once they have fenced this client.
+        if self.guard.has_used(table) || self.guard.table().is_some_and(|guard| !self.is_live(guard)) {
             return Error::GroupChanged { is_partial: false };
         }
         Error::NoSuchTable(self.name_of(table))

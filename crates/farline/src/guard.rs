@@ -30,6 +30,10 @@ impl Guard {
         &self.guarded
     }
 
+    pub fn table(&self) -> Option<TableId> {
+        self.step.map(|step| step.place.table())
+    }
+
     pub fn has_used(&self, table: TableId) -> bool {
         self.tables.contains(&table)
     }

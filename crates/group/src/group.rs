@@ -138,7 +138,7 @@ impl Group {
                 Err(Error::Paused | Error::TimedOut(_) | Error::Unknown { .. } | Error::Partial(_))
                     if self.may_retry() => {}
                 Err(error) => {
-                    self.leave();
+                    self.leave(client);
                     return Err(error);
                 }
                 done => return done,
@@ -214,7 +214,7 @@ impl Group {
             match heart.await_news(patience.pause().max(JOINING_PAUSE_MIN)) {
                 // This ends the wait if the cluster has gone, or the caller has interrupted.
                 News::Waiting => match self.tables.roster.head(client) {
-                    Ok(_) | Err(Error::NoSuchTable(_)) => {}
+                    Ok(_) | Err(Error::NoSuchTable(_) | Error::GroupChanged { .. }) => {}
                     Err(error) => return Err(error),
                 },
                 News::Running(generation, rank) => return Ok(Some((generation, rank))),
@@ -325,13 +325,13 @@ impl Group {
             },
             Err(error) => return Err(error),
         }
-        client.clear_guard();
-        self.leave();
+        self.leave(client);
         Ok(())
     }
 
-    /// Gives up this member's place, which the others learn at once. The client stays fenced until it joins again, or its guard is cleared.
-    pub fn leave(&mut self) {
+    /// Gives up this member's place, which the others learn at once. It also clears the client's guard, which dropping the group does not.
+    pub fn leave(&mut self, client: &mut Client) {
+        client.clear_guard();
         (self.session, self.heart, self.tried) = (None, None, 0);
     }
 

@@ -125,7 +125,8 @@ impl Roster {
         let mut update = Update::new();
         update.require(HEAD, self.token, Equal, 0).set(HEAD, self.token, 1);
         pages::set_value(&mut update, &self.table, PLAN, plan)?;
-        let _first_or_not = insist(client, &update)?;
+        // The caller's client may still have the guard of an earlier group.
+        let _first_or_not = insist(&mut Client::connect(&client.cluster())?, &update)?;
         self.plan(client)?.ok_or_else(|| Error::Invalid(format!("{} is damaged", self.table.name())))
     }
 

@@ -153,7 +153,9 @@ impl Tables {
         };
         match self.roster.head(client) {
             Ok(head) if head.phase == Phase::Closed => client.drop_table(&table).and(Err(CHANGED)),
-            Err(gone @ Error::NoSuchTable(_)) => client.drop_table(&table).and(Err(gone)),
+            Err(gone @ (Error::NoSuchTable(_) | Error::GroupChanged { .. })) => {
+                client.drop_table(&table).and(Err(gone))
+            }
             other => other.map(|_| table),
         }
     }

@@ -83,6 +83,22 @@ fn a_silent_member_is_fenced_and_the_survivor_gets_its_partitions() {
 }
 
 #[test]
+fn a_fenced_member_is_told_so_and_not_that_a_table_has_gone_and_can_start_another_group() {
+    let cluster = common::cluster(Disorder::Mild);
+    let (client, other) = (&mut common::connect(&cluster), &mut common::connect(&cluster));
+    let (table, count) = counters(client, "counts", 1);
+    Group::create(client, "group", &plan(1, 1)).unwrap();
+    let (mut group, _) = join(client, 0);
+    Group::remove(other, "group").unwrap();
+    other.drop_table(&table).unwrap();
+    assert!(matches!(client.update(Update::new().add(0, count, 1).clone()), Err(Error::GroupChanged { .. })));
+    assert!(matches!(client.read(&table, &[0]), Err(Error::GroupChanged { .. })));
+    assert!(group.join(client).unwrap_err().to_string().contains("has been removed"));
+    Group::create(client, "group", &plan(1, 1)).unwrap();
+    assert_eq!(join(client, 0).1.generation, 1);
+}
+
+#[test]
 fn nobody_is_lost_while_the_store_stands_still() {
     let cluster = common::cluster(Disorder::Mild);
     let nodes = cluster.pids();
@@ -150,7 +166,7 @@ fn a_policy_keeps_newcomers_out_and_may_end_the_group_at_a_loss() {
                 assert!(refusal.to_string().contains("takes no further member"), "{refusal}");
                 group.barrier(client).unwrap();
                 thread::sleep(Duration::from_millis(500));
-                group.leave();
+                group.leave(client);
                 return String::new();
             }
             group.barrier(client).unwrap();
