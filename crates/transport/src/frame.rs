@@ -53,6 +53,9 @@ pub struct QueueName {
 }
 
 impl QueueName {
+    /// That of a queue's first request.
+    pub const FIRST_GENERATION: u64 = 1;
+
     pub fn from_header(header: Header) -> QueueName {
         QueueName { id: header.tag, generation: header.key }
     }

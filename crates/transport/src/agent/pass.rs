@@ -10,35 +10,38 @@ use crate::waker::lock;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Key, Memory, Registry};
 use foldhash::HashMap;
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, RwLockReadGuard};
 
-/// Queues are remembered after their links close, since a paused relay may still hold their requests.
-const LINEAGES_MAX: usize = 1 << 16;
+/// When there are so many more lineages than were last found in use, the idle ones are put away.
+const IDLE_LINEAGES_MAX: usize = 1 << 16;
 
 /// The newest generation of one queue that has been served.
 type Lineage = Arc<Mutex<u64>>;
 
 /// The queues that an agent has heard of.
 #[derive(Debug, Default)]
-pub struct Lineages(Mutex<(HashMap<u64, Lineage>, VecDeque<u64>)>);
+pub struct Lineages(Mutex<Known>);
+
+#[derive(Debug, Default)]
+struct Known {
+    recent: HashMap<u64, Lineage>,
+    last_in_use: usize,
+    /// The newest generation of each other queue that has had a successor. A paused relay may hold an older one's requests
+    /// for any time, so these two words are kept for good. A queue that never broke leaves nothing.
+    succeeded: HashMap<u64, u64>,
+}
 
 impl Lineages {
     pub fn origin(&self, name: QueueName) -> Origin {
-        let (by_id, oldest_first) = &mut *lock(&self.0);
-        let lineage = by_id.entry(name.id).or_insert_with(|| {
-            oldest_first.push_back(name.id);
-            Lineage::default()
-        });
-        let origin = Origin { lineage: lineage.clone(), generation: name.generation };
-        for _ in LINEAGES_MAX..oldest_first.len() {
-            match oldest_first.pop_front() {
-                Some(in_use) if Arc::strong_count(&by_id[&in_use]) > 1 => oldest_first.push_back(in_use),
-                Some(idle) => drop(by_id.remove(&idle)),
-                None => break,
-            }
+        let Known { recent, last_in_use, succeeded } = &mut *lock(&self.0);
+        if recent.len() >= *last_in_use + IDLE_LINEAGES_MAX {
+            let idle = recent.extract_if(|_, lineage| Arc::strong_count(lineage) == 1);
+            let newest = idle.map(|(id, lineage)| (id, *lock(&lineage)));
+            succeeded.extend(newest.filter(|&(_, generation)| generation > QueueName::FIRST_GENERATION));
+            *last_in_use = recent.len();
         }
-        origin
+        let recall = || Arc::new(Mutex::new(succeeded.remove(&name.id).unwrap_or_default()));
+        Origin { lineage: recent.entry(name.id).or_insert_with(recall).clone(), generation: name.generation }
     }
 }
 
@@ -100,5 +103,33 @@ impl<'a> Pass<'a> {
         drop(self);
         interlude();
         access.enter_again()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_frame_is_refused_however_many_queues_have_come_since_its_successor() {
+        let (memory, lineages, key) = (Memory::default(), Lineages::default(), Key(1));
+        memory.grant(key);
+        let is_served = |id, generation| {
+            let origin = lineages.origin(QueueName { id, generation });
+            Access { memory: &memory, origin: &origin, key }.enter().is_ok()
+        };
+        assert!(is_served(0, 2));
+        assert!((1..200_000).all(|id| is_served(id, 1)));
+        assert_eq!([is_served(0, 1), is_served(0, 2), is_served(1, 1)], [false, true, true]);
+    }
+
+    #[test]
+    fn queues_that_never_broke_are_forgotten() {
+        let lineages = Lineages::default();
+        for id in 0..200_000 {
+            *lock(&lineages.origin(QueueName { id, generation: 1 }).lineage) = 1;
+        }
+        let known = lock(&lineages.0);
+        assert!(known.recent.len() + known.succeeded.len() <= IDLE_LINEAGES_MAX);
     }
 }

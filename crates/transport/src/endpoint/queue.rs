@@ -73,7 +73,7 @@ impl Queue {
     pub fn new(address: SocketAddr, id: u64) -> Queue {
         Queue {
             address,
-            name: QueueName { id, generation: 0 },
+            name: QueueName { id, generation: QueueName::FIRST_GENERATION - 1 },
             route: None,
             owed: VecDeque::new(),
             parked: Outbox::default(),
