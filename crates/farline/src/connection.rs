@@ -13,7 +13,7 @@ use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::timing::GAP_MIN;
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Endpoint, Ferry, Secret};
+use farline_transport::{Endpoint, Ferry, Secret, machine_back_off};
 use farline_verbs::Outbox;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -126,6 +126,7 @@ impl Connection {
         let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
         let mut engine = ClientEngine::new(random::draw())
             .on_machine(host_name())
+            .backing_off_with(machine_back_off(&secret).counting_from(clock.origin()))
             .resending_after_pause(options.resend_after_pause);
         let (mut opening_took, mut last_turn) = (Duration::ZERO, Time::ZERO);
         let mut attendance = Attendance::default();
@@ -254,7 +255,7 @@ impl Connection {
         loop {
             let limit =
                 if self.engine.has_done() { Duration::ZERO } else { wake.min(until).saturating_sub(now) };
-            self.exchange(limit.min(longest));
+            self.exchange(limit.min(longest.max(self.engine.rest())));
             now = self.now();
             wake = self.drive(now);
             if self.engine.has_done() || now >= until {

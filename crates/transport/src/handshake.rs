@@ -95,6 +95,13 @@ impl Secret {
         self.bytes
     }
 
+    /// A number that is the same for all who have this secret and cluster and give these `words`, and tells nothing of them.
+    pub(crate) fn scope(&self, words: &str) -> u64 {
+        let hash = blake3::keyed_hash(&self.bytes, format!("scope {words} {}", self.cluster).as_bytes());
+        let [scope, ..]: Proof = zerocopy::transmute!(*hash.as_bytes());
+        scope
+    }
+
     fn prove(&self, prover: &str, hello: &Hello, statement: &Statement, agent: SocketAddr) -> Proof {
         let mut hasher = blake3::Hasher::new_keyed(&self.bytes);
         hasher.update(hello.0.as_bytes()).update(statement.as_bytes());

@@ -3,6 +3,7 @@
 use crate::connection::{Connection, Outbound, unless_blocked};
 use crate::crawl_detector::CrawlDetector;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose, Reply};
+use crate::machine::{Call, CallPacer};
 use crate::stall_detector::{StallDetector, Step};
 use crate::tls::Tls;
 use crate::trial::Trial;
@@ -15,6 +16,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::os::fd::OwnedFd;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -43,6 +45,10 @@ pub struct Link {
     opened: Instant,
     connection: Connection,
     handshake: Option<Handshake>,
+    /// Says when it may call, or open a standby, and is told when the agent answers.
+    pacer: CallPacer,
+    /// Whether it waits for its turn to call. Its socket is not connected meanwhile, and nobody waits on that.
+    is_held: bool,
     /// Since when the next move has been the other side's.
     silent_since: Option<Instant>,
     /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.
@@ -80,6 +86,30 @@ impl Link {
         Ok(Link::on(connect(address)?, handshake, address, secret))
     }
 
+    /// The same, but it connects only when its [pacer](Self::paced_by) lets it. To its owner it
+    /// is a link that is slow to open, so whatever would be sent again after each failure waits here instead.
+    pub fn hold(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let stream = unconnected().map_err(|error| broken(address, error))?.into();
+        Ok(Link { is_held: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) })
+    }
+
+    #[must_use]
+    pub fn paced_by(self, pacer: &CallPacer) -> Link {
+        Link { pacer: pacer.clone(), ..self }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    fn call_if_due(&mut self) -> Result<(), Fault> {
+        if self.is_held && self.pacer.take_turn(Call::Direct(self.address)) {
+            self.is_held = false;
+            self.call_again()?;
+        }
+        Ok(())
+    }
+
     /// The same on a connection that a ferry is taking to `address`, or on which that has called back.
     pub fn open_ferried(stream: TcpStream, address: SocketAddr, secret: &Secret, purpose: Purpose) -> Link {
         Link { is_ferried: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) }
@@ -98,6 +128,8 @@ impl Link {
             opened: Instant::now(),
             connection,
             handshake: Some(handshake),
+            pacer: CallPacer::default(),
+            is_held: false,
             silent_since: None,
             stall_detector: None,
             standby: None,
@@ -205,6 +237,16 @@ impl Link {
         self.connection.interest()
     }
 
+    /// The same for a link that may be [held](Self::hold).
+    pub fn interest_unless_held(&self) -> Option<PollFd<'_>> {
+        (!self.is_held).then(|| self.interest())
+    }
+
+    /// What a wait found for that.
+    pub fn readiness(&self, next: impl FnOnce() -> Readiness) -> Readiness {
+        if self.is_held { Readiness::default() } else { next() }
+    }
+
     pub fn take_wire_bytes(&mut self) -> u64 {
         self.connection.take_wire_bytes()
     }
@@ -215,7 +257,7 @@ impl Link {
             Some(handshake) => !handshake.hello_sent,
             None => self.connection.outbound.unsent_bytes() > 0 && !self.connection.is_shaking_hands(),
         };
-        has_more && !self.connection.blocked && self.send_error.is_none()
+        has_more && !self.is_held && !self.connection.blocked && self.send_error.is_none()
     }
 
     /// Sends all that is queued in one write, as far as the socket takes it.
@@ -250,6 +292,9 @@ impl Link {
         readiness: Readiness,
         mut on_frame: impl FnMut(Header, &[u64]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
+        if self.is_held {
+            return self.call_if_due();
+        }
         if self.handshake.as_ref().is_some_and(|it| it.started.elapsed() > HANDSHAKE_LIMIT - SILENCE_LIMIT) {
             // This process was away, and the agent may have given up on it.
             return self.call_again();
@@ -379,6 +424,9 @@ impl Link {
                 let tls = Tls::for_endpoint(&self.secret, called, proof.as_bytes());
                 self.connection.tls = Some(Box::new(tls));
             }
+            if self.bridge.is_none() && !self.is_ferried {
+                self.pacer.succeed(Call::Direct(self.address), handshake.started.elapsed());
+            }
             self.handshake = None;
             self.write();
         }
@@ -400,28 +448,37 @@ impl Link {
             self.crawl_detector.reset();
             return Ok(());
         }
-        if self.crawl_detector.needs_ping(looked) {
-            self.ping();
-        }
-        self.detect_stalls(looked)
+        let is_crawling = self.crawl_detector.needs_ping(looked);
+        self.step_stall_detection(looked, is_crawling)
     }
 
     /// Fails only if the link has stalled. On its own, this watches a link that is sent nothing but pings.
     pub fn detect_stalls(&mut self, looked: Instant) -> Result<(), Fault> {
+        self.step_stall_detection(looked, false)
+    }
+
+    /// If it `needs_ping` for another reason too, one does for both.
+    fn step_stall_detection(&mut self, looked: Instant, mut needs_ping: bool) -> Result<(), Fault> {
         self.turn_standby();
         let looked = looked.saturating_duration_since(self.opened);
         // Starting from `looked` may ping early, but saves every busy link a look at the clock.
         match self.stall_detector.get_or_insert(StallDetector::begin(looked)).step(looked) {
             None => {}
-            Some(Step::Ping) => self.ping(),
+            Some(Step::Ping) => needs_ping = true,
             Some(Step::Standby) => {
-                self.standby = Link::open(self.address, &self.secret, self.purpose).ok().map(Box::new);
+                if !self.is_held && self.pacer.take_turn(Call::Direct(self.address)) {
+                    let standby = Link::open(self.address, &self.secret, self.purpose);
+                    self.standby = standby.ok().map(|standby| Box::new(standby.paced_by(&self.pacer)));
+                }
                 self.standby.iter_mut().for_each(|standby| standby.begin_trial());
                 self.turn_standby();
             }
             Some(Step::Replace) => {
                 return Err(broken(self.address, "stalled, while a new link was answered"));
             }
+        }
+        if needs_ping {
+            self.ping();
         }
         Ok(())
     }
@@ -490,9 +547,17 @@ pub fn set_source_address(source: Ipv4Addr) {
     SOURCE.get_or_init(|| source);
 }
 
-fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+pub fn source_address() -> Option<Ipv4Addr> {
+    SOURCE.get().copied()
+}
+
+fn unconnected() -> io::Result<OwnedFd> {
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
-    let socket = rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?;
+    Ok(rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, flags, None)?)
+}
+
+fn connect_from(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = unconnected()?;
     rustix::net::bind(&socket, &SocketAddr::from((source, 0)))?;
     match rustix::net::connect(&socket, &address) {
         Ok(()) | Err(rustix::io::Errno::INPROGRESS) => Ok(socket.into()),

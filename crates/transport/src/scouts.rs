@@ -14,6 +14,7 @@ use crate::Secret;
 use crate::ferry::Offers;
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, broken};
+use crate::machine::{Call, CallPacer};
 use crate::slow_ways::SlowWays;
 use crate::stall_detector::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
 use crate::trial::Trial;
@@ -43,6 +44,7 @@ pub type Neighbours = Vec<(SocketAddr, bool)>;
 #[derive(Debug)]
 pub struct Scouts {
     secret: Secret,
+    pub pacer: CallPacer,
     pub neighbours: Arc<Mutex<Neighbours>>,
     /// It is the last bridge to be tried. It shares this machine's links, but may have been [called back](crate::call_backs).
     pub local_agent: Option<SocketAddr>,
@@ -88,6 +90,7 @@ struct Scout {
 impl Scouts {
     pub fn new(secret: Secret, neighbours: Arc<Mutex<Neighbours>>) -> Scouts {
         Scouts {
+            pacer: CallPacer::for_endpoint(&secret),
             secret,
             neighbours,
             local_agent: None,
@@ -102,10 +105,13 @@ impl Scouts {
         &self.secret
     }
 
-    /// A link to `address`: a scout that has been answered, or else a new and direct one.
-    pub fn open(&mut self, address: SocketAddr, purpose: Purpose) -> Result<Link, Fault> {
-        let opened =
-            self.take(address, purpose).map_or_else(|| Link::open(address, &self.secret, purpose), Ok);
+    /// A link to `address`: a scout that has been answered, or else a new and direct one. If that `is_retry`, it may be held.
+    pub fn open(&mut self, address: SocketAddr, purpose: Purpose, is_retry: bool) -> Result<Link, Fault> {
+        let opened = self.take(address, purpose).map(Ok).unwrap_or_else(|| {
+            let is_due = !is_retry || self.pacer.take_turn(Call::Direct(address));
+            let open = if is_due { Link::open } else { Link::hold };
+            open(address, &self.secret, purpose).map(|link| link.paced_by(&self.pacer))
+        });
         opened.inspect_err(|_| _ = self.want((address, purpose, Way::Bridged), Instant::now()))
     }
 
@@ -113,6 +119,13 @@ impl Scouts {
     /// gives way to a direct one only if it `may_be_broken` for that.
     pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
         let (address, purpose, quiet) = (link.address(), link.purpose(), link.quiet_for(looked));
+        // It stands for the calls that would have failed meanwhile, each of which would have kept the search up.
+        if link.is_held()
+            && self.searches.iter().any(|search| search.goal == (address, purpose, Way::Bridged))
+            && self.want((address, purpose, Way::Bridged), looked).is_some_and(|it| it.answered().is_some())
+        {
+            return Err(broken(address, "takes no calls, while a link over another node was answered"));
+        }
         if quiet >= STANDBY_AFTER
             && let Some(search) = self.want((address, purpose, Way::Bridged), looked)
         {
@@ -227,21 +240,31 @@ impl Scouts {
                 Way::Faster => (BRIDGED_INTERVAL, Trial::Sprint, SPRINT_LIMIT),
             };
             search.scouts.retain_mut(|scout| {
+                let was_answered = scout.answered.is_some();
                 let is_alive = scout.turn(next(), looked, &mut self.doubted);
+                if let Some(answered) =
+                    scout.answered.filter(|_| !was_answered && scout.link.bridge().is_some())
+                {
+                    self.pacer.succeed(Call::Bridged(address), answered - scout.sent);
+                }
                 is_alive && (scout.answered.is_some() || looked < scout.sent + patience)
             });
             if search.wanted >= search.last_sent + interval
                 && search.answered().is_none()
                 && (way != Way::Faster || self.slow_ways.takes_sprint(looked))
+                && self
+                    .pacer
+                    .take_turn(if way == Way::Direct { Call::Direct } else { Call::Bridged }(address))
             {
                 let neighbours = lock(&self.neighbours);
                 let is_known = |address: &SocketAddr| neighbours.iter().any(|(known, _)| known == address);
                 self.doubted.retain(|address, _| is_known(address));
                 self.slow_ways.retain(is_known);
                 search.last_sent = looked;
-                if let Some(mut link) =
+                if let Some(link) =
                     search.next_link(&self.secret, &neighbours, self.local_agent, &self.doubted)
                 {
+                    let mut link = link.paced_by(&self.pacer);
                     link.begin_trial();
                     search.scouts.push(Scout { link, trial, sent: looked, answered: None });
                 }
@@ -263,7 +286,7 @@ impl Scouts {
         for search in due {
             let (address, purpose, _) = search.goal;
             let Some(stream) = self.offers.take(address) else { continue };
-            let mut link = Link::open_ferried(stream, address, &self.secret, purpose);
+            let mut link = Link::open_ferried(stream, address, &self.secret, purpose).paced_by(&self.pacer);
             link.begin_trial();
             search.last_ferried = looked;
             search.scouts.push(Scout { link, trial: Trial::Packet, sent: looked, answered: None });

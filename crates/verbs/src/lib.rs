@@ -16,12 +16,14 @@
 //! - A key is checked when memory is touched, not when the request arrives (R1).
 //! - A frame that is damaged on its way breaks its link, and nothing of it is used.
 
+mod back_off;
 mod memory;
 pub mod outbox;
 mod peers;
 mod region;
 pub mod rules;
 
+pub use back_off::BackOff;
 pub use memory::{Key, Memory, RegionId, Registry};
 pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use peers::Destination;

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 
 /// The unit that is read and written whole.
 pub const LINE_BYTES: u64 = 64;
+pub(crate) const WORD_BYTES: u64 = 8;
 /// Words in a line.
 pub const LINE_WORDS: usize = 8;
 /// The content of one line.
@@ -56,6 +57,13 @@ impl Region {
     /// As [`new`](Self::new), for a region of which only scattered parts will be used.
     pub fn sparse(bytes: u64) -> io::Result<Region> {
         Region::reserve(bytes, Advice::NoHugePage)
+    }
+
+    /// The first `bytes` of a file, which must stay that long, in common with all who map it. The locks of lines are each
+    /// process's own, so it is only good for a [`BackOff`](crate::BackOff).
+    pub fn of_file(file: &std::fs::File, bytes: u64) -> io::Result<Region> {
+        assert!(bytes.is_multiple_of(LINE_BYTES), "a region has whole lines");
+        Ok(Region { map: MmapOptions::new().len(bytes as usize).map_raw(file)?, bytes })
     }
 
     fn reserve(bytes: u64, pages: Advice) -> io::Result<Region> {
@@ -101,13 +109,18 @@ impl Region {
     #[inline]
     fn lines(&self) -> &[SharedLine] {
         // SAFETY: the mapping is page-aligned, `bytes` long, readable and writable, and lives as long
-        // as `self`. It starts zeroed, and is only ever reached through these atomics.
+        // as `self`. Any content is valid, and it is only ever reached through these atomics.
         unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), (self.bytes / LINE_BYTES) as usize) }
     }
 
     #[inline]
     fn line(&self, offset: u64) -> &SharedLine {
         &self.lines()[(offset / LINE_BYTES) as usize]
+    }
+
+    /// A word that has nothing to do with the rest of its line.
+    pub(crate) fn lone_word(&self, offset: u64) -> &AtomicU64 {
+        &self.line(offset)[(offset % LINE_BYTES / WORD_BYTES) as usize]
     }
 
     /// Reads the whole line that holds `offset`.

@@ -16,6 +16,8 @@ pub struct FirstContact {
     cluster: Option<u64>,
     /// Whether the client has a view.
     pub is_over: bool,
+    /// Whether any node has responded, if only to say that it cannot go on.
+    is_answered: bool,
     /// The addresses that have given no response since they last failed.
     failures: BTreeMap<SocketAddr, Failures>,
 }
@@ -46,6 +48,7 @@ impl FirstContact {
             Some(Fault::Denied(reason)) => Some(reason.clone()),
             Some(Fault::Broken(_)) => None,
             _ => {
+                self.is_answered = true;
                 self.failures.remove(&address);
                 return false;
             }
@@ -53,6 +56,12 @@ impl FirstContact {
         let failures = self.failures.entry(address).or_default();
         *failures = Failures { count: failures.count.saturating_add(1), denial };
         failures.denial.is_some() && failures.count <= TRIES
+    }
+
+    /// Whether it has yet to be answered, and some address has not been tried often enough for a verdict.
+    pub fn has_untried(&self, addresses: &[SocketAddr]) -> bool {
+        !self.is_answered
+            && addresses.iter().any(|it| self.failures.get(it).is_none_or(|it| it.count < TRIES))
     }
 
     /// Why the client is denied, if every address keeps failing, and most of them with a denial.

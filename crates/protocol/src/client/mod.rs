@@ -6,6 +6,7 @@
 
 mod commit;
 mod context;
+mod crowd;
 mod fetched;
 mod first_contact;
 mod lateness;
@@ -30,7 +31,7 @@ use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Res
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use context::{PREFETCH_AHEAD, Shared, View, purpose};
-use farline_verbs::{Fault, Outbox, Tag};
+use farline_verbs::{BackOff, Fault, Outbox, Tag};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -95,6 +96,13 @@ impl ClientEngine {
     #[must_use]
     pub fn on_machine(self, machine: String) -> ClientEngine {
         ClientEngine { machine: Some(machine), ..self }
+    }
+
+    /// Has it ask for the view together with the other clients [on its machine](Self::on_machine), which must be named first.
+    #[must_use]
+    pub fn backing_off_with(mut self, back_off: BackOff) -> ClientEngine {
+        self.rpcs.crowd = Some(crowd::Crowd::new(back_off, self.machine.clone(), self.shared.random.u16(..)));
+        self
     }
 
     /// With `true`, no update ends as [`Failure::Paused`]. It is sent again instead, however late.
@@ -326,13 +334,20 @@ impl ClientEngine {
             self.writer.drive(shared, view, outbox, &self.pauses, &mut self.reader.lateness);
         }
         self.rpcs.drive(shared, self.view.as_ref(), outbox);
-        if !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle()) {
+        let has_work = !(self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle());
+        if has_work {
             shared.is_due(self.next_expiry);
         }
         self.census = Census::default();
         self.reader.count_stages(&mut self.census);
         self.writer.count_stages(&mut self.census);
-        shared.wake
+        let is_waiting = has_work && shared.done.is_empty();
+        self.rpcs.crowd.as_mut().map_or(shared.wake, |crowd| crowd.put_off(shared.wake, is_waiting, now))
+    }
+
+    /// While very many clients of its machine wait: for how long nothing but a response should wake it. Otherwise zero.
+    pub fn rest(&self) -> Time {
+        self.rpcs.crowd.as_ref().map_or(Time::ZERO, crowd::Crowd::rest)
     }
 
     /// Ends every operation as though its deadline had passed.
@@ -381,6 +396,7 @@ impl ClientEngine {
         }
         self.rpcs.first_contact.expect(metadata.map.cluster);
         self.rpcs.first_contact.is_over = true;
+        self.rpcs.crowd.iter_mut().for_each(|crowd| crowd.leave(old, self.shared.now));
         if old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
             self.rpcs.restart();
             self.reader.restart();

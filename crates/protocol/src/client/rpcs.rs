@@ -1,6 +1,7 @@
 //! A client's RPCs: keeping its view of the cluster fresh, and sending requests to nodes.
 
 use super::context::{Shared, View, purpose};
+use super::crowd::Crowd;
 use super::first_contact::FirstContact;
 use super::names::NAMES_ARE_MISSING;
 use super::operation::{Done, Failure, Token};
@@ -102,6 +103,8 @@ pub struct Rpcs {
     /// The RPCs for a first view that are under way, each to a different node.
     first_describes: Vec<(u32, SocketAddr)>,
     pub first_contact: FirstContact,
+    /// The other clients of its machine, if it knows of them.
+    pub crowd: Option<Crowd>,
     learnt: Option<ClientMetadata>,
     pending: Vec<PendingRpc>,
     /// While commands fail, they take turns to try, and this is when the next may.
@@ -371,9 +374,16 @@ impl Rpcs {
                 pins.extend(pending.pin().map(|pin| (pin, serial)));
             }
         }
-        if shared.is_view_stale && shared.is_due(self.next_describe) {
+        if shared.is_view_stale && shared.is_due(self.next_describe) && self.has_turn(shared, view) {
             self.ask_for_view(shared, view, outbox);
         }
+    }
+
+    /// Whether the crowd lets it ask for the view. If not, it looks again when it is next driven.
+    fn has_turn(&mut self, shared: &Shared, view: Option<&View>) -> bool {
+        // A new client has to find out for itself whether it is denied.
+        let is_new = view.is_none() && self.first_contact.has_untried(&self.addresses);
+        is_new || self.crowd.as_mut().is_none_or(|it| it.may_ask(view.map(|view| &view.metadata), shared.now))
     }
 
     /// Asks one node whether there is newer metadata. It begins at random, and goes round them all.

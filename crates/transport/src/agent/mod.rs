@@ -20,6 +20,7 @@ pub use rpc::Rpc;
 use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::ferry::Offers;
+use crate::machine::CallPacer;
 use crate::relay::Relay;
 use crate::relay::knocks::Findings;
 use crate::scouts::{Neighbours, Scouts};
@@ -113,7 +114,7 @@ impl Agent {
         let own_address = shared.options.advertised.unwrap_or(agent.address);
         agent.spawn("agent-relay".into(), move || {
             let mut scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
-            scouts.local_agent = Some(own_address);
+            (scouts.local_agent, scouts.pacer) = (Some(own_address), CallPacer::for_relay());
             Relay::new(scouts, shared.findings.clone(), shared.call_backs.clone())
                 .run(&shared.relay_mailbox, &shared.counters);
         })?;

@@ -7,6 +7,7 @@ pub use relay_health::RelayHealth;
 
 use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::machine::Call;
 use crate::scouts::{Neighbours, Scouts};
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Agent, Secret, Waker, frame};
@@ -74,6 +75,8 @@ struct Remote {
     /// Whether a borrowed relay has failed to reach it since this endpoint last did.
     is_beyond_relay: bool,
     link: Option<Link>,
+    /// Only a call after the first waits for its turn.
+    was_called: bool,
     /// Outstanding RPCs by their number on the wire, since tags need not be unique.
     rpcs: HashMap<u64, Tag>,
 }
@@ -195,6 +198,7 @@ impl Endpoint {
                 shuns_relay,
                 is_beyond_relay: false,
                 link: None,
+                was_called: false,
                 rpcs: HashMap::default(),
             };
             let Some(former) = self.remotes.get_mut(usize::from(peer.0)) else {
@@ -239,9 +243,10 @@ impl Endpoint {
         }
         let rest = if self.is_relay_borrowed { BORROW_AGAIN_AFTER } else { RELAY_RETRY_AFTER };
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
-            && self.relay_failed.is_none_or(|failed| now >= failed + rest)
+            // Requests go direct meanwhile, so this link is never held.
+            && self.relay_failed.is_none_or(|failed| now >= failed + rest && self.scouts.pacer.take_turn(Call::Direct(address)))
         {
-            self.relay_link = self.scouts.open(address, Purpose::Relay).ok();
+            self.relay_link = self.scouts.open(address, Purpose::Relay, false).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
         let is_usable = self.relay_link.is_some() && !self.relay_health.is_halting();
@@ -249,7 +254,7 @@ impl Endpoint {
     }
 
     fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
-        let Remote { queue, link, shuns_relay, is_beyond_relay, .. } =
+        let Remote { queue, link, was_called, shuns_relay, is_beyond_relay, .. } =
             &mut self.remotes[usize::from(header.peer)];
         let wanted =
             if *shuns_relay || (*is_beyond_relay && self.is_relay_borrowed) { Route::Direct } else { wanted };
@@ -271,7 +276,7 @@ impl Endpoint {
         }
         let link = match (route, &mut self.relay_link) {
             (Route::Relayed, Some(relay_link)) => relay_link,
-            _ => match open_once(link, queue.address, &mut self.scouts) {
+            _ => match open_once(link, was_called, queue.address, &mut self.scouts) {
                 Ok(link) => link,
                 Err(fault) => return queue.untold = Some(fault),
             },
@@ -288,9 +293,9 @@ impl Endpoint {
         if body.len() > BODY_WORDS_MAX {
             return Err(queue::oversized("RPC", body.len()));
         }
-        let Remote { queue, link, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
+        let Remote { queue, link, was_called, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
         self.rpcs_made += 1;
-        let link = open_once(link, queue.address, &mut self.scouts)?;
+        let link = open_once(link, was_called, queue.address, &mut self.scouts)?;
         // Nodes judge each other by these, and must not keep a member that no worker can send much to.
         if header.key == Header::PRIORITY && self.scouts.secret().is_for_node {
             link.prove_now_and_then();
@@ -322,12 +327,12 @@ impl Endpoint {
     /// Waits once, and gives every link its turn. Says whether the waker was woken.
     fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
         let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
-        let all = self.scouts.interests().chain(links.map(Link::interest));
+        let all = self.scouts.interests().chain(links.filter_map(Link::interest_unless_held));
         let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();
         self.scouts.turn(&mut next, looked);
-        for remote in self.remotes.iter_mut().filter(|remote| remote.link.is_some()) {
-            remote.turn(next(), looked, &mut self.scouts, deliver);
+        for remote in &mut self.remotes {
+            remote.turn(&mut next, looked, &mut self.scouts, deliver);
         }
         if self.relay_link.is_some() {
             self.turn_relay(next(), looked, deliver);
@@ -404,14 +409,14 @@ impl Endpoint {
 impl Remote {
     fn turn(
         &mut self,
-        readiness: Readiness,
+        next: impl FnOnce() -> Readiness,
         looked: Instant,
         scouts: &mut Scouts,
         deliver: &mut impl Deliver,
     ) {
         let Remote { queue, link: Some(link), rpcs, .. } = self else { return };
         let is_direct = queue.route == Some(Route::Direct);
-        let turned = link.turn(readiness, |header, body| match header.kind {
+        let turned = link.turn(link.readiness(next), |header, body| match header.kind {
             frame::RESPONSE if is_direct => queue.take_response(header, body, deliver),
             frame::RPC_RESPONSE => {
                 let tag = rpcs.remove(&header.tag).ok_or_else(|| frame::unexpected(header))?;
@@ -455,11 +460,12 @@ fn time_borrowed_relay(remotes: &mut [Remote], scouts: &Scouts, looked: Instant)
 
 fn open_once<'a>(
     link: &'a mut Option<Link>,
+    was_called: &mut bool,
     address: SocketAddr,
     scouts: &mut Scouts,
 ) -> Result<&'a mut Link, Fault> {
     match link {
         Some(link) => Ok(link),
-        None => Ok(link.insert(scouts.open(address, Purpose::Serve)?)),
+        None => Ok(link.insert(scouts.open(address, Purpose::Serve, std::mem::replace(was_called, true))?)),
     }
 }

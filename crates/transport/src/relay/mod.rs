@@ -18,6 +18,7 @@ use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
 use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::machine::DIRECT_GAP;
 use crate::reserve::Reserve;
 use crate::scouts::Scouts;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
@@ -104,7 +105,7 @@ impl Relay {
         let mut timeout = Duration::MAX;
         loop {
             let looked = Instant::now();
-            let uplinks = self.uplinks.open.values().map(|uplink| uplink.link.interest());
+            let uplinks = self.uplinks.open.values().filter_map(|uplink| uplink.link.interest_unless_held());
             let clients = self.clients.values().map(|client| client.connection.interest());
             // The maps stay as they are until they have been gone through again, so the order is the same.
             let bridges = self.bridges.iter().flat_map(Bridge::interests);
@@ -120,7 +121,7 @@ impl Relay {
             });
             let outstanding = self.uplinks.outstanding();
             for (&address, uplink) in &mut self.uplinks.open {
-                let turned = uplink.turn(next(), looked, &mut self.clients);
+                let turned = uplink.turn(uplink.link.readiness(&mut next), looked, &mut self.clients);
                 if let Err(fault) =
                     turned.and_then(|()| self.uplinks.scouts.watch(&uplink.link, true, looked))
                 {
@@ -198,6 +199,9 @@ impl Relay {
         let is_idle =
             self.uplinks.open.is_empty() && !self.uplinks.scouts.is_searching() && self.knocks.is_idle();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
+        if self.uplinks.open.values().any(|uplink| uplink.link.is_held()) {
+            timeout = DIRECT_GAP;
+        }
         for uplink in self.uplinks.open.values_mut().filter(|uplink| uplink.link.can_send()) {
             let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
             let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
@@ -313,7 +317,7 @@ impl Uplinks {
             Entry::Occupied(entry) => Some(entry.into_mut()),
             Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
             Entry::Vacant(entry) => {
-                let opened = self.scouts.open(address, Purpose::Serve);
+                let opened = self.scouts.open(address, Purpose::Serve, true);
                 let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
                 Some(entry.insert(Uplink::new(link)))
             }

@@ -4,6 +4,7 @@ mod atomicity;
 mod bad_input;
 mod bad_ways;
 mod bridges;
+mod crowds;
 mod damage;
 mod exhaustion;
 mod gate;

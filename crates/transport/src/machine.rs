@@ -1,0 +1,89 @@
+//! The [`BackOff`] that the clients of this machine share, and how calls are paced by it.
+
+use crate::Secret;
+use crate::link::source_address;
+use farline_verbs::{BackOff, Region};
+use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::time::{ClockId, clock_gettime};
+use std::fs::File;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+/// The least time between two calls of one agent, once calls have been in vain. It is what one client leaves between two.
+pub const DIRECT_GAP: Duration = Duration::from_millis(25);
+/// The same for calls over a bridge, each of which costs another node a handshake and a call.
+const BRIDGED_GAP: Duration = Duration::from_millis(50);
+
+static TABLE: OnceLock<Arc<Region>> = OnceLock::new();
+
+/// The back-off of this user's clients of one cluster, among those that have the same network. Its clock is the time
+/// since the machine started.
+pub fn machine_back_off(secret: &Secret) -> BackOff {
+    let table = TABLE.get_or_init(|| {
+        shared_table().map(Arc::new).unwrap_or_else(|error| {
+            tracing::warn!("this process backs off apart from the others, for want of /dev/shm: {error}");
+            private_table()
+        })
+    });
+    let network = std::fs::metadata("/proc/thread-self/ns/net").map(|it| it.ino()).ok();
+    BackOff::new(table.clone(), secret.scope(&format!("{network:?} {:?}", source_address())))
+}
+
+/// There is one file for each user. It holds nothing that matters after two seconds, and may be removed at any time.
+fn shared_table() -> io::Result<Region> {
+    let user = rustix::process::geteuid().as_raw();
+    let flags = OFlags::RDWR | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let path = format!("/dev/shm/farline-back-off-{user}");
+    let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+    // Whoever can shorten the file can end this process.
+    if file.metadata().map(|it| it.uid() != user || it.mode() & 0o077 != 0)? {
+        return Err(io::Error::other("its file there is open to another user"));
+    }
+    // So could a page for which there is no room when it is first touched.
+    rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, BackOff::TABLE_BYTES)?;
+    Region::of_file(&file, BackOff::TABLE_BYTES)
+}
+
+fn private_table() -> Arc<Region> {
+    Arc::new(Region::new(BackOff::TABLE_BYTES).expect("there is memory for so small a table"))
+}
+
+/// What a call is meant to reach, and how.
+#[derive(Clone, Copy, Debug, Hash)]
+pub enum Call {
+    Direct(SocketAddr),
+    /// Over any bridge.
+    Bridged(SocketAddr),
+}
+
+/// Says when an agent may be called again.
+#[derive(Clone, Debug, Default)]
+pub struct CallPacer(Option<BackOff>);
+
+impl CallPacer {
+    /// A node's own calls never wait. They do not grow with its clients, and it judges the others by them.
+    pub fn for_endpoint(secret: &Secret) -> CallPacer {
+        CallPacer((!secret.is_for_node).then(|| machine_back_off(secret)))
+    }
+
+    /// A relay calls for all its clients, so it does not wait for a turn among them.
+    pub fn for_relay() -> CallPacer {
+        CallPacer(Some(BackOff::new(private_table(), fastrand::u64(..))))
+    }
+
+    pub fn take_turn(&self, call: Call) -> bool {
+        let gap = if let Call::Direct(_) = call { DIRECT_GAP } else { BRIDGED_GAP };
+        self.0.as_ref().is_none_or(|back_off| back_off.take_turn(call, gap, since_boot()))
+    }
+
+    pub fn succeed(&self, call: Call, took: Duration) {
+        self.0.iter().for_each(|back_off| back_off.succeed(call, took, since_boot()));
+    }
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+}
