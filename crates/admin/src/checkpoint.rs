@@ -1,20 +1,26 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
 use crate::jobs::{self, Progress, Results};
-use crate::scan::{Scanned, scan};
-use crate::uncounted;
+use crate::room;
+use crate::scan::{Scanned, lacks_room, scan};
+use crate::uncounted::{self, Listing};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::{Job, NO_TABLES};
+use farline_protocol::model::job::{Job, NO_TABLES, Retention};
 use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::Request;
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::time::Instant;
+
+/// How many checkpoints are kept unless another number is given. With one, a checkpoint that is taken after a mistake
+/// would replace the only way back.
+pub const KEEP: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 
 /// A checkpoint that is confirmed.
 #[derive(Clone, Debug, Serialize)]
@@ -29,6 +35,8 @@ pub struct Checkpoint {
     pub short_shards: usize,
     /// The members that have no part of it.
     pub absent: Vec<SocketAddr>,
+    /// The older checkpoints that had to go first, since a disk had no room.
+    pub removed_for_room: Vec<String>,
 }
 
 /// What a comparison of the serving replicas found.
@@ -67,23 +75,32 @@ impl fmt::Display for Difference {
     }
 }
 
-pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Checkpoint> {
+pub(crate) fn checkpoint(
+    client: &mut Client,
+    keep: NonZeroUsize,
+    mut observe: impl FnMut(Progress),
+) -> Result<Checkpoint> {
     await_late_members(client)?;
     // This only saves work. Whether the state is fit to be saved is tested in the cut that fixes it.
     if client.tables()?.is_empty() {
         return Err(Error::Invalid(NO_TABLES.into()));
     }
-    let listing = uncounted::list(client)?;
-    listing.end_other_saves(client)?;
-    uncounted::discard(client, &listing, &mut observe)?;
-    let mut saved = scan(client, true, listing.latest(), &mut observe)?;
+    let mut removed_for_room = Vec::new();
+    let (mut saved, listing) = save(client, &mut removed_for_room, &mut observe).map_err(|error| {
+        match removed_for_room.join(", ") {
+            names if names.is_empty() => error,
+            names => Error::Partial(format!("{error}; the older {names} had been removed to make room")),
+        }
+    })?;
     let state = saved.state;
     let uncounted = confirm(client, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
-    let supersede = Job::Supersede { state, copies, uncounted, lineage: listing.lineage() };
+    let retention =
+        Retention { keep: keep.get(), confirmed: listing.confirmed(), lineage: listing.lineage() };
+    let supersede = Job::Supersede { state, copies, uncounted, retention };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
     Ok(Checkpoint {
@@ -92,7 +109,39 @@ pub(crate) fn checkpoint(client: &mut Client, mut observe: impl FnMut(Progress))
         copies,
         short_shards: saved.short_shards(|node| saved.is_staying(node)),
         absent: saved.absent(),
+        removed_for_room,
     })
+}
+
+/// Saves the present state, in the room of older checkpoints if it must. Returns what else is on the disks too.
+fn save(
+    client: &mut Client,
+    removed: &mut Vec<String>,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<(Scanned, Listing)> {
+    loop {
+        let mut listing = uncounted::list(client)?;
+        listing.end_other_saves(client)?;
+        uncounted::discard(client, &listing, observe)?;
+        if listing.is_short_of_room() {
+            // What has just been discarded may have made enough.
+            listing = uncounted::list(client)?;
+        }
+        let mut retired =
+            if listing.is_short_of_room() { room::retire_oldest(client, &listing, observe)? } else { None };
+        if retired.is_none() {
+            // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
+            match scan(client, true, listing.latest(), observe) {
+                Err(error) if lacks_room(&error) => {
+                    retired = Some(room::retire_oldest(client, &listing, observe)?.ok_or_else(|| {
+                        Error::Failed(format!("{error}; no older checkpoint can be spared, which `farline checkpoint list` shows"))
+                    })?);
+                }
+                other => return other.map(|saved| (saved, listing)),
+            }
+        }
+        removed.extend(retired.map(|state| state.to_string()));
+    }
 }
 
 pub(crate) fn verify(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Verification> {

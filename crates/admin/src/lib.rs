@@ -16,16 +16,19 @@
 #[cfg(feature = "local")]
 pub mod local;
 
+mod catalogue;
 mod checkpoint;
 mod drain;
 mod jobs;
 mod restore;
+mod room;
 mod salvage;
 mod scan;
 mod status;
 mod uncounted;
 
-pub use checkpoint::{Checkpoint, Difference, Verification};
+pub use catalogue::{Catalogue, Listed, checkpoints};
+pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
 pub use restore::{Restore, Restored, restore};
@@ -34,6 +37,7 @@ pub use status::{NodeStatus, Status, status};
 
 use farline::{Client, Result};
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 
 /// What an operator does with a [`Client`].
 pub trait Admin {
@@ -53,7 +57,16 @@ pub trait Admin {
     /// It fails if no replica of some shard has saved it, an active member's disk is full or too slow, or replicas
     /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes make progress. One
     /// that has made none for twice the client's timeout, but from 10 to 60 s, counts as too slow.
-    fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint>;
+    ///
+    /// It keeps the one before it too: see [`checkpoint_keeping`](Self::checkpoint_keeping).
+    fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint> {
+        self.checkpoint_keeping(KEEP, observe)
+    }
+
+    /// The same, but it keeps the latest `keep` checkpoints, counting itself. Where a disk has no room for it, the
+    /// oldest go first, but never the newest that is confirmed.
+    fn checkpoint_keeping(&mut self, keep: NonZeroUsize, observe: impl FnMut(Progress))
+    -> Result<Checkpoint>;
 
     /// Compares the records and stamps of the serving replicas at one committed state, while updates go
     /// on. It goes on without members that trail or fail, as long as each shard has a replica left.
@@ -69,8 +82,12 @@ impl Admin for Client {
         drain::drain(self, address)
     }
 
-    fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint> {
-        checkpoint::checkpoint(self, observe)
+    fn checkpoint_keeping(
+        &mut self,
+        keep: NonZeroUsize,
+        observe: impl FnMut(Progress),
+    ) -> Result<Checkpoint> {
+        checkpoint::checkpoint(self, keep, observe)
     }
 
     fn verify(&mut self, observe: impl FnMut(Progress)) -> Result<Verification> {

@@ -10,7 +10,7 @@ use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, NodeId, ShardId, TableId};
-use farline_protocol::model::job::{Digest, Job, JobResult, ScanCommand, StateId};
+use farline_protocol::model::job::{Digest, Job, JobResult, NO_ROOM, ScanCommand, StateId};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -74,8 +74,19 @@ pub(crate) fn scan(
     // A node that misses this finishes in vain, and removes its files at the next checkpoint.
     let unused =
         members.keys().filter(|&address| !outcome.as_ref().is_ok_and(|it| it.shares.contains_key(address)));
-    abandon(client, unused.map(|&address| (address, command.job)));
+    if outcome.as_ref().is_err_and(lacks_room) {
+        // The next attempt needs their room, and would go on without a node that is still at this one.
+        let orders = unused.map(|&address| (address, Job::Abandon(command.job)));
+        jobs::try_jobs(client, "making room", orders, observe)?;
+    } else {
+        abandon(client, unused.map(|&address| (address, command.job)));
+    }
     outcome
+}
+
+/// Whether a checkpoint has failed for a full disk.
+pub(crate) fn lacks_room(error: &Error) -> bool {
+    matches!(error, Error::Failed(reason) if reason.contains(NO_ROOM))
 }
 
 /// Tells each node to give up that scan, and does not wait for it to.

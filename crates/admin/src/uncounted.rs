@@ -12,8 +12,8 @@ use crate::scan;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
-use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, StateId};
+use farline_protocol::model::ids::{JobId, ShardId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, Present, Room, StateId};
 use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -22,15 +22,18 @@ use std::net::SocketAddr;
 const ORIGINS_REMEMBERED: usize = 16;
 
 /// A folder, with the member that has it.
-type Held = (Member, Folder);
+pub(crate) type Held = (Member, Folder);
 
 /// What the active members have on their disks.
 pub(crate) struct Listing {
     folders: Vec<Held>,
     /// Whether every member has said.
-    is_complete: bool,
+    pub is_complete: bool,
     /// Those that are saving a checkpoint, each with its scan and state.
     saving: Vec<(SocketAddr, JobId, StateId)>,
+    /// The latest state that any of them knows of.
+    pub present: Option<Present>,
+    pub rooms: Vec<(SocketAddr, Room)>,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -40,12 +43,19 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
     let lists =
         members.iter().map(|member| (member.address, Job::List { others: Vec::new(), described: None }));
     let listed = jobs::run_jobs(client, "listing", lists, &|_| true, &mut |_| {})?.finished;
-    let mut listing =
-        Listing { folders: Vec::new(), saving: Vec::new(), is_complete: listed.len() == map.members.len() };
+    let mut listing = Listing {
+        folders: Vec::new(),
+        saving: Vec::new(),
+        present: None,
+        rooms: Vec::new(),
+        is_complete: listed.len() == map.members.len(),
+    };
     for (address, result) in listed {
-        let JobResult::Listed { saving, folders, .. } = result else {
+        let JobResult::Listed { saving, folders, present, room, .. } = result else {
             return Err(jobs::unexpected(result));
         };
+        listing.present = listing.present.into_iter().chain(present).max_by_key(|it| it.state.cut);
+        listing.rooms.push((address, room));
         listing.saving.extend(saving.map(|(job, state)| (address, job, state)));
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
         listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
@@ -88,7 +98,17 @@ impl Listing {
         Vec::from_iter(BTreeSet::from_iter(needed))
     }
 
-    fn of(&self, state: StateId) -> impl Iterator<Item = &Held> {
+    pub fn is_short_of_room(&self) -> bool {
+        self.rooms.iter().any(|&(_, room)| room == Room::Short)
+    }
+
+    /// The newest comes first.
+    pub fn confirmed(&self) -> Vec<StateId> {
+        let marked = self.folders.iter().filter(|(_, folder)| folder.confirmed);
+        BTreeSet::from_iter(marked.map(|(_, folder)| folder.state)).into_iter().rev().collect()
+    }
+
+    pub fn of(&self, state: StateId) -> impl Iterator<Item = &Held> {
         self.folders.iter().filter(move |(_, folder)| folder.state == state)
     }
 
@@ -158,15 +178,25 @@ fn is_spare(
     // A mark that was never brought up to date claims too many.
     let copies = others.iter().map(|(_, other)| other.copies).min();
     let (Ok(contents), Some(copies)) = (&folder.contents, copies) else { return Ok(false) };
+    Ok(good_copies(client, others, &contents.shards, observe)? >= copies.max(1))
+}
+
+/// On how many machines that are not draining `folders` have each of `shards` undamaged, at least.
+pub(crate) fn good_copies(
+    client: &mut Client,
+    folders: &[&Held],
+    shards: &[ShardId],
+    observe: &mut dyn FnMut(Progress),
+) -> Result<usize> {
     let share = |(member, other): &Held| {
-        let mut shards = other.contents.as_ref().ok()?.shards.clone();
-        shards.retain(|shard| contents.shards.contains(shard));
-        Some((member.clone(), Part { folder: other.path.clone(), shards }))
+        let mut held = other.contents.as_ref().ok()?.shards.clone();
+        held.retain(|shard| shards.contains(shard));
+        Some((member.clone(), Part { folder: other.path.clone(), shards: held }))
     };
-    let shares: Vec<_> = others.iter().copied().filter_map(share).collect();
+    let shares: Vec<_> = folders.iter().copied().filter_map(share).collect();
     let checks = shares.iter().map(|(member, part)| (member.address, Job::Check(vec![part.clone()])));
     let checked = jobs::run_jobs(client, "checking", checks, &|_| true, observe)?.finished;
-    Ok(contents.shards.iter().all(|shard| {
+    let copies = |shard: &ShardId| {
         let is_good = |member: &Member| {
             checked.iter().any(|(address, result)| {
                 *address == member.address
@@ -174,6 +204,7 @@ fn is_spare(
             })
         };
         let good = shares.iter().filter(|(member, part)| part.shards.contains(shard) && is_good(member));
-        machines(good.map(|(member, _)| member).filter(|member| !member.draining)) >= copies.max(1)
-    }))
+        machines(good.map(|(member, _)| member).filter(|member| !member.draining))
+    };
+    Ok(shards.iter().map(copies).fold(COPIES, usize::min))
 }

@@ -55,8 +55,8 @@ enum Command {
     /// Write one committed state of a table to a .npy, CSV or Parquet file
     #[command(after_help = "Row N is record N. A file that exists is replaced, once the new one is whole.")]
     Export(export::Arguments),
-    /// Write one committed state of all tables to the nodes' disks, while traffic goes on
-    Checkpoint(arguments::Reporting),
+    /// Write one committed state of all tables to the nodes' disks, while traffic goes on, or list those there are
+    Checkpoint(checkpoint::Arguments),
     /// Bring a checkpoint back, on any number of nodes
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left
@@ -106,6 +106,7 @@ impl Command {
     fn makes_a_change(&self) -> bool {
         match self {
             Command::Table(arguments) => arguments.makes_a_change(),
+            Command::Checkpoint(arguments) => arguments.makes_a_change(),
             Command::Salvage(arguments) => arguments.makes_a_change(),
             Command::Louvain(arguments) => arguments.makes_a_change(),
             Command::Up(_)
@@ -113,7 +114,6 @@ impl Command {
             | Command::Update(_)
             | Command::Load(_)
             | Command::Export(_)
-            | Command::Checkpoint(_)
             | Command::Restore(_)
             | Command::Drain(_)
             | Command::Secret(_) => true,

@@ -1,17 +1,16 @@
 //! `farline restore`: brings a checkpoint back. Nothing else ever does.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::Result;
 use farline_admin::Restore;
 use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
 use farline_workers::{eprintln, println};
-use indicatif::HumanDuration;
 
 use crate::arguments::Reporting;
-use crate::{exit, progress};
+use crate::{checkpoint, exit, progress};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,10 +61,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let restored = farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?;
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
     reporting.print(&restored, |restored| {
-        let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(restored.unix_milliseconds);
-        let age = taken
-            .elapsed()
-            .map_or("dated in the future".into(), |age| format!("taken {} ago", HumanDuration(age)));
+        let age = checkpoint::age(restored.unix_milliseconds);
         println!(
             "restored checkpoint {}, {age}, in {:.1} s: {}",
             restored.checkpoint,

@@ -267,7 +267,7 @@ impl Host {
             Effect::Release(region) => self.prefaulter.release(region),
             Effect::Scan(command, scan) => self.checkpoint_store.scan(command, scan),
             Effect::Job(rpc, id, job) => {
-                let progress = self.checkpoint_store.progress(id, job);
+                let progress = self.checkpoint_store.progress(id, job, self.node.present());
                 self.respond(rpc, &message::encode(&Response::Job(progress)));
             }
             Effect::Exit => return ControlFlow::Break(()),

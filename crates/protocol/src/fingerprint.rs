@@ -8,7 +8,7 @@ use crate::model::activity::Statistics;
 use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
-use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
+use crate::model::job::{Digest, Folder, Job, JobResult, Progress, Room};
 use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
@@ -123,6 +123,7 @@ fn shapes() -> String {
     trace::<Result<JobResult, String>>(tracer, "Result");
     trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
+    trace::<Room>(tracer, "Room");
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");
     trace::<Rejection>(tracer, "Rejection");

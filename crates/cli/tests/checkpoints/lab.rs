@@ -130,10 +130,10 @@ impl Lab {
         full.unwrap()
     }
 
-    /// Takes a checkpoint of three copies by the command, and returns its name.
+    /// Takes a checkpoint of three copies by the command, to replace all that it may, and returns its name.
     #[track_caller]
     pub fn full_checkpoint(&self) -> String {
-        let report = self.with_every_member(|| json(&mut self.farline("checkpoint")), is_full);
+        let report = self.with_every_member(|| json(&mut self.farline("checkpoint --keep 1")), is_full);
         report["name"].as_str().unwrap().to_owned()
     }
 

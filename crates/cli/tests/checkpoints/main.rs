@@ -9,6 +9,7 @@ mod etcd_server;
 mod firewalls;
 mod format_1;
 mod giving_up;
+mod keeping;
 mod lab;
 mod lineage;
 mod melee;

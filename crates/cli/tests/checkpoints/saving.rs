@@ -19,7 +19,7 @@ fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_d
     let (name, least, most) = lab.under_load(|traffic| {
         succeed(&mut lab.farline("checkpoint"));
         traffic.await_more();
-        let take = || (traffic.acknowledged.load(SeqCst), json(&mut lab.farline("checkpoint")));
+        let take = || (traffic.acknowledged.load(SeqCst), json(&mut lab.farline("checkpoint --keep 1")));
         let (least, checkpoint) = lab.with_every_member(take, |(_, checkpoint)| is_full(checkpoint));
         let most = traffic.submitted.load(SeqCst);
         traffic.await_more();
@@ -36,8 +36,8 @@ fn a_checkpoint_under_load_is_one_state_and_comes_back_on_other_nodes_with_two_d
     assert!((least..=most).contains(&transfers), "{transfers} transfers, not {least} to {most}");
     succeed(&mut lab.farline("verify"));
 
-    let next = lab.client().checkpoint(|_| {}).unwrap();
-    assert_eq!(lab.folders(1), [next.name], "it takes the place of the one that was restored");
+    let next = lab.full_checkpoint();
+    assert_eq!(lab.folders(1), [next], "it takes the place of the one that was restored");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Snapshots, exports, verification and checkpoints while members freeze, die, come back or are rebuilt.
 
 use std::fs;
+use std::num::NonZero;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc;
 use std::thread;
@@ -116,8 +117,9 @@ fn all_goes_on(fault: Fault, is_sequencer: bool) {
     let (verification, _) =
         across(&lab, fault, is_sequencer, |client, observe| client.verify(observe).unwrap());
     assert_eq!((verification.tables, verification.differences), (2, vec![]));
-    let (checkpoint, transfers) =
-        across(&lab, fault, is_sequencer, |client, observe| client.checkpoint(observe).unwrap());
+    let (checkpoint, transfers) = across(&lab, fault, is_sequencer, |client, observe| {
+        client.checkpoint_keeping(NonZero::<usize>::MIN, observe).unwrap()
+    });
     assert_eq!(checkpoint.copies < 3, checkpoint.short_shards > 0, "{checkpoint:?}");
     if fault == Fault::Killed {
         assert!(checkpoint.copies < 3 && !checkpoint.absent.is_empty(), "{checkpoint:?}");
@@ -182,7 +184,7 @@ fn an_export_goes_on_while_every_member_freezes_in_turn() {
 pub fn checkpoint_without(lab: &Lab, node: usize, stage: &str) -> Checkpoint {
     lab.change_tables();
     let (victim, mut has_struck) = (member(lab, node), false);
-    let checkpoint = lab.client().checkpoint(|progress| {
+    let checkpoint = lab.client().checkpoint_keeping(NonZero::<usize>::MIN, |progress| {
         if progress.stage == stage && !std::mem::replace(&mut has_struck, true) {
             stop(victim.pid);
         }
@@ -202,7 +204,8 @@ fn checkpoints_with_fewer_copies_replace_each_other_and_leave_the_full_one() {
         names.sort();
         names
     };
-    let (full, at_full) = (lab.client().checkpoint(|_| {}).unwrap(), lab.contents());
+    let (full, at_full) =
+        (lab.client().checkpoint_keeping(NonZero::<usize>::MIN, |_| {}).unwrap(), lab.contents());
     assert_eq!((full.copies, full.short_shards), (3, 0));
     let mut short = String::new();
     for stage in ["confirming", "saving", "confirming"] {
@@ -231,7 +234,7 @@ fn checkpoints_with_fewer_copies_replace_each_other_and_leave_the_full_one() {
 #[test]
 fn the_commands_say_what_is_short_and_the_next_full_checkpoint_replaces_all() {
     let lab = Lab::new(3);
-    succeed(&mut lab.farline("checkpoint"));
+    succeed(&mut lab.farline("checkpoint --keep 1"));
     let victim = member(&lab, 1);
     set_aside(&lab, &victim);
     for command in ["verify", "checkpoint"] {
@@ -241,7 +244,7 @@ fn the_commands_say_what_is_short_and_the_next_full_checkpoint_replaces_all() {
     assert_eq!(lab.folders(0).len(), 2);
     signal(victim.pid, Signal::CONT);
     await_calm(&lab, 3);
-    let name = lab.client().checkpoint(|_| {}).unwrap().name;
+    let name = lab.client().checkpoint_keeping(NonZero::<usize>::MIN, |_| {}).unwrap().name;
     (0..3).for_each(|node| assert_eq!(lab.folders(node), [name.as_str()]));
 }
 
@@ -253,7 +256,7 @@ fn a_checkpoint_waits_for_a_member_that_is_about_to_come_back() {
         set_aside(&lab, &victim);
         let without = lab.map();
         signal(victim.pid, Signal::CONT);
-        let checkpoint = client.checkpoint(|_| {}).unwrap();
+        let checkpoint = client.checkpoint_keeping(NonZero::<usize>::MIN, |_| {}).unwrap();
         // Its return accounts for one change of map.
         let was_alone = without.active().count() == 3 && lab.map().epoch <= without.epoch.next();
         assert!(checkpoint.copies == 3 || !was_alone, "{checkpoint:?}");

@@ -75,13 +75,3 @@ fn checkpoints_that_were_saved_and_never_confirmed_do_not_pile_up() {
         (0..3).for_each(|node| assert_eq!(lab.folders(node).len(), 2));
     }
 }
-
-#[test]
-#[ignore = "bug 131 is open, so checks/known runs this and expects it to fail"]
-fn room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks() {
-    let lab = Lab::new(3);
-    lab.full_checkpoint();
-    interrupt("tidying", |observe| lab.client().checkpoint(observe));
-    interrupt("confirming", |observe| lab.client().checkpoint(observe));
-    (0..3).for_each(|node| assert_eq!(lab.folders(node).len(), 2));
-}

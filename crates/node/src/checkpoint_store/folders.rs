@@ -2,7 +2,7 @@
 //!
 //! A folder is marked as confirmed only when every shard is synced, and the mark says on how many machines. A
 //! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
-//! good, and there is at most one for each number of copies. The exception is a folder that was marked too late to count,
+//! good. The latest few are kept, unless their room is needed. The exception is a folder that was marked too late to count,
 //! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
 //!
 //! The mark's first line is the number of copies. Each further line is the id of a node that was not counted, or the
@@ -14,7 +14,7 @@ use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{Folder, JobResult, StateId};
+use farline_protocol::model::job::{Folder, JobResult, Present, Retention, Room, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
@@ -128,7 +128,7 @@ impl DataDirectory {
         state: StateId,
         copies: usize,
         uncounted: &[NodeId],
-        lineage: &[(StateId, StateId)],
+        Retention { keep, confirmed, lineage }: &Retention,
     ) -> Result<()> {
         let folder = self.folder(state);
         ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
@@ -139,11 +139,24 @@ impl DataDirectory {
         if marked_copies(&folder) != copies || !uncounted.is_empty() || !earlier_origins.is_empty() {
             self.confirm(state, copies, uncounted, &earlier_origins)?;
         }
+        let mut kept = Present { state, restored_from }.ancestors(confirmed, lineage);
+        kept.truncate(keep.saturating_sub(1));
         self.remove(|other, folder| {
             // A checkpoint that went on without this folder's mark is short of a copy.
             let its_copies = if is_confirmed(folder) { marked_copies(folder) } else { COPIES - 1 };
-            state.has_come_of(other, &origins) && its_copies <= copies
+            state.has_come_of(other, &origins) && its_copies <= copies && !kept.contains(&other)
         })
+    }
+
+    /// Goes by the size of the last checkpoint, so that a disk is not filled to the brim just to find out.
+    fn room(&self) -> Result<Room> {
+        let Some(last) = confirmed_checkpoints(&self.place.path())?.max() else { return Ok(Room::Enough) };
+        let bytes = |name| fs::metadata(self.folder(last).join(name)).map_or(0, |file| file.len());
+        let disk = rustix::fs::statvfs(self.place.path()).ok().filter(|disk| disk.f_blocks > 0);
+        let is_short = disk.is_some_and(|disk| {
+            disk.f_bavail.saturating_mul(disk.f_frsize) < bytes(RECORDS) + bytes(MANIFEST)
+        });
+        Ok(if is_short { Room::Short } else { Room::Enough })
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
@@ -257,7 +270,9 @@ pub fn list(
     others: Vec<PathBuf>,
     mut described: Option<StateId>,
     saving: Option<(JobId, StateId)>,
+    present: Option<Present>,
 ) -> Result<JobResult> {
+    let room = own.map_or(Ok(Room::Nowhere), DataDirectory::room)?;
     let others = directories_among(others)?;
     let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
@@ -290,5 +305,5 @@ pub fn list(
             });
         }
     }
-    Ok(JobResult::Listed { saving, folders: found, directories: others })
+    Ok(JobResult::Listed { saving, folders: found, directories: others, present, room })
 }

@@ -14,7 +14,9 @@ pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{Job, JobResult, Progress, ScanCommand, StateId, UNKNOWN_JOB};
+use farline_protocol::model::job::{
+    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, ScanCommand, StateId, UNKNOWN_JOB,
+};
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
@@ -70,7 +72,7 @@ pub struct CheckpointStore {
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
-    data.context("it has no data directory; start it with --data")
+    data.context(NO_DATA_DIRECTORY)
 }
 
 impl CheckpointStore {
@@ -101,7 +103,7 @@ impl CheckpointStore {
     }
 
     /// How a job is going, after starting `job` if the id is new.
-    pub fn progress(&mut self, id: JobId, job: Option<Job>) -> Progress {
+    pub fn progress(&mut self, id: JobId, job: Option<Job>, present: Option<Present>) -> Progress {
         if let Some(job) = job {
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
@@ -110,13 +112,15 @@ impl CheckpointStore {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
                     Job::Confirm { state, copies } => required(data)?.confirm(state, copies, &[], &[])?,
-                    Job::Supersede { state, copies, uncounted, lineage } => {
-                        required(data)?.supersede(state, copies, &uncounted, &lineage)?
+                    Job::Supersede { state, copies, uncounted, retention } => {
+                        required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }
-                    Job::Discard(state) => required(data)?.discard_even_if_confirmed(state)?,
+                    Job::Discard(state) | Job::Retire { state, .. } => {
+                        required(data)?.discard_even_if_confirmed(state)?
+                    }
                     Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List { others, described } => {
-                        return folders::list(data.as_deref(), others, described, saving);
+                        return folders::list(data.as_deref(), others, described, saving, present);
                     }
                     Job::Check(parts) => return load::check(&parts, tracker).map(JobResult::Checked),
                     Job::Load { parts, tables } => load::load(&cluster, &parts, &tables, tracker)?,

@@ -4,11 +4,11 @@ use super::Tracker;
 use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
 use anyhow::{Context, Result};
-use farline_protocol::model::job::Contents;
+use farline_protocol::model::job::{Contents, NO_ROOM};
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use zerocopy::IntoBytes;
@@ -31,13 +31,20 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
 
 /// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
 pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
-    let folder = data.begin(scan.state)?;
+    let folder = data.begin(scan.state).map_err(name_lack_of_room)?;
     let result = fill(scan, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
     if result.is_err() {
         // If this fails too, the next checkpoint tries again.
         let _ = data.discard(scan.state);
     }
-    result
+    result.map_err(name_lack_of_room)
+}
+
+fn name_lack_of_room(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().map(io::Error::kind) {
+        Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => error.context(NO_ROOM),
+        _ => error,
+    }
 }
 
 struct Writer {

@@ -23,6 +23,10 @@ pub const RESTORING: &str = "the cluster has an unfinished restore; wait for tha
 pub const DISCARDED: &str = "a restore has discarded the state that was being saved";
 /// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
 pub const NO_TABLES: &str = "the cluster has no tables to save";
+/// Why a node saves nothing.
+pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --data";
+/// Why a node has failed to save, where the removal of an older checkpoint may help.
+pub const NO_ROOM: &str = "its disk has no room";
 
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,8 +35,6 @@ pub struct StateId {
     /// members' disks, and than the one that the cluster was restored from. So it ranks the states of different clusters.
     pub unix_milliseconds: u64,
     /// The unbroken run of states that it is in. That has the cluster's number, and each restore begins another.
-    // It is stored as it always was, so it keeps the name by which the format of checkpoints knows it.
-    #[serde(rename = "cluster")]
     pub history: u64,
     /// The map in force.
     pub epoch: Epoch,
@@ -115,6 +117,46 @@ impl FromStr for StateId {
     }
 }
 
+/// The state that a cluster is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Present {
+    /// What a checkpoint of it would be called.
+    pub state: StateId,
+    /// The checkpoint that the cluster was restored from.
+    pub restored_from: Option<StateId>,
+}
+
+impl Present {
+    /// Those of `checkpoints` that it has come of, in their order. See [`StateId::origins`] for the `lineage`.
+    pub fn ancestors(self, checkpoints: &[StateId], lineage: &[(StateId, StateId)]) -> Vec<StateId> {
+        let origins = self.state.origins(self.restored_from, lineage);
+        checkpoints.iter().copied().filter(|&earlier| self.state.has_come_of(earlier, &origins)).collect()
+    }
+}
+
+/// Which checkpoints a new one leaves in place, beside those that it has not come of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retention {
+    /// How many of the latest stay, with the new one.
+    pub keep: usize,
+    /// The confirmed checkpoints on all nodes, the newest first. A node's own folders do not tell, since it may have
+    /// missed one.
+    pub confirmed: Vec<StateId>,
+    /// See [`StateId::origins`].
+    pub lineage: Vec<(StateId, StateId)>,
+}
+
+/// Whether a node could save a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    /// It has no data directory.
+    Nowhere,
+    /// Its disk would not take another as large as its last.
+    Short,
+    /// It would, as far as the node can tell.
+    Enough,
+}
+
 /// Has every active member scan its serving replicas, as they are after the cut that carries this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanCommand {
@@ -170,7 +212,8 @@ pub enum Job {
         /// On how many machines each shard is synced, at least.
         copies: usize,
     },
-    /// Remove the checkpoints that this one takes the place of: the earlier ones that have no more copies.
+    /// Remove the checkpoints that this one takes the place of: the earlier ones that are not to be kept, and have no
+    /// more copies.
     Supersede {
         /// The checkpoint.
         state: StateId,
@@ -178,8 +221,15 @@ pub enum Job {
         copies: usize,
         /// See [`Folder::uncounted`].
         uncounted: Vec<NodeId>,
-        /// See [`StateId::origins`]. A node's own folders do not tell, since it may have missed a checkpoint.
-        lineage: Vec<(StateId, StateId)>,
+        /// Which stay.
+        retention: Retention,
+    },
+    /// Remove a checkpoint to make room, unless a restore has taken the place of the present state.
+    Retire {
+        /// The checkpoint.
+        state: StateId,
+        /// The state that is to be saved in its room.
+        present: StateId,
     },
     /// Remove this node's folder of a checkpoint, marked or not. It is not among the checkpoint's copies.
     Discard(StateId),
@@ -206,13 +256,14 @@ pub enum Job {
 impl Job {
     /// Whether it may remove files that a restore is reading, or needs when it is run again.
     pub(crate) fn removes_checkpoints(&self) -> bool {
-        matches!(self, Job::Supersede { .. } | Job::Discard(_))
+        matches!(self, Job::Supersede { .. } | Job::Retire { .. } | Job::Discard(_))
     }
 
     /// The checkpoint that it would put in the place of the earlier ones.
     pub(crate) fn promotes(&self) -> Option<StateId> {
         match *self {
             Job::Confirm { state, .. } | Job::Supersede { state, .. } => Some(state),
+            Job::Retire { present, .. } => Some(present),
             _ => None,
         }
     }
@@ -263,6 +314,10 @@ pub enum JobResult {
         folders: Vec<Folder>,
         /// Which of the directories that were named are on this machine.
         directories: Vec<PathBuf>,
+        /// The last state that the node knows of, dated at the end of time.
+        present: Option<Present>,
+        /// What its own directory has left.
+        room: Room,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),

@@ -2,7 +2,7 @@
 
 use crate::model::departed::Departed;
 use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, OrderId, TableId, WriterId};
-use crate::model::job::{ScanCommand, StateId};
+use crate::model::job::{Present, ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
 use crate::model::rescued::Rescued;
@@ -251,6 +251,18 @@ impl Metadata {
     pub fn is_restoring(&self) -> bool {
         let unfinished = self.last_restore.iter().filter(|it| !it.is_finished);
         unfinished.flat_map(|it| &it.tables).any(|table| self.tables.contains_key(table))
+    }
+
+    /// The state after its last cut, in this cluster and epoch, as asked for at this time.
+    pub fn present(&self, cluster: u64, epoch: Epoch, unix_milliseconds: u64) -> Present {
+        let earliest = self.restored_from.map_or(0, |it| it.unix_milliseconds.saturating_add(1));
+        let (restore, unix_milliseconds) = (self.last_restore.as_ref(), unix_milliseconds.max(earliest));
+        let history = StateId::history_of(cluster, restore.map_or(0, |it| it.began));
+        Present {
+            state: StateId { unix_milliseconds, history, epoch, cut: self.cut },
+            // A restore that was given up has dropped what the one before it had brought.
+            restored_from: self.restored_from.filter(|_| restore.is_none_or(|it| it.is_finished)),
+        }
     }
 
     /// Whether a restore has taken the place of the state after this cut.

@@ -29,7 +29,7 @@ use crate::Time;
 use crate::map::{Base, Configuration, Map, Member};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
-use crate::model::job::{DISCARDED, Progress, RESTORING};
+use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
@@ -143,6 +143,12 @@ impl Node {
     /// That map.
     pub fn map(&self) -> Option<&Map> {
         self.replica.map().map(|map| &**map)
+    }
+
+    /// The last state that it has applied, ranked after every checkpoint of that state.
+    pub fn present(&self) -> Option<Present> {
+        let map = self.map()?;
+        Some(self.replica.metadata()?.present(map.cluster, map.epoch, u64::MAX))
     }
 
     /// Whether it has been waiting for other nodes for longer than a change of map takes.

@@ -1,7 +1,7 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{ShardId, TableId};
-use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, RESTORING, ScanCommand, StateId};
+use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, Present, RESTORING, ScanCommand};
 use crate::model::metadata::{LastPins, Metadata};
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
@@ -207,17 +207,14 @@ impl Tables {
             // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
             Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
         } else {
-            let earliest = metadata.restored_from.map_or(0, |it| it.unix_milliseconds.saturating_add(1));
-            let (map, unix_milliseconds) = (&role.map, command.unix_milliseconds.max(earliest));
-            let restore = metadata.last_restore.as_ref();
-            let history = StateId::history_of(map.cluster, restore.map_or(0, |it| it.began));
-            let state = StateId { unix_milliseconds, history, epoch: map.epoch, cut: metadata.cut };
+            let map = &role.map;
+            let Present { state, restored_from } =
+                metadata.present(map.cluster, map.epoch, command.unix_milliseconds);
             let shards = map.shard_ids().filter(|&shard| role.duty(shard).serves);
             let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
-            // A restore that was given up has dropped what the one before it had brought.
-            scan.restored_from = metadata.restored_from.filter(|_| restore.is_none_or(|it| it.is_finished));
+            scan.restored_from = restored_from;
             (scan.lost, scan.rescued) = (lost, metadata.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))

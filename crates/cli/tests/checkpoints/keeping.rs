@@ -1,0 +1,154 @@
+//! How many checkpoints stay, and which go first where the disks are small.
+
+use std::process::Command;
+use std::{env, fs};
+
+use farline_admin::Admin;
+use serde_json::json;
+
+use crate::common::{Sandbox, fail, json, run_again, succeed, this_test};
+use crate::lab::{Lab, create_tables, interrupt};
+
+/// What one node of three saves, to within a few percent.
+const CHECKPOINT_KIB: f64 = 20_400.0;
+const IS_INSIDE: &str = "FARLINE_TEST_MAY_MOUNT";
+
+#[track_caller]
+fn assert_disks_have(lab: &Lab, names: &[&String]) {
+    for node in 0..3 {
+        let mut folders = lab.folders(node);
+        folders.sort();
+        assert_eq!(Vec::from_iter(&folders), names, "node {node}");
+    }
+}
+
+fn take(lab: &Lab, options: &str) -> String {
+    json(&mut lab.farline(&format!("checkpoint{options}")))["name"].as_str().unwrap().to_owned()
+}
+
+/// Runs `test` where it can mount disks, with three nodes that have room for so many checkpoints each. If the disk
+/// `is_shared`, each node finds that it has room, and only the writing shows otherwise.
+fn with_room_for(checkpoints: f64, is_shared: bool, test: impl FnOnce(&Lab)) {
+    if env::var_os(IS_INSIDE).is_none() {
+        let again = run_again(&this_test());
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]).arg(again.get_program()).args(again.get_args());
+        assert!(succeed(command.env(IS_INSIDE, "1")).contains("1 passed"));
+        return;
+    }
+    let lab = Lab { sandbox: Sandbox::new() };
+    let disks =
+        if is_shared { vec![lab.sandbox.path("lab/data")] } else { (0..3).map(|it| lab.disk(it)).collect() };
+    lab.up(3);
+    lab.cut_power();
+    for disk in &disks {
+        let size = format!("size={:.0}k", 3.0 * checkpoints * CHECKPOINT_KIB / disks.len() as f64);
+        succeed(Command::new("mount").args(["-t", "tmpfs", "-o", &size, "none"]).arg(disk));
+    }
+    lab.up(3);
+    create_tables(&mut lab.client());
+    test(&lab);
+    disks.iter().for_each(|disk| _ = succeed(Command::new("umount").arg("--lazy").arg(disk)));
+}
+
+#[test]
+fn a_table_that_was_dropped_by_mistake_is_still_in_the_checkpoint_before() {
+    let lab = Lab::new(3);
+    take(&lab, "");
+    lab.change_tables();
+    let (good, before, mut client) = (take(&lab, ""), lab.contents(), lab.client());
+    let wide = client.open_table("wide").unwrap();
+    client.drop_table(&wide).unwrap();
+    let bad = client.checkpoint(|_| {}).unwrap().name;
+    assert_disks_have(&lab, &[&good, &bad]);
+
+    let listed = json(&mut lab.farline("checkpoint list"));
+    let listed = listed["checkpoints"].as_array().unwrap().iter();
+    let listed = Vec::from_iter(listed.map(|it| json!([it["name"], it["tables"], it["copies"]])));
+    assert_eq!(listed, [json!([bad, ["narrow"], 3]), json!([good, ["narrow", "wide"], 3])]);
+    assert!(succeed(&mut lab.farline("checkpoint list")).ends_with("3 copies: narrow, wide\n"));
+    succeed(&mut lab.farline(&format!("restore --force --checkpoint {good}")));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn as_many_are_kept_as_were_asked_for_also_across_a_restore() {
+    let lab = Lab::new(3);
+    fail(&mut lab.farline("checkpoint --keep 0"), "--keep");
+    let [_, second, third] = [(); 3].map(|()| take(&lab, " --keep 3"));
+    lab.cut_power();
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    let fourth = take(&lab, " --keep 3");
+    assert_disks_have(&lab, &[&second, &third, &fourth]);
+    assert_disks_have(&lab, &[&take(&lab, " --keep 1")]);
+}
+
+fn the_oldest_goes_first(lab: &Lab) {
+    let (mut older, mut newer) = (take(lab, ""), take(lab, ""));
+    for _ in 0..3 {
+        let report = lab.under_load(|_| json(&mut lab.farline("checkpoint")));
+        assert_eq!(report["removed_for_room"], json!([older]));
+        (older, newer) = (newer, report["name"].as_str().unwrap().to_owned());
+        assert_disks_have(lab, &[&older, &newer]);
+    }
+}
+
+#[test]
+fn the_oldest_goes_first_where_there_is_room_for_two() {
+    with_room_for(2.5, false, the_oldest_goes_first);
+}
+
+#[test]
+fn the_oldest_goes_first_where_only_the_writing_shows_that_room_is_short() {
+    with_room_for(2.5, true, the_oldest_goes_first);
+}
+
+#[test]
+fn room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks() {
+    with_room_for(2.5, false, |lab| {
+        take(lab, " --keep 1");
+        interrupt("tidying", |observe| lab.client().checkpoint(observe));
+        interrupt("confirming", |observe| lab.client().checkpoint(observe));
+        (0..3).for_each(|node| assert_eq!(lab.folders(node).len(), 2));
+        assert_disks_have(lab, &[&take(lab, " --keep 1")]);
+    });
+}
+
+#[test]
+fn the_newest_never_goes_to_make_room() {
+    with_room_for(1.5, false, |lab| {
+        let (only, before) = (take(lab, ""), lab.contents());
+        lab.change_tables();
+        fail(&mut lab.farline("checkpoint"), "No space left on device");
+        assert_disks_have(lab, &[&only]);
+        succeed(&mut lab.farline("restore --force"));
+        assert!(lab.contents() == before);
+    });
+}
+
+#[test]
+fn nor_does_one_whose_successor_is_damaged() {
+    with_room_for(2.5, false, |lab| {
+        let (good, damaged) = (take(lab, ""), take(lab, ""));
+        for records in (0..3).map(|node| lab.file(node, &damaged, "records")) {
+            let mut bytes = fs::read(&records).unwrap();
+            bytes[0] ^= 1;
+            fs::write(&records, bytes).unwrap();
+        }
+        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        assert_disks_have(lab, &[&good, &damaged]);
+    });
+}
+
+#[test]
+fn nor_does_the_one_that_the_cluster_went_back_to() {
+    with_room_for(2.5, false, |lab| {
+        let good = take(lab, "");
+        lab.change_tables();
+        let given_up = take(lab, "");
+        succeed(&mut lab.farline(&format!("restore --force --checkpoint {good}")));
+        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        assert_disks_have(lab, &[&good, &given_up]);
+    });
+}
