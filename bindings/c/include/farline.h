@@ -251,6 +251,9 @@ typedef uint32_t FarlineComparison;
 // The client was stopped, or not polled, while it had the update, which did not happen in time.
 #define FARLINE_PAUSED 15
 
+// The change did not happen, because `farline stop` is saving the tables in order to end the nodes.
+#define FARLINE_CLUSTER_STOPPING 16
+
 // No operation is over.
 #define FARLINE_COMPLETION_NONE 0
 

@@ -42,6 +42,8 @@ pub const FARLINE_PARTIAL: FarlineError = 13;
 pub const FARLINE_LOST: FarlineError = 14;
 /// The client was stopped, or not polled, while it had the update, which did not happen in time.
 pub const FARLINE_PAUSED: FarlineError = 15;
+/// The change did not happen, because `farline stop` is saving the tables in order to end the nodes.
+pub const FARLINE_CLUSTER_STOPPING: FarlineError = 16;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -97,6 +99,7 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::SnapshotTooOld => FARLINE_SNAPSHOT_TOO_OLD,
         Error::Lost { .. } => FARLINE_LOST,
         Error::Paused => FARLINE_PAUSED,
+        Error::Stopping => FARLINE_CLUSTER_STOPPING,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,
     }

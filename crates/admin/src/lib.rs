@@ -1,7 +1,7 @@
 //! Administration of a farline cluster: its status, checkpoints, recovery, and clusters on one machine.
 //!
 //! What needs a connection is a method of [`Admin`]. What is meant for a cluster that may not be serving is a
-//! function that takes the cluster's name: [`status()`], [`restore()`], [`shortfall`] and [`salvage()`].
+//! function that takes the cluster's name: [`status()`], [`stop()`], [`checkpoints`], [`restore()`], [`shortfall`] and [`salvage()`].
 //!
 //! ```no_run
 //! use farline_admin::Admin;
@@ -25,6 +25,7 @@ mod room;
 mod salvage;
 mod scan;
 mod status;
+mod stop;
 mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
@@ -34,6 +35,7 @@ pub use jobs::Progress;
 pub use restore::{Restore, Restored, restore};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, shortfall};
 pub use status::{NodeStatus, Status, status};
+pub use stop::{Stopped, stop};
 
 use farline::{Client, Result};
 use std::net::SocketAddr;

@@ -20,6 +20,7 @@ mod restore;
 mod salvage;
 mod secret;
 mod status;
+mod stop;
 mod table;
 mod top;
 mod up;
@@ -57,6 +58,8 @@ enum Command {
     Export(export::Arguments),
     /// Write one committed state of all tables to the nodes' disks, while traffic goes on, or list those there are
     Checkpoint(checkpoint::Arguments),
+    /// Refuse further updates, take a checkpoint, and only then end the nodes
+    Stop(checkpoint::Saving),
     /// Bring a checkpoint back, on any number of nodes
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left
@@ -114,6 +117,7 @@ impl Command {
             | Command::Update(_)
             | Command::Load(_)
             | Command::Export(_)
+            | Command::Stop(_)
             | Command::Restore(_)
             | Command::Drain(_)
             | Command::Secret(_) => true,
@@ -135,6 +139,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Load(arguments) => load::run(arguments),
         Command::Export(arguments) => export::run(arguments),
         Command::Checkpoint(arguments) => checkpoint::run(arguments),
+        Command::Stop(arguments) => stop::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),

@@ -428,6 +428,7 @@ impl Client {
                 update: update.map(|token| UpdateId(token.serial)),
             },
             Failure::Paused => Error::Paused,
+            Failure::Stopping => Error::Stopping,
             Failure::SnapshotTooOld => Error::SnapshotTooOld,
             Failure::NoSuchTable(table) => self.no_such_table(table),
             Failure::Lost(table, id) => Error::Lost { table: self.name_of(table), id },

@@ -75,6 +75,9 @@ pub enum Error {
         /// Whether the call takes several updates, as a load does, and some of them may have happened.
         is_partial: bool,
     },
+    /// `farline stop` is saving the tables, and then ends the nodes. Should it fail, changes are taken again.
+    #[error("the change did not happen, because the cluster is being stopped")]
+    Stopping,
     /// A load, a checkpoint or a restore stopped after it had changed something, or may have. These take
     /// many steps, and running one again does no harm.
     #[error("stopped part of the way, and can be run again: {0}")]
@@ -116,6 +119,7 @@ impl Error {
                 Error::Partial(format!("timed out: {reason}"))
             }
             Error::Paused => Error::Partial("this client was paused for too long".into()),
+            Error::Stopping => Error::Partial("the cluster is being stopped".into()),
             other => Error::Partial(other.to_string()),
         }
     }
@@ -136,6 +140,7 @@ impl Error {
             Response::Rejected(Rejection::TableExists(name)) => Error::TableExists(name),
             Response::Rejected(Rejection::TooLarge(reason)) => Error::TooLarge(reason),
             Response::Rejected(Rejection::Invalid(reason)) => Error::Invalid(reason),
+            Response::Rejected(Rejection::Stopping) => Error::Stopping,
             other => Error::Invalid(format!("a node answered out of turn: {other:?}")),
         }
     }

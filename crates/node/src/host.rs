@@ -66,7 +66,7 @@ pub struct Options {
     pub metrics: Option<SocketAddr>,
 }
 
-/// Runs a node. It returns when the node has been drained, or with an error.
+/// Runs a node. It returns when the node has been drained or its cluster stopped, or with an error.
 ///
 /// From this call on, a panic on any thread ends the whole process.
 pub fn run(options: Options) -> anyhow::Result<()> {

@@ -13,6 +13,7 @@ use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
+use crate::model::stop::StopStep;
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::wire::heartbeat::Heartbeat;
@@ -124,6 +125,7 @@ fn shapes() -> String {
     trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
     trace::<Room>(tracer, "Room");
+    trace::<StopStep>(tracer, "StopStep");
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");
     trace::<Rejection>(tracer, "Rejection");

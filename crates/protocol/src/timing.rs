@@ -51,6 +51,14 @@ pub const ASSURANCE_MAX: Duration = UNSEEN_MAX.saturating_sub(READY_AGE_MAX);
 /// Two clocks differ by at most one part in so many. That is twice what NTP may make of one.
 pub const DRIFT_ONE_IN: u32 = 1000;
 
+// Stopping.
+
+/// Changes are taken again when a stop's command has not been heard for so long. Each new sequencer begins to count anew.
+pub const STOP_LEASE: Duration = PROMISED_FAILOVER.saturating_add(SILENCE_LIMIT);
+
+/// How long the nodes outlive the decision to end, so that writers still learn what became of their last updates.
+pub const STOP_LINGER: Duration = Duration::from_secs(1);
+
 // Waiting.
 
 /// The longest that [`retry_interval`] grows to.

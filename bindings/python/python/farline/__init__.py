@@ -28,6 +28,7 @@ from .errors import (
     PartialError,
     PausedError,
     SnapshotTooOldError,
+    StoppingError,
     TableExistsError,
     TimedOutError,
     TooLargeError,
@@ -38,7 +39,7 @@ __all__ = [
     "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
     "Error", "FailedError", "Field", "FinishedError", "ForkedError", "IncompleteError", "InvalidError",
     "LocalCluster", "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PausedError",
-    "PendingRead", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status", "Table",
-    "TableExistsError", "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId",
-    "Verification", "restore",
+    "PendingRead", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
+    "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
+    "UnknownError", "Update", "UpdateId", "Verification", "restore",
 ]  # fmt: skip

@@ -41,6 +41,10 @@ class TimedOutError(Error, TimeoutError):
     """The deadline passed, and the operation did not happen."""
 
 
+class StoppingError(Error):
+    """The change did not happen, because `farline stop` is saving the tables in order to end the nodes."""
+
+
 class PausedError(Error):
     """The client was stopped, or not polled, while it had the update, which did not happen in time.
 

@@ -66,6 +66,7 @@ pub fn clear(
     config_store: &mut ConfigStore,
     map: &Map,
     plan: impl Fn(Epoch) -> Result<Option<Founding>>,
+    is_for_restore: bool,
     has_changed: &mut bool,
 ) -> Result<()> {
     loop {
@@ -76,7 +77,7 @@ pub fn clear(
         let founding = plan(configuration.proposed.next())?;
         // A swap that gets no response may have been made.
         *has_changed = true;
-        let cleared = Configuration { is_for_restore: true, ..configuration.cleared(founding) };
+        let cleared = Configuration { is_for_restore, ..configuration.cleared(founding) };
         if swap(config_store, version, &cleared)? {
             return Ok(());
         }

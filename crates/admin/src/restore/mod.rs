@@ -5,9 +5,9 @@
 //! in one cut that replaces all tables with empty ones. The nodes load their files into those, which have passing
 //! names, and take their real ones in another cut.
 
-mod bootstrap;
+pub(crate) mod bootstrap;
 pub(crate) mod census;
-mod endings;
+pub(crate) mod endings;
 mod sources;
 
 pub(crate) use bootstrap::read_configuration;
@@ -229,7 +229,7 @@ fn serving_cluster(
             // Nor for one that has no room. After a power cut, more nodes may come.
             planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
         };
-        bootstrap::clear(&mut config_store, map, plan, has_changed)?;
+        bootstrap::clear(&mut config_store, map, plan, true, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, enough, has_changed)?;

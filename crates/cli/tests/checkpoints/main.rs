@@ -18,6 +18,7 @@ mod ranking;
 mod replicas;
 mod restoring;
 mod saving;
+mod stopping;
 mod trailing;
 mod uncounted;
 mod unreadable;

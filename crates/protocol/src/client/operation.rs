@@ -24,6 +24,8 @@ pub enum Failure {
     /// The engine was not driven for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which
     /// has not happened and never will.
     Paused,
+    /// The cluster is being stopped, so this update has not happened and never will.
+    Stopping,
     /// The table has been dropped.
     NoSuchTable(TableId),
     /// An operator has given up the record with this id.

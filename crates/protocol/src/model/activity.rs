@@ -103,12 +103,20 @@ pub enum Eviction {
     Rejoining,
     /// Every writer is evicted then.
     TableDropped,
+    /// So it is when a stop begins.
+    Stopping,
 }
 
 impl Eviction {
     /// All of them.
-    pub const ALL: [Eviction; 5] =
-        [Self::Silent, Self::SilentWithLock, Self::SlowWithLock, Self::Rejoining, Self::TableDropped];
+    pub const ALL: [Eviction; 6] = [
+        Self::Silent,
+        Self::SilentWithLock,
+        Self::SlowWithLock,
+        Self::Rejoining,
+        Self::TableDropped,
+        Self::Stopping,
+    ];
 
     /// What logs and metrics call it.
     pub fn name(self) -> &'static str {
@@ -118,12 +126,13 @@ impl Eviction {
             Self::SlowWithLock => "slow_with_lock",
             Self::Rejoining => "rejoining",
             Self::TableDropped => "table_dropped",
+            Self::Stopping => "stopping",
         }
     }
 
     /// Whether it happens to healthy writers in a healthy cluster.
     pub fn is_routine(self) -> bool {
-        matches!(self, Self::Silent | Self::TableDropped)
+        matches!(self, Self::Silent | Self::TableDropped | Self::Stopping)
     }
 }
 

@@ -9,6 +9,7 @@ use crate::model::rescued::Rescued;
 use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::slot::Ring;
+use crate::model::stop::Stop;
 use crate::model::table::{Shape, TableEntry, TableSpec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -104,6 +105,8 @@ pub enum Event {
     Restored(StateId, Vec<(TableId, String)>),
     /// This cut carries out this order, so no later one may.
     Ordered(OrderId),
+    /// A stop has come this far, or is over.
+    Stop(Option<Stop>),
 }
 
 /// How far a cut takes one writer.
@@ -173,6 +176,8 @@ pub struct Metadata {
     pub orders: RecentOrders,
     /// The records among the map's losses that were saved. A salvage sets them, as its epoch begins.
     pub rescued: Rescued,
+    /// While there is one, no writer joins and no table changes.
+    pub stop: Option<Stop>,
 }
 
 impl Metadata {
@@ -193,6 +198,7 @@ impl Metadata {
             last_scan: None,
             orders: RecentOrders::default(),
             rescued: Rescued::default(),
+            stop: None,
         }
     }
 
@@ -221,6 +227,7 @@ impl Metadata {
             sessions: BTreeMap::new(),
             departed: Departed::default(),
             pinned: BTreeMap::new(),
+            stop: None,
             ..self.clone()
         };
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
@@ -358,6 +365,7 @@ impl Metadata {
                 }
             }
             Event::Scan(command) => self.last_scan = Some(command.job),
+            Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),
         }
     }

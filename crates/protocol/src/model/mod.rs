@@ -12,5 +12,6 @@ pub mod schema;
 pub mod session_outcome;
 pub mod slot;
 pub mod stages;
+pub mod stop;
 pub mod table;
 pub mod update;

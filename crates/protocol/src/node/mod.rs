@@ -11,6 +11,7 @@ mod combiner;
 mod context;
 mod delays;
 mod detector;
+mod ending;
 mod pace;
 mod reconfig;
 mod recovery;
@@ -32,6 +33,7 @@ use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
 use crate::model::metadata::Metadata;
 use crate::model::rescued::Rescued;
+use crate::model::stop::STOPPING;
 use crate::model::table::Place;
 use crate::wire::message::{
     self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response, SHARDS_ARE_CLOSED,
@@ -39,6 +41,7 @@ use crate::wire::message::{
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
+use ending::Ending;
 use farline_verbs::{Fault, Memory, Outbox, Tag};
 use reconfig::Reconfiguration;
 use replica::Replica;
@@ -52,6 +55,7 @@ pub struct Node {
     shared: Shared,
     replica: Replica,
     reconfig: Reconfiguration,
+    ending: Ending,
     requests: VecDeque<(RpcId, Request)>,
 }
 
@@ -84,6 +88,7 @@ impl Node {
             },
             reconfig: Reconfiguration::new(settings.founders),
             replica: Replica::new(memory, settings),
+            ending: Ending::default(),
             requests: VecDeque::new(),
         }
     }
@@ -192,10 +197,11 @@ impl Node {
             self.replica.metadata().map_or(Vec::new(), |metadata| busiest.list(*now, metadata))
         };
         let has_closed_shards = self.replica.map().is_some_and(|map| map.has_closed_shards());
+        let stopping = self.replica.metadata().and_then(|metadata| metadata.stop).map(|_| STOPPING.into());
         Activity {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
-            stall: self.reconfig.stall().or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into())),
+            stall: self.reconfig.stall().or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into())).or(stopping),
             observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
             hottest: list(hottest),
@@ -246,6 +252,7 @@ impl Node {
         }
         self.reconfig.drive(&mut self.shared, &mut self.replica, outbox)?;
         self.replica.drive(&mut self.shared, outbox)?;
+        self.ending.drive(&mut self.shared, &self.replica, outbox);
         Ok(self.shared.wake)
     }
 
@@ -301,6 +308,7 @@ impl Node {
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
             Request::ClockOf(node) if node == shared.me.id => Response::clock(shared.now),
             Request::ClockOf(_) => Response::Rejected(Rejection::Invalid("this is another node".into())),
+            Request::End(dismissal) => ending::obey(shared, replica, dismissal),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

@@ -193,6 +193,7 @@ impl Metadata {
             | Event::Forget(_)
             | Event::Pin(_)
             | Event::Scan(_)
+            | Event::Stop(_)
             | Event::Ordered(_) => true,
         };
         cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)

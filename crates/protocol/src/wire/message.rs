@@ -7,6 +7,7 @@ use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::session_outcome::SessionOutcome;
+use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::snapshot::Snapshot;
@@ -135,6 +136,8 @@ pub enum Request {
     Rescued(Edition, u64),
     /// This node, whatever its part: what its clock shows.
     ClockOf(NodeId),
+    /// Any node: end at once, since a stop has saved all that it has.
+    End(Dismissal),
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -162,7 +165,7 @@ pub struct Ticket {
 impl Request {
     /// Whether an operator asks it in order to mend the cluster, which no crowd of clients may hinder.
     pub(crate) fn is_for_recovery(&self) -> bool {
-        matches!(self, Request::Drain | Request::Salvage { .. })
+        matches!(self, Request::Drain | Request::Salvage { .. } | Request::End(_))
     }
 }
 
@@ -192,13 +195,18 @@ pub enum Command {
         /// The one before that, whose departure it has learnt.
         forget: Option<Incarnation>,
     },
+    /// Take this attempt at a stop one step further.
+    Stop(JobId, StopStep),
 }
 
 impl Command {
     /// Whether it is sent as a [`Request::Order`]. A stray copy of any other changes nothing that a client can see:
-    /// it pins a state that nobody reads, or begins a session that nobody uses.
+    /// it pins a state that nobody reads, begins a session that nobody uses, or draws a stop out a little.
     pub(crate) fn needs_fence(&self) -> bool {
-        !matches!(self, Command::Describe | Command::Pin(_) | Command::Join { .. })
+        !matches!(
+            self,
+            Command::Describe | Command::Pin(_) | Command::Join { .. } | Command::Stop(_, StopStep::Renew)
+        )
     }
 }
 
@@ -274,6 +282,8 @@ pub enum Response {
     Pages(u64, Vec<Page>),
     /// How many pages the node now has of this edition.
     PagesHeld(Edition, u64),
+    /// The writer cannot join, since the cluster is being stopped. This is what became of its previous incarnation.
+    Stopping(Option<SessionOutcome>),
 }
 
 impl Response {
@@ -426,6 +436,9 @@ pub enum Rejection {
     /// The question makes no sense.
     #[error("{0}")]
     Invalid(String),
+    /// A stop is under way.
+    #[error("{STOPPING}")]
+    Stopping,
 }
 
 /// Orders descriptions: the epoch, and how many times tables have been created, dropped or renamed.

@@ -226,6 +226,15 @@ impl Writer {
         result: Result<&[u64], Fault>,
     ) -> Option<ClientMetadata> {
         let (_, asked, held) = self.joining.take_if(|(serial, ..)| *serial == label.serial)?;
+        let response = rpcs::parse(shared, result)?.in_full(held);
+        if let Response::Stopping(session_outcome) = response {
+            self.settle(shared, session_outcome);
+            self.queues.retain_unsent(|pending| {
+                pending.fail(shared, |_| Failure::Stopping);
+                false
+            });
+            return None;
+        }
         let Response::Joined {
             description: metadata,
             writer_id,
@@ -233,7 +242,7 @@ impl Writer {
             first_of_epoch,
             session_outcome,
             clock_ms,
-        } = rpcs::parse(shared, result)?.in_full(held)
+        } = response
         else {
             return None;
         };

@@ -8,7 +8,7 @@ use crate::model::metadata::{Event, Metadata};
 use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
-use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Response, why_no_updates};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Rejection, Response, why_no_updates};
 use std::sync::Arc;
 
 const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
@@ -55,6 +55,20 @@ impl Commands {
             // The first cut may wait long for a replica that is catching up, and `descriptions` need not.
             Command::Describe if draft.is_first => return Ok(None),
             Command::Describe => {}
+            Command::Stop(attempt, step) => {
+                if !self
+                    .stopping
+                    .take_step(shared, role, draft, sessions, (attempt, step))
+                    .map_err(Response::Rejected)?
+                {
+                    return Ok(None);
+                }
+            }
+            Command::Create(_) | Command::Drop(_) | Command::Restore(_) | Command::Restored(..)
+                if draft.metadata.stop.is_some() =>
+            {
+                return Err(Response::Rejected(Rejection::Stopping).into());
+            }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
                 return Err(Response::NotNow(why_no_updates(&role.map)).into());
@@ -164,6 +178,9 @@ impl Commands {
         // writer that joins before a table goes would only be evicted again.
         if draft.combiner.owes(|writer| Some(writer) == previous) || self.drops.is_clearing() {
             return Ok(None);
+        }
+        if draft.metadata.stop.is_some() {
+            return Ok(Some(Owed::Account(previous)));
         }
         let session = sessions.join(shared.now, draft, previous, forget).map_err(Response::NotNow)?;
         Ok(Some(Owed::WriterId { session, previous }))

@@ -9,6 +9,7 @@ mod descriptions;
 mod drops;
 mod queue;
 mod restore;
+mod stopping;
 mod tables;
 mod tickets;
 
@@ -33,6 +34,7 @@ use drops::Drops;
 use farline_verbs::{Outbox, Region};
 use queue::Queue;
 use std::sync::Arc;
+use stopping::Stopping;
 use tickets::Tickets;
 
 /// The most orders that wait for a cut. After a change of map every writer joins at once, and there is room for
@@ -46,7 +48,12 @@ const COMMANDS_PER_CUT: usize = 256;
 pub enum Owed {
     ClientMetadata,
     Snapshot(Pin),
-    WriterId { session: Session, previous: Option<Incarnation> },
+    WriterId {
+        session: Session,
+        previous: Option<Incarnation>,
+    },
+    /// To a writer that cannot join during a stop: what became of its previous incarnation.
+    Account(Option<Incarnation>),
 }
 
 impl Owed {
@@ -55,6 +62,9 @@ impl Owed {
         match self {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
+            Owed::Account(previous) => {
+                Response::Stopping(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
+            }
             Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
                 sessions.get_mut(writer_id).into_iter().for_each(|watched| watched.welcome(now));
                 Response::Joined {
@@ -85,6 +95,7 @@ pub struct Commands {
     address_space: AddressSpace,
     confirmation: Confirmation,
     drops: Drops,
+    stopping: Stopping,
 }
 
 impl Commands {
@@ -97,6 +108,7 @@ impl Commands {
             address_space: AddressSpace::default(),
             confirmation: Confirmation::default(),
             drops: Drops::default(),
+            stopping: Stopping::default(),
         }
     }
 
@@ -190,6 +202,7 @@ impl Commands {
                 Err(response) => shared.respond(rpc, &response),
             }
         }
+        self.stopping.end_if_abandoned(shared, role, draft);
         owed
     }
 }

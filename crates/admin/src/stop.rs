@@ -1,0 +1,166 @@
+//! Stops a cluster without losing an acknowledged update: it refuses changes, takes a checkpoint, and only then ends the nodes.
+
+use crate::checkpoint::{self, Checkpoint};
+use crate::jobs::Progress;
+use crate::restore::{bootstrap, census, endings};
+use crate::{salvage, uncounted};
+use farline::rpc::{Rpc, draw_random};
+use farline::{Client, Error, Result};
+use farline_config::ClusterName;
+use farline_protocol::map::Map;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, Room, StateId};
+use farline_protocol::model::stop::{Dismissal, StopStep};
+use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
+use farline_protocol::wire::message::{Command, Request, Response};
+use serde::Serialize;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const RENEWAL_INTERVAL: Duration = STOP_LEASE.checked_div(20).unwrap();
+/// How long it waits for a checkpoint or a verification that was under way. One whose disk hangs is given up in half of it.
+const TURN_TIMEOUT: Duration = STANDSTILL_MAX.saturating_mul(2);
+/// How long nodes may take to free their memory.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A cluster that has been stopped.
+#[derive(Clone, Debug, Serialize)]
+pub struct Stopped {
+    /// What has every acknowledged update. There is none if the cluster had no tables.
+    pub checkpoint: Option<Checkpoint>,
+    /// How many nodes have ended.
+    pub ended: usize,
+    /// The members that did not answer, and so may still be running.
+    pub unreached: Vec<SocketAddr>,
+    /// Whether the configuration store has let go of the old members. If not, a restore must be told that they have ended.
+    pub is_map_cleared: bool,
+}
+
+/// Has the cluster refuse all changes with [`Error::Stopping`], takes a checkpoint as
+/// [`checkpoint_keeping`](crate::Admin::checkpoint_keeping) does, and ends the nodes. Reads go on until then.
+///
+/// If the checkpoint fails, no node ends, and changes are taken again. So they are a few seconds after this process has died.
+/// It is refused unless every active member has a data directory.
+pub fn stop(cluster: &str, keep: NonZeroUsize, mut observe: impl FnMut(Progress)) -> Result<Stopped> {
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let (mut client, mut renewer) = (Client::connect(cluster)?, Client::connect(cluster)?);
+    if let Some((node, _)) = uncounted::list(&mut client)?.rooms.iter().find(|it| it.1 == Room::Nowhere) {
+        return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
+    }
+    let attempt = JobId(draw_random());
+    let order = move |client: &mut Client, step| client.command(Command::Stop(attempt, step)).map(drop);
+    let (_renewing, is_over) = mpsc::channel::<()>();
+    thread::Builder::new().name("stop".into()).spawn(move || {
+        while is_over.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            // Whether the refusal has lasted is tested in the cut that ends the nodes.
+            let _ = order(&mut renewer, StopStep::Renew);
+        }
+    })?;
+    let (checkpoint, saved) = order(&mut client, StopStep::Begin)
+        .map_err(Error::harmless)
+        .and_then(|()| save(&mut client, keep, &mut observe))
+        // Should this fail too, the lease runs out.
+        .inspect_err(|_| _ = order(&mut client, StopStep::CallOff))?;
+
+    observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
+    let answering = answering_nodes(&mut client)?;
+    order(&mut client, StopStep::Finish(saved.cut)).map_err(|error| match error {
+        Error::Unknown { .. } => {
+            Error::Partial(format!("all was saved, and the nodes may be ending: {error}"))
+        }
+        _ => Error::Partial(format!("a checkpoint was taken, but no node was ended: {error}")),
+    })?;
+    let map = Map::clone(&client.description().map);
+    dismiss(&mut client, &name, &map, &answering, Dismissal { attempt, saved })?;
+    let members = map.members.iter().map(|member| member.address);
+    Ok(Stopped {
+        is_map_cleared: clear_map(&client, &map, checkpoint.is_some()).is_ok(),
+        checkpoint,
+        ended: answering.len(),
+        unreached: members.filter(|address| !answering.contains(address)).collect(),
+    })
+}
+
+/// Returns the state that has been saved too.
+fn save(
+    client: &mut Client,
+    keep: NonZeroUsize,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<(Option<Checkpoint>, StateId)> {
+    let present =
+        uncounted::list(client)?.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
+    if client.tables()?.is_empty() {
+        return Ok((None, present.state));
+    }
+    let started = Instant::now();
+    loop {
+        match checkpoint::checkpoint(client, keep, &mut *observe) {
+            Err(Error::Failed(why)) if why.contains(ALREADY_SCANNING) && started.elapsed() < TURN_TIMEOUT => {
+                thread::sleep(POLL_INTERVAL);
+            }
+            Err(error) => return Err(error),
+            Ok(taken) => return taken.name.parse().map(|state| (Some(taken), state)).map_err(Error::Failed),
+        }
+    }
+}
+
+/// The members, and the nodes that have asked to become members, as far as they answer.
+fn answering_nodes(client: &mut Client) -> Result<Vec<SocketAddr>> {
+    client.tables()?;
+    let map = client.description().map.clone();
+    let mut nodes = Vec::new();
+    let probes = map.members.iter().map(|member| (member.address, census::probe((map.cluster, map.epoch))));
+    for response in client.ask_each_within(SILENCE_LIMIT, probes) {
+        if let Ok(Response::Status(status)) = response {
+            nodes.push(status.member.address);
+            nodes.extend(status.applicants);
+        }
+    }
+    nodes.sort_unstable();
+    nodes.dedup();
+    Ok(nodes)
+}
+
+/// The active members end by themselves, unless the map makes no cuts. This tells the others, and waits for all.
+fn dismiss(
+    client: &mut Client,
+    cluster: &ClusterName,
+    map: &Map,
+    nodes: &[SocketAddr],
+    dismissal: Dismissal,
+) -> Result<()> {
+    thread::sleep(STOP_LINGER);
+    let (started, is_local) = (Instant::now(), matches!(cluster, ClusterName::Directory(_)));
+    let is_lingering = |node: &SocketAddr| {
+        map.members.iter().any(|it| is_local && it.address == *node && !endings::is_proven(cluster, it))
+    };
+    loop {
+        let orders = nodes.iter().map(|&node| (node, Request::End(dismissal)));
+        let mut running = Vec::new();
+        for (&node, response) in nodes.iter().zip(client.ask_each_within(SILENCE_LIMIT / 2, orders)) {
+            if let Ok(Response::Rejected(reason)) = response {
+                return Err(Error::Partial(format!("node {node} has not ended, since {reason}")));
+            }
+            running.extend((response.is_ok() || is_lingering(&node)).then_some(node));
+        }
+        if running.is_empty() {
+            return Ok(());
+        } else if started.elapsed() > ENDING_TIMEOUT {
+            return Err(Error::Partial(format!("all was saved, but the nodes {running:?} have not ended")));
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+/// Lets the nodes that are started next found a cluster, on whichever machines. If there is a checkpoint, that cluster
+/// takes no other tables in place of the restore's.
+fn clear_map(client: &Client, last: &Map, awaits_restore: bool) -> Result<()> {
+    let stored = salvage::opened_map(client)?;
+    // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
+    let is_stopped = stored.cluster == last.cluster && last.makes_cuts();
+    let map = if is_stopped { &stored } else { last };
+    bootstrap::clear(&mut client.config_store(), map, |_| Ok(None), awaits_restore, &mut false)
+}

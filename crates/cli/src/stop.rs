@@ -1,0 +1,33 @@
+//! `farline stop`: refuses further changes, takes a checkpoint, and only then ends the nodes.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use farline_admin::Stopped;
+use farline_workers::println;
+
+use crate::checkpoint::{self, Saving};
+use crate::{exit, progress};
+
+pub fn run(Saving { reporting, keep }: Saving) -> Result<()> {
+    exit::explain_any_signal(
+        "unless all had been saved and the nodes end, the cluster takes updates again in a few seconds",
+    )?;
+    let (cluster, started) = (reporting.cluster.required()?.to_string(), Instant::now());
+    let stopped = farline_admin::stop(&cluster, keep, progress::observer()).context("the stop has failed")?;
+    reporting.print(&stopped, |Stopped { checkpoint, ended, unreached, is_map_cleared }| {
+        match checkpoint {
+            Some(checkpoint) => {
+                checkpoint::print(checkpoint, started);
+                println!("stopped {ended} nodes; start them again with the same --data, and run `farline restore`");
+            }
+            None => println!("stopped {ended} nodes, which had no tables to save"),
+        }
+        if !unreached.is_empty() {
+            println!("these members did not answer, so end them yourself if they still run: {unreached:?}");
+        }
+        if !is_map_cleared {
+            println!("the configuration store still lists the old nodes, so the restore may ask for --confirm-ended");
+        }
+    })
+}

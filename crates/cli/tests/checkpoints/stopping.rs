@@ -1,0 +1,246 @@
+//! `farline stop` loses no acknowledged update, and one that does not get as far as a checkpoint ends no node.
+
+use std::process::{Child, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
+use farline_admin::KEEP;
+use farline_protocol::timing::STOP_LEASE;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+
+use crate::common::{Sandbox, calm_map, fail, json, signal, stop, succeed, wait_until};
+use crate::etcd_server::EtcdServer;
+use crate::lab::{Lab, create_tables};
+
+const WRITERS: u64 = 4;
+
+/// Keeps adding to its own record and to one that all fight over, until the cluster refuses and all is settled.
+fn write_until_refused(cluster: &str, writer: u64, acknowledged: &AtomicU64) {
+    let mut client = Client::connect(cluster).unwrap();
+    let count = client.open_table("counts").unwrap().field::<u64>("count").unwrap();
+    let mut is_refused = false;
+    while !is_refused || client.in_flight() > 0 {
+        while !is_refused && client.in_flight() < 200 {
+            let mut update = Update::new();
+            update.add(writer, count, 1).add(WRITERS, count, 1);
+            client.submit_update(0, update).unwrap();
+        }
+        client.poll(Duration::from_millis(10));
+        while let Some(completion) = client.next_completion() {
+            match completion {
+                Completion::Update { result: Ok(Outcome::Committed), .. } => {
+                    _ = acknowledged.fetch_add(1, SeqCst)
+                }
+                Completion::Update { result: Err(Error::Stopping), .. } => is_refused = true,
+                Completion::Update { result: Err(Error::Paused), .. } => {}
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+/// Runs `stop` under load, and returns what the table must hold: all that was acknowledged, and nothing that was refused.
+fn counts_after(cluster: &str, stop: impl FnOnce()) -> Vec<u64> {
+    let schema = Schema::new().plain("count", Type::U64);
+    Client::connect(cluster).unwrap().create_table("counts", &schema, WRITERS + 1).unwrap();
+    let acknowledged = [const { AtomicU64::new(0) }; WRITERS as usize];
+    thread::scope(|scope| {
+        for (writer, count) in (0..).zip(&acknowledged) {
+            scope.spawn(move || write_until_refused(cluster, writer, count));
+        }
+        wait_until("all are writing", || acknowledged.iter().all(|count| count.load(SeqCst) > 1000));
+        stop();
+    });
+    let counts = acknowledged.map(AtomicU64::into_inner);
+    counts.into_iter().chain([counts.iter().sum()]).collect()
+}
+
+fn counts(cluster: &str) -> Vec<u64> {
+    let mut client = Client::connect(cluster).unwrap();
+    let table = client.open_table("counts").unwrap();
+    let records = client.read(&table, &Vec::from_iter(0..=WRITERS)).unwrap();
+    (0..=WRITERS as usize).map(|index| records.get(index, table.field::<u64>("count").unwrap())).collect()
+}
+
+#[track_caller]
+fn assert_comes_back(lab: &Lab, expected: &[u64]) {
+    assert_eq!(lab.sandbox.processes(), [0; 0]);
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    assert_eq!(counts(&lab.name()), expected);
+    succeed(&mut lab.farline("update counts 0.count=0"));
+}
+
+/// Runs `meanwhile` once the stop has reached `stage`.
+fn stop_with(lab: &Lab, stage: &str, meanwhile: impl FnOnce()) -> farline::Result<farline_admin::Stopped> {
+    let mut meanwhile = Some(meanwhile);
+    farline_admin::stop(&lab.name(), KEEP, |progress| {
+        meanwhile.take_if(|_| progress.stage == stage).into_iter().for_each(|it| it());
+    })
+}
+
+fn update(lab: &Lab) -> std::process::Command {
+    lab.farline("update narrow 0.balance+=0")
+}
+
+#[test]
+fn every_acknowledged_update_comes_back_and_no_refused_one() {
+    let lab = Lab::new(5);
+    let expected = counts_after(&lab.name(), || assert_eq!(json(&mut lab.farline("stop"))["ended"], 5));
+    assert_comes_back(&lab, &expected);
+}
+
+#[test]
+fn the_refusal_outlasts_the_loss_of_the_sequencer_and_a_checkpoint_that_takes_long() {
+    let lab = Lab::new(5);
+    let expected = counts_after(&lab.name(), || {
+        let meanwhile = || {
+            let map = calm_map(&lab.name());
+            signal(map.members[map.sequencer().index()].pid, Signal::KILL);
+            wait_until("another has taken over", || lab.map().epoch > map.epoch);
+            thread::sleep(STOP_LEASE + Duration::from_secs(2));
+            for change in ["update counts 0.count+=1", "table drop counts", "table create t --records 1 a:u8"]
+            {
+                fail(&mut lab.farline(change), "did not happen, because the cluster is being stopped");
+            }
+            succeed(&mut lab.farline("get counts 0"));
+        };
+        stop_with(&lab, "confirming", meanwhile).unwrap();
+    });
+    assert_comes_back(&lab, &expected);
+}
+
+#[test]
+fn a_member_that_trails_ends_too() {
+    let lab = Lab::new(5);
+    let pid = lab.map().members[4].pid;
+    let expected = counts_after(&lab.name(), || {
+        stop(pid);
+        wait_until("it trails", || lab.map().active().count() < 5);
+        let stopped = stop_with(&lab, "ending", || signal(pid, Signal::CONT)).unwrap();
+        assert_eq!((stopped.ended, stopped.unreached), (5, vec![]));
+    });
+    assert_comes_back(&lab, &expected);
+}
+
+#[test]
+fn a_cluster_that_is_down_to_two_machines_is_saved_and_stopped() {
+    let lab = Lab::new(3);
+    lab.change_tables();
+    let before = lab.contents();
+    signal(lab.map().members[0].pid, Signal::KILL);
+    wait_until("it makes no cuts", || !lab.map().takes_updates());
+    assert_eq!(json(&mut lab.farline("stop"))["ended"], 2);
+    assert_eq!(lab.sandbox.processes(), [0; 0]);
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn a_stop_whose_checkpoint_fails_ends_no_node_and_lets_updates_in_at_once() {
+    let lab = Lab::new(3);
+    let limit = Rlimit { current: Some(3 << 20), maximum: Some(3 << 20) };
+    prlimit(Pid::from_raw(lab.map().members[1].pid as i32), Resource::Fsize, limit).unwrap();
+    fail(&mut lab.farline("stop"), "File too large");
+    succeed(&mut update(&lab));
+    assert_eq!(lab.sandbox.processes().len(), 3);
+}
+
+/// Starts the command, and has it stand still while updates are refused. A node that is paused keeps it from finishing.
+fn stop_that_stands_still(lab: &Lab) -> Child {
+    let (map, mut client) = (calm_map(&lab.name()), lab.client());
+    let balance = client.open_table("narrow").unwrap().field::<i64>("balance").unwrap();
+    let bystander = map.indexes().find(|member| !map.witnesses().contains(member)).unwrap();
+    let pid = map.members[bystander.index()].pid;
+    stop(pid);
+    let command = lab.farline("stop").stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("updates are refused", || {
+        let mut update = Update::new();
+        update.add(0, balance, 0);
+        matches!(client.update(update), Err(Error::Stopping))
+    });
+    stop(command.id());
+    signal(pid, Signal::CONT);
+    command
+}
+
+#[test]
+fn a_stop_whose_command_is_killed_ends_no_node_and_can_be_run_again() {
+    let lab = Lab::new(5);
+    let mut command = stop_that_stands_still(&lab);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    let killed = Instant::now();
+    wait_until("updates are taken again", || update(&lab).output().unwrap().status.success());
+    assert!(killed.elapsed() < 2 * STOP_LEASE);
+    assert_eq!(lab.sandbox.processes().len(), 5);
+
+    let mut command = stop_that_stands_still(&lab);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    succeed(&mut lab.farline("stop"));
+    assert_eq!(lab.sandbox.processes(), [0; 0]);
+}
+
+#[test]
+fn a_stop_that_was_paused_until_updates_were_let_in_again_ends_no_node() {
+    let lab = Lab::new(5);
+    let command = stop_that_stands_still(&lab);
+    wait_until("updates are taken again", || update(&lab).output().unwrap().status.success());
+    signal(command.id(), Signal::CONT);
+    let output = command.wait_with_output().unwrap();
+    assert!(!output.status.success(), "{output:?}");
+    succeed(&mut update(&lab));
+    assert_eq!(lab.sandbox.processes().len(), 5);
+}
+
+/// Nodes as on separate machines, which get other addresses each time.
+fn start_nodes(sandbox: &Sandbox, cluster: &str, has_data: impl Fn(usize) -> bool) -> Vec<Child> {
+    let start = |node| {
+        let data = if has_data(node) { format!(" --data data-{node}") } else { String::new() };
+        let options = format!("--nodes 3 --machine m{node} --memory 1GiB --agent-threads 1{data}");
+        sandbox.farline(&format!("node --cluster {cluster} {options}")).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let nodes = (0..3).map(start).collect();
+    let status = || sandbox.farline(&format!("status --cluster {cluster}")).output().unwrap().status;
+    wait_until("it serves", || status().success());
+    nodes
+}
+
+#[test]
+fn with_etcd_the_nodes_end_with_success_and_a_plain_restore_brings_all_back() {
+    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::new());
+    let cluster = etcd.cluster("lab").to_string();
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster {cluster}"));
+    succeed(&mut farline("secret"));
+    let nodes = start_nodes(&sandbox, &cluster, |_| true);
+    succeed(&mut farline("table create graph --records 10 label:u64"));
+    succeed(&mut farline("update graph 7.label=42"));
+    assert_eq!(json(&mut farline("stop"))["is_map_cleared"], true);
+    nodes.into_iter().for_each(|mut node| assert!(node.wait().unwrap().success()));
+
+    let _nodes = start_nodes(&sandbox, &cluster, |_| true);
+    assert!(succeed(&mut farline("checkpoint list")).ends_with("3 copies: graph\n"));
+    succeed(&mut farline("restore"));
+    assert_eq!(succeed(&mut farline("get graph 7")), "7: label=42\n");
+}
+
+#[test]
+fn it_is_refused_if_a_node_has_no_data_directory() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    let _nodes = start_nodes(&lab.sandbox, "lab", |node| node != 1);
+    create_tables(&mut lab.client());
+    fail(&mut lab.farline("stop"), "has no data directory");
+    succeed(&mut update(&lab));
+    assert_eq!(lab.sandbox.processes().len(), 3);
+}
+
+#[test]
+fn a_cluster_without_tables_just_ends() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    lab.up(3);
+    assert!(succeed(&mut lab.farline("stop")).contains("no tables to save"));
+    assert_eq!(lab.sandbox.processes(), [0; 0]);
+}

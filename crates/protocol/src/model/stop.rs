@@ -1,0 +1,42 @@
+//! A stop: the cluster refuses changes, a checkpoint is taken, and only then do the nodes end.
+//!
+//! The refusal is in the metadata, so it outlasts a failover. It is a lease, so it ends soon after its command does.
+//! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command.
+
+use crate::model::ids::{CutNumber, JobId};
+use crate::model::job::StateId;
+use serde::{Deserialize, Serialize};
+
+/// Why updates are refused.
+pub const STOPPING: &str = "the cluster is being stopped, and takes no more changes";
+
+/// A stop that is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// Drawn for each run of the command.
+    pub attempt: JobId,
+    /// Whether all has been saved, so that the nodes end. It cannot be called off then.
+    pub is_final: bool,
+}
+
+/// What a stop asks of the sequencer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopStep {
+    /// Evict every writer, and refuse all changes. It takes over from any other attempt.
+    Begin,
+    /// Go on refusing.
+    Renew,
+    /// Take changes again.
+    CallOff,
+    /// The state after this cut has been saved. End, unless anything may have changed since.
+    Finish(CutNumber),
+}
+
+/// Tells a node to end, once the sequencer has agreed to [`StopStep::Finish`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dismissal {
+    /// The stop.
+    pub attempt: JobId,
+    /// What has been saved. A node that may have a later update does not obey.
+    pub saved: StateId,
+}

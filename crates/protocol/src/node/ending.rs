@@ -1,0 +1,56 @@
+//! How a node ends after a [stop](crate::model::stop): by itself once it has applied the decision, or else when it is told.
+
+use super::context::{Effect, Shared, purpose};
+use super::replica::Replica;
+use crate::Time;
+use crate::model::metadata::Metadata;
+use crate::model::stop::Dismissal;
+use crate::timing::STOP_LINGER;
+use crate::wire::message::{self, Rejection, Request, Response};
+use crate::wire::tags;
+use farline_verbs::Outbox;
+
+#[derive(Debug, Default)]
+pub struct Ending {
+    /// When it learnt of the decision.
+    since: Option<Time>,
+    has_told: bool,
+}
+
+impl Ending {
+    pub fn drive(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
+        let Some((map, metadata)) = replica.map().zip(replica.metadata()) else { return };
+        let Some(stop) = metadata.stop.filter(|stop| stop.is_final) else { return };
+        let since = *self.since.get_or_insert(shared.now);
+        // Those that trail apply no cuts, and the command may be gone.
+        if !self.has_told && shared.is_due(since + STOP_LINGER / 2) {
+            self.has_told = true;
+            let saved = metadata.present(map.cluster, map.epoch, 0).state;
+            let request = message::encode(&Request::End(Dismissal { attempt: stop.attempt, saved }));
+            for member in map.indexes().filter(|&member| !map.is_active(member)) {
+                let peer = outbox.peer(map.members[member.index()].address);
+                outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &request);
+            }
+        }
+        if shared.is_due(since + STOP_LINGER) {
+            end(shared);
+        }
+    }
+}
+
+/// No update is acknowledged before every active member has applied it. So one that obeys has none that was not saved.
+pub fn obey(shared: &mut Shared, replica: &Replica, Dismissal { attempt, saved }: Dismissal) -> Response {
+    let is_saved = |it: &Metadata| it.cut <= saved.cut || it.stop.is_some_and(|stop| stop.attempt == attempt);
+    if !replica.map().is_some_and(|map| saved.is_of_cluster(map.cluster))
+        || !replica.metadata().is_none_or(is_saved)
+    {
+        return Response::Rejected(Rejection::Invalid("it may have updates that were not saved".into()));
+    }
+    end(shared);
+    Response::Done
+}
+
+fn end(shared: &mut Shared) {
+    tracing::info!("ending, since the cluster has been stopped");
+    shared.effects.push_back(Effect::Exit);
+}

@@ -1,0 +1,72 @@
+//! The sequencer's part in a [stop](crate::model::stop). While one is in the metadata nobody has a session, so no update
+//! can get into a cut.
+
+use crate::Time;
+use crate::model::activity::Eviction;
+use crate::model::ids::JobId;
+use crate::model::metadata::Event;
+use crate::model::stop::{Stop, StopStep};
+use crate::node::context::{Role, Shared};
+use crate::node::sequencer::draft::Draft;
+use crate::node::sequencer::sessions::Sessions;
+use crate::timing::STOP_LEASE;
+use crate::wire::message::Rejection;
+
+const OVERTAKEN: &str = "updates were let in again, or another stop has taken over";
+
+#[derive(Debug, Default)]
+pub struct Stopping {
+    /// When its command was last heard.
+    renewed: Option<Time>,
+}
+
+impl Stopping {
+    /// Returns whether the step is done. If not, it must wait for a later cut.
+    pub fn take_step(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        draft: &mut Draft,
+        sessions: &mut Sessions,
+        (attempt, step): (JobId, StopStep),
+    ) -> Result<bool, Rejection> {
+        let (stop, own) = (draft.metadata.stop, Some(Stop { attempt, is_final: false }));
+        match step {
+            _ if stop.is_some_and(|stop| stop.is_final && stop.attempt == attempt) => {}
+            _ if stop.is_some_and(|stop| stop.is_final) => return Err(Rejection::Stopping),
+            StopStep::Finish(saved)
+                if stop != own && (role.map.makes_cuts() || draft.metadata.cut > saved) =>
+            {
+                return Err(Rejection::Invalid(OVERTAKEN.into()));
+            }
+            // Nothing can be recorded, and nothing changes. Each node decides for itself whether it may end.
+            _ if !role.map.makes_cuts() => {}
+            StopStep::Begin => {
+                sessions.evict_all(shared, draft, Eviction::Stopping);
+                if stop != own {
+                    tracing::info!("refusing changes, since the cluster is being stopped");
+                    draft.record(Event::Stop(own));
+                }
+                self.renewed = Some(shared.now);
+                // What the combiner has decided still happens, and must be in the checkpoint.
+                return Ok(!draft.combiner.owes(|_| true));
+            }
+            _ if stop != own => {}
+            StopStep::Renew => self.renewed = Some(shared.now),
+            StopStep::CallOff => draft.record(Event::Stop(None)),
+            StopStep::Finish(_) => draft.record(Event::Stop(Some(Stop { attempt, is_final: true }))),
+        }
+        Ok(true)
+    }
+
+    pub fn end_if_abandoned(&mut self, shared: &mut Shared, role: &Role, draft: &mut Draft) {
+        if draft.metadata.stop.is_none_or(|stop| stop.is_final) || !role.map.makes_cuts() || draft.is_first {
+            self.renewed = None;
+        } else if shared.is_due(*self.renewed.get_or_insert(shared.now) + STOP_LEASE) {
+            tracing::warn!(
+                "taking changes again, since the command that was stopping the cluster has gone silent"
+            );
+            draft.record(Event::Stop(None));
+        }
+    }
+}
