@@ -13,7 +13,7 @@ into = $(DESTDIR)$(patsubst ~/%,$(HOME)/%,$(PREFIX))
 target = $(shell $(CARGO) metadata --format-version 1 --no-deps | sed 's/.*"target_directory":"\([^"]*\)".*/\1/')
 built = $(target)/$(patsubst dev,debug,$(PROFILE))
 version := $(shell sed -n 's/^version = "\(.*\)"/\1/p' ../../Cargo.toml)
-shared := libfarline.so.$(firstword $(subst ., ,$(version)))
+shared := libfarline.so.$(shell cat packaging/abi)
 fill = sed 's/@VERSION@/$(version)/; s/@SHARED@/$(shared)/'
 
 .PHONY: build install header

@@ -1,5 +1,6 @@
 //! Gives the shared library the name under which it is installed.
 
 fn main() {
-    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libfarline.so.{}", env!("CARGO_PKG_VERSION_MAJOR"));
+    let abi = include_str!("packaging/abi").trim();
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libfarline.so.{abi}");
 }

@@ -560,7 +560,7 @@ def c_record():
     if not C_LIBRARY:
         return None
     sp.run(["cc", "-g", ROOT / "checks/audit/src/bank.c", f"-I{ROOT}/bindings/c/include", C_LIBRARY, "-o", "bank"], check=True)
-    os.symlink(C_LIBRARY, "libfarline.so.0")
+    os.symlink(C_LIBRARY, "libfarline.so." + (ROOT / "bindings/c/packaging/abi").read_text().strip())
     with cluster(5, 16) as (lab, client, table):
         start = lambda *line: sp.Popen(line, env=lab.environment | {"LD_LIBRARY_PATH": "."}, stdout=sp.PIPE, text=True)
         expect(start("./bank", "rules").wait() == 0, "a rule of the C client is broken")
