@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Starts etcd and a farline node on each machine of an allocation, runs a command, and stops them. No root.
+# The tables are saved first, also when the time limit is near.
 #
 #     salloc --no-kill --exclusive --mem=0 --nodes 64 farline.sbatch srun --overlap --no-kill --ntasks-per-node 8 python3 job.py
 #
@@ -10,7 +11,12 @@
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --job-name=farline
+#SBATCH --signal=B:USR1@600
 set -euo pipefail
+
+# Slurm's warning reaches only a script that sbatch has started, so this one watches the clock too.
+is_warned=false
+trap 'is_warned=true' USR1
 
 fail() { echo "farline.sbatch: $*" >&2; exit 1; }
 
@@ -35,13 +41,13 @@ folder=$(realpath -m "${FARLINE_JOB_FOLDER:-farline-$SLURM_JOB_ID${SLURM_RESTART
 port=${FARLINE_PORT:-7400}
 mkdir -m 700 "$folder" || fail "each job needs a new folder, on a file system that all its machines share"
 
-steps=()
-stop() {
+steps=() node_steps=()
+clean_up() {
   [ ${#steps[@]} = 0 ] || kill "${steps[@]}" 2>/dev/null || true
   wait
   rm -rf "$folder"/{etcd,secret,environment}
 }
-trap stop EXIT
+trap clean_up EXIT
 trap 'exit 143' TERM INT
 
 # A step for each program on each machine, so that one machine's end takes nothing else with it. The program
@@ -101,6 +107,7 @@ read -ra options <<<"${FARLINE_NODE_OPTIONS-}"
 for machine in "${machines[@]}"; do
   keep_running "$machine" farline node --nodes ${#machines[@]} --listen "${address[$machine]}:$port" \
     --data "$folder/data/$machine" "${options[@]//%m/$machine}"
+  node_steps+=($!)
 done
 
 until farline status >"$folder/status.log" 2>&1; do
@@ -108,4 +115,45 @@ until farline status >"$folder/status.log" 2>&1; do
   sleep 1
 done
 echo "farline.sbatch: ${#machines[@]} nodes are serving; \`source $folder/environment\` reaches them"
-"$@"
+
+# Fails if the job has no limit, or Slurm does not say.
+end_of_job() {
+  SLURM_TIME_FORMAT=%s timeout 10 scontrol show job "$SLURM_JOB_ID" 2>/dev/null | grep -oP '\bEndTime=\K[0-9]+\b(?!-)'
+}
+is_running() { kill -0 "$@" 2>/dev/null; }
+
+margin=${FARLINE_STOP_SECONDS:-600} heeds_warning=true
+# A short job would otherwise be stopped as soon as it has begun.
+if end=$(end_of_job) && ((end - $(date +%s) < 2 * margin)); then
+  margin=$(((end - $(date +%s)) / 2)) heeds_warning=false
+fi
+is_time_up() {
+  # The limit may be changed while the job runs.
+  if ((SECONDS >= ${next_look:-0})); then
+    end=$(end_of_job) || true
+    next_look=$((SECONDS + 30))
+  fi
+  { $is_warned && $heeds_warning; } || { [ -n "$end" ] && (($(date +%s) >= end - margin)); }
+}
+
+# The shell would put its traps off until a command in the foreground had ended.
+is_cancelled=false
+trap 'is_cancelled=true' TERM INT
+(trap - INT QUIT && exec "$@") <&0 &
+command=$!
+steps+=("$command")
+while is_running $command && ! $is_cancelled && ! is_time_up; do sleep 0.2 || true; done
+! is_running $command || echo "farline.sbatch: the job is about to end, so updates are refused from now on" >&2
+
+# The command may have stopped the cluster itself. A machine that is lost meanwhile may fail one attempt.
+trap 'exit 143' TERM INT
+attempts=0
+while is_running "${node_steps[@]}" && ! farline stop; do
+  ((++attempts < 3)) || fail "the tables were not saved; any earlier checkpoint is in $folder/data"
+done
+echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
+
+# A command that has been refused an update gets a moment to end in its own way.
+for _ in {1..25}; do ! is_running $command || sleep 0.2; done
+! is_running $command || exit 143
+wait $command
