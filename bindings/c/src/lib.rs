@@ -40,10 +40,14 @@ mod tests {
 
     /// Each struct of the header whose fields a program can see, on one line and without comments.
     fn structs() -> Vec<String> {
-        let code = include_str!("../include/farline.h").lines().map(str::trim).filter(|it| !it.starts_with("//"));
+        let code =
+            include_str!("../include/farline.h").lines().map(str::trim).filter(|it| !it.starts_with("//"));
         let code = Vec::from_iter(code).join(" ");
         let bodies = code.split("typedef struct ").skip(1).filter_map(|rest| rest.split_once('}'));
-        bodies.filter(|(body, _)| body.split(' ').nth(1) == Some("{")).map(|(body, _)| format!("{body}}}")).collect()
+        bodies
+            .filter(|(body, _)| body.split(' ').nth(1) == Some("{"))
+            .map(|(body, _)| format!("{body}}}"))
+            .collect()
     }
 
     /// A program has the sizes and fields that it was compiled with. To it a new field is padding, which holds anything, or
@@ -55,7 +59,10 @@ mod tests {
         let (kept, structs) = (std::fs::read_to_string(&path).unwrap_or_default(), structs());
         assert!(structs.iter().any(|it| it.starts_with("FarlineRestore {") && it.contains("confirm_ended")));
         for old in kept.lines() {
-            assert!(structs.iter().any(|it| it == old), "this has changed, so raise packaging/abi and rename {path}: {old}");
+            assert!(
+                structs.iter().any(|it| it == old),
+                "this has changed, so raise packaging/abi and rename {path}: {old}"
+            );
         }
         for new in structs {
             assert!(kept.lines().any(|it| it == new), "add this line to {path}: {new}");

@@ -20,6 +20,7 @@ mod catalogue;
 mod checkpoint;
 mod drain;
 mod jobs;
+mod remnants;
 mod restore;
 mod room;
 mod salvage;
@@ -32,8 +33,9 @@ pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
+pub use remnants::PerhapsOld;
 pub use restore::{Restore, Restored, restore};
-pub use salvage::{Fate, Shortfall, StrandedShard, salvage, shortfall};
+pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall};
 pub use status::{NodeStatus, Status, status};
 pub use stop::{Stopped, stop};
 

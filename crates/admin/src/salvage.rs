@@ -1,5 +1,6 @@
 //! Going on without the members that held a shard's last complete replica, and saying which records that cost.
 
+use crate::remnants::{Files, PerhapsOld};
 use crate::restore::read_configuration;
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
@@ -11,7 +12,8 @@ use farline_protocol::wire::message::{ClientMetadata, MAP_IS_CHANGING, Rejection
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
 
 /// A command starts one proposal at most, and that may fail.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
@@ -204,16 +206,46 @@ pub fn shortfall(cluster: &str) -> Result<Shortfall> {
 ///
 /// If those members [could go on serving](Shortfall::missing_may_serve), it is refused unless their `fate`
 /// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
-pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
+///
+/// Whatever a survivor still has of the lost records is first written to files, in a new folder in the working directory.
+pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<Vec<PerhapsOld>> {
+    salvage_into(cluster, given_up, fate, Path::new("."))
+}
+
+/// As [`salvage`], with the new folder in `directory`. If the files cannot be written, nothing is given up.
+pub fn salvage_into(
+    cluster: &str,
+    given_up: &[SocketAddr],
+    fate: Fate,
+    directory: &Path,
+) -> Result<Vec<PerhapsOld>> {
     let mut client = rpc::open(cluster, Options::default())?;
     let deadline = Instant::now() + client.timeout();
-    let mut survey = Survey::take(&mut client, deadline)?;
+    let survey = Survey::take(&mut client, deadline)?;
+    check_consent(survey.shortfall(), given_up, fate)?;
+    let survivors = survey.map.members.iter().filter(|member| !survey.missing.contains(&member.id));
+    let survivors = Vec::from_iter(survivors.map(|member| member.address));
+    let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let folder = std::path::absolute(directory)?.join(format!("farline-salvage-{}", since_1970.as_millis()));
+    let files = Files::write(&mut client, &survivors, &survey.stranded, folder)?;
+    match give_up(&mut client, survey, given_up, fate) {
+        Ok(()) => Ok(files.trimmed(Client::connect(cluster).ok().as_ref().map(Rpc::description))),
+        Err(error) if error.may_have_happened() => Err(error),
+        Err(error) => {
+            files.remove();
+            Err(error)
+        }
+    }
+}
+
+fn give_up(client: &mut Client, mut survey: Survey, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
+    let deadline = Instant::now() + client.timeout();
     loop {
         check_consent(survey.shortfall(), given_up, fate)?;
-        let opened = survey.order(&mut client)?;
+        let opened = survey.order(client)?;
         let Err(overtaken) = judge(&survey.map, &opened, &survey.missing) else { return Ok(()) };
         // The operator's word still holds if the same nodes are missing, and no more is at stake.
-        survey = match Survey::take(&mut client, deadline) {
+        survey = match Survey::take(client, deadline) {
             Ok(next) if next.is_within(&survey) && Instant::now() < deadline => next,
             _ => return Err(overtaken),
         };

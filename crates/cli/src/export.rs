@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use farline::{Client, Schema, Table, Type};
+use farline::{Client, Table};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
@@ -62,7 +62,7 @@ fn write_all(client: &mut Client, table: &Table, format: Format, file: File) -> 
 /// With records left out, a row's number is no longer its id, so the id gets a column.
 fn write_surviving(client: &mut Client, table: &Table, format: Format, file: File) -> Result<u64> {
     let (schema, rows) =
-        (with_id(table.schema()), table.record_count() - client.lost_ids(table)?.count() as u64);
+        (table.schema().with_id(), table.record_count() - client.lost_ids(table)?.count() as u64);
     let (mut writer, bar) = (format.writer(file, &schema, rows)?, progress::records("exporting", rows));
     let (row_bytes, mut piece, mut written) = (schema.record_bytes(), Vec::new(), 0);
     client.export_surviving(table, |ids, records| {
@@ -78,15 +78,6 @@ fn write_surviving(client: &mut Client, table: &Table, format: Format, file: Fil
     })?;
     ensure!(written == rows, "more records were lost as the export began");
     writer.finish().map(|()| rows)
-}
-
-/// No field is aligned to more than the id is, so a record lies behind it just as it is.
-fn with_id(schema: &Schema) -> Schema {
-    let mut name = "id".to_owned();
-    while schema.fields().any(|(field, _)| field.name == name) {
-        name.insert(0, '_');
-    }
-    schema.fields().map(|(field, _)| field.clone()).fold(Schema::new().plain(name, Type::U64), Schema::with)
 }
 
 /// Has `write` fill a draft, which then takes the place of `path`. It gets the mode of the file that was

@@ -28,9 +28,15 @@ pub struct Arguments {
     /// Load a part of the table, from this id on [default: the file must have a row for every record]
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
+    /// Load each row into the record that its column `id` names, as a salvage and `export --surviving` write it
+    #[arg(long, conflicts_with = "first_id")]
+    by_id: bool,
 }
 
-pub fn run(Arguments { source, first_id }: Arguments) -> Result<()> {
+pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
+    if by_id {
+        return crate::load_by_id::run(source);
+    }
     // Connecting may take a whole failover. A stop in it is a pause of the load.
     let watcher = StopWatcher::begin()?;
     let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);

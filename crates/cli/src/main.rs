@@ -12,6 +12,7 @@ mod export;
 mod files;
 mod get;
 mod load;
+mod load_by_id;
 mod louvain;
 mod node;
 mod progress;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farline::Client;
 use farline::rpc::Rpc;
-use farline_admin::{Admin, Fate, Shortfall, Status, StrandedShard};
+use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard};
 use farline_workers::println;
 use serde::Serialize;
 
@@ -32,6 +33,9 @@ pub struct Arguments {
     /// every replica of shard 0, since nothing could then stop them from serving old records
     #[arg(long, requires = "give_up")]
     confirm_ended: bool,
+    /// Where to make a folder for what the other nodes still have of the records that are given up
+    #[arg(long, value_name = "DIRECTORY", default_value = ".")]
+    keep_in: PathBuf,
 }
 
 impl Arguments {
@@ -44,32 +48,41 @@ impl Arguments {
 struct Salvaged {
     /// By table.
     lost_records: BTreeMap<String, u64>,
+    /// The files with those of them that a survivor still had.
+    perhaps_old: Vec<PerhapsOld>,
     /// Whether every shard has three machines with room for its updates.
     takes_updates: bool,
     #[serde(skip)]
     why_updates_wait: Option<String>,
 }
 
-pub fn run(Arguments { reporting, give_up, confirm_ended }: Arguments) -> Result<()> {
+pub fn run(Arguments { reporting, give_up, confirm_ended, keep_in }: Arguments) -> Result<()> {
     let cluster = reporting.cluster.required()?.to_string();
     if give_up.is_empty() {
         return reporting.print(&farline_admin::shortfall(&cluster)?, print_shortfall);
     }
     exit::explain_any_signal("the nodes may have been given up, which `farline status` shows")?;
-    farline_admin::salvage(&cluster, &give_up, if confirm_ended { Fate::Ended } else { Fate::Unknown })?;
-    let salvaged = count_losses(&cluster)
+    let fate = if confirm_ended { Fate::Ended } else { Fate::Unknown };
+    let perhaps_old = farline_admin::salvage_into(&cluster, &give_up, fate, &keep_in)?;
+    let salvaged = count_losses(&cluster, perhaps_old)
         .map_err(farline::Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;
-    reporting.print(&salvaged, |Salvaged { lost_records, why_updates_wait, .. }| {
+    reporting.print(&salvaged, |Salvaged { lost_records, perhaps_old, why_updates_wait, .. }| {
         match why_updates_wait {
             None => println!("the cluster is serving again"),
             Some(reason) => println!("the cluster is serving reads again, but not all updates: {reason}"),
         }
         print_losses(lost_records);
+        for PerhapsOld { table, file, records } in perhaps_old {
+            println!(
+                "{table}: {records} of the given-up records are kept, perhaps old, in {}",
+                file.display()
+            );
+        }
     })
 }
 
-fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
+fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<Salvaged> {
     let mut client = Client::connect(cluster)?;
     let Status { mut lost_records, .. } = client.status()?;
     for table in client.tables()? {
@@ -77,7 +90,7 @@ fn count_losses(cluster: &str) -> farline::Result<Salvaged> {
     }
     // This is the map under which the tables were just listed. A single node may still have the one before.
     let why_updates_wait = client.description().why_updates_wait();
-    Ok(Salvaged { lost_records, takes_updates: why_updates_wait.is_none(), why_updates_wait })
+    Ok(Salvaged { lost_records, perhaps_old, takes_updates: why_updates_wait.is_none(), why_updates_wait })
 }
 
 pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
@@ -108,6 +121,11 @@ fn print_shortfall(shortfall: &Shortfall) {
         } else {
             println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
         }
+    }
+    if !shards.is_empty() {
+        println!(
+            "What the other nodes still have of those records would first be written to files, as perhaps old."
+        );
     }
     println!("Nothing has been changed. If none of those nodes can be brought back, run");
     println!("  farline salvage --give-up {}", list(missing));

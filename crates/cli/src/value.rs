@@ -1,6 +1,6 @@
 //! Fields' types and values as text. Bytes are written in hexadecimal.
 
-use std::fmt::{Display, Write};
+use std::fmt::Display;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::{Schema, Type};
@@ -78,12 +78,7 @@ fn refuse_changed(kind: Type, text: &str, float: impl Display, magnitude: f64) -
 
 /// Appends what [`parse`] turns into `value` again.
 pub fn write(kind: Type, value: &[u8], text: &mut String) {
-    by_type!(
-        kind,
-        Number => write!(text, "{:?}", Number::from_le_bytes(value.try_into().expect("it has this type"))),
-        text.write_str(&hex::encode(value))
-    )
-    .expect("a string takes anything");
+    kind.write_text(value, text);
 }
 
 /// Turns a number into the one whose addition subtracts it. Integers wrap around.

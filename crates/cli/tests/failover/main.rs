@@ -11,6 +11,7 @@ mod kills;
 mod links;
 mod lost_answers;
 mod proxy;
+mod remnants;
 mod rig;
 mod rolling;
 mod salvage;

@@ -62,7 +62,7 @@ pub fn wait_until_missed(cluster: &LocalCluster, members: usize) {
     });
 }
 
-fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
+pub fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_json::Value {
     wait_until_missed(cluster, gone.len());
     json(order_to_give_up(cluster, gone).args(flags))
 }
@@ -70,6 +70,7 @@ fn give_up(cluster: &LocalCluster, gone: &[Member], flags: &[&str]) -> serde_jso
 pub fn order_to_give_up(cluster: &LocalCluster, gone: &[Member]) -> Command {
     let mut command = farline(cluster);
     command.args(["salvage", "--give-up"]).args(gone.iter().map(|member| member.address.to_string()));
+    command.current_dir(cluster.name());
     command
 }
 
@@ -85,7 +86,7 @@ fn assert_reported(cluster: &LocalCluster, count: usize) {
     }
 }
 
-fn replenish(cluster: &mut LocalCluster, members: usize) {
+pub fn replenish(cluster: &mut LocalCluster, members: usize) {
     (map(cluster.name()).active().count()..members).for_each(|_| _ = cluster.add_node().unwrap());
 }
 

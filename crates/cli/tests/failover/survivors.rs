@@ -199,7 +199,8 @@ fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
 
     let addresses = Vec::from_iter(gone.iter().map(|member| member.address));
     let salvaged = std::thread::scope(|scope| {
-        let salvage = scope.spawn(|| farline_admin::salvage(&name, &addresses, Fate::Ended));
+        let salvage =
+            scope.spawn(|| farline_admin::salvage_into(&name, &addresses, Fate::Ended, name.as_ref()));
         cluster.add_node().unwrap();
         salvage.join().unwrap()
     });

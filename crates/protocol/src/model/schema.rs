@@ -1,7 +1,7 @@
 //! The fields of a record, and where each lies.
 
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::fmt::{self, Write};
 
 /// The largest record.
 pub const RECORD_BYTES_MAX: usize = 4096;
@@ -42,6 +42,20 @@ impl Type {
             Type::U64 | Type::I64 | Type::F64 => 8,
             Type::Bytes(bytes) => bytes.into(),
         }
+    }
+
+    /// Appends a value of this type as text, in the shortest form that is read back as the same. Bytes are in hexadecimal.
+    pub fn write_text(self, value: &[u8], text: &mut String) {
+        macro_rules! write_as {
+            ($($name:ident $number:ty),*) => {
+                match self {
+                    $(Type::$name => write!(text, "{:?}", <$number>::from_le_bytes(value.try_into().expect("it has this type"))),)*
+                    Type::Bytes(_) => value.iter().try_for_each(|byte| write!(text, "{byte:02x}")),
+                }
+            };
+        }
+        write_as!(U8 u8, U16 u16, U32 u32, U64 u64, I8 i8, I16 i16, I32 i32, I64 i64, F32 f32, F64 f64)
+            .expect("a string takes anything");
     }
 
     fn alignment(self) -> usize {
@@ -95,6 +109,17 @@ impl Schema {
     pub fn with(mut self, field: FieldSpec) -> Schema {
         self.fields.push(field);
         self
+    }
+
+    /// The same fields behind one for the record's id, for files that have only some records. No field is aligned to more
+    /// than the id is, so a record lies behind it just as it is.
+    #[must_use]
+    pub fn with_id(&self) -> Schema {
+        let mut name = "id".to_owned();
+        while self.fields.iter().any(|field| field.name == name) {
+            name.insert(0, '_');
+        }
+        self.fields.iter().cloned().fold(Schema::new().plain(name, Type::U64), Schema::with)
     }
 
     /// Each field, with its offset in bytes.

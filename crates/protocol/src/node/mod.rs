@@ -309,6 +309,8 @@ impl Node {
             Request::ClockOf(node) if node == shared.me.id => Response::clock(shared.now),
             Request::ClockOf(_) => Response::Rejected(Rejection::Invalid("this is another node".into())),
             Request::End(dismissal) => ending::obey(shared, replica, dismissal),
+            Request::Remnants(from) => Response::Remnants(replica.remnants(from)),
+            Request::Tables => replica.list_tables(),
             Request::Log(request) => replica.serve_log(request),
             Request::Describe(known) => {
                 self.reconfig.obstacle().map_or_else(|| replica.describe(known), Response::Blocked)

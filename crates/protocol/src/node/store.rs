@@ -158,6 +158,11 @@ impl Tables {
         }
     }
 
+    /// Whether some of the memory of a shard that has moved away is still here.
+    pub fn has_yet_to_discard(&self, shard: ShardId) -> bool {
+        self.unwanted.iter().any(|&(_, unwanted, _)| unwanted == shard)
+    }
+
     /// Gives back some more of the shards that have moved away. All at once would hold the cuts up.
     /// A scan may still be reading them, and a shard that `has_images` stays until those have gone.
     pub fn discard_some(&mut self, shared: &mut Shared, has_images: impl Fn(ShardId) -> bool) {

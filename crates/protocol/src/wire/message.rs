@@ -10,6 +10,7 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::log::{Image, LogRequest, LogResponse};
+use crate::wire::remnants::Remnants;
 use crate::wire::snapshot::Snapshot;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -138,6 +139,10 @@ pub enum Request {
     ClockOf(NodeId),
     /// Any node: end at once, since a stop has saved all that it has.
     End(Dismissal),
+    /// From an operator to any member, before a salvage: what it has of a shard, from this position on.
+    Remnants(Position),
+    /// The same: the tables that it knows of, whether or not it serves.
+    Tables,
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -165,7 +170,14 @@ pub struct Ticket {
 impl Request {
     /// Whether an operator asks it in order to mend the cluster, which no crowd of clients may hinder.
     pub(crate) fn is_for_recovery(&self) -> bool {
-        matches!(self, Request::Drain | Request::Salvage { .. } | Request::End(_))
+        matches!(
+            self,
+            Request::Drain
+                | Request::Salvage { .. }
+                | Request::End(_)
+                | Request::Remnants(_)
+                | Request::Tables
+        )
     }
 }
 
@@ -284,6 +296,10 @@ pub enum Response {
     PagesHeld(Edition, u64),
     /// The writer cannot join, since the cluster is being stopped. This is what became of its previous incarnation.
     Stopping(Option<SessionOutcome>),
+    /// See [`Request::Remnants`].
+    Remnants(Remnants),
+    /// The tables that there were after this cut.
+    Tables(CutNumber, Vec<Arc<TableEntry>>),
 }
 
 impl Response {

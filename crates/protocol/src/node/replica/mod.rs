@@ -6,6 +6,7 @@
 
 mod budget;
 mod epochs;
+mod remnants;
 mod spare;
 
 use crate::Time;

@@ -125,10 +125,10 @@ fn an_image_is_given_up_if_nobody_can_tell_whether_its_record_changed_later() {
     assert_only_these_are_left(&mut rig, table, &[63], 2);
 }
 
-/// Of the three machines that held the update when it was acknowledged, only two crash.
+/// Of the three machines that held the update when it was acknowledged, only two crash. Nobody can tell whether the record
+/// has changed since, so it is not served. But the third still hands it over.
 #[test]
-#[ignore = "bug 137 is open, so checks/known runs this and expects it to fail"]
-fn an_update_outlives_two_of_its_first_holders_and_a_later_spare() {
+fn an_update_that_outlives_two_of_its_first_holders_and_a_later_spare_is_among_the_remnants() {
     let (mut rig, table) = rebuilding(8, RECORDS, &[3]);
     add_to(&mut rig, table, [3]);
     let first = rig.witnesses()[2];
@@ -138,8 +138,16 @@ fn an_update_outlives_two_of_its_first_holders_and_a_later_spare() {
     rig.thaw(first);
     let later = rig.witnesses()[2];
     let bystander = (4..=8).find(|node| ![first, later].contains(node)).unwrap();
-    crash_and_salvage(&mut rig, &[1, 2, later], bystander);
-    assert_eq!(rig.read_at(table, [3], None), Ok(vec![2]));
+    [1, 2, later].into_iter().for_each(|node| rig.crash(node));
+    rig.run(3000);
+    let request = Request::Remnants(farline_protocol::map::Position::start_of(table.place(3).shard()));
+    let Response::Remnants(remnants) = rig.ask(Some(first), &request) else {
+        panic!("it answers out of turn")
+    };
+    let found = Vec::from_iter(remnants.found.iter().map(|it| (it.id, &it.record[..8])));
+    assert_eq!(found, [(3, &2u64.to_le_bytes()[..])]);
+    crash_and_salvage(&mut rig, &[], bystander);
+    assert_eq!(rig.read_at(table, [3], None), Err(Failure::Lost(table.table, 3)));
 }
 
 #[test]
