@@ -151,7 +151,8 @@ attempts=0
 while is_running "${node_steps[@]}" && ! farline stop; do
   ((++attempts < 3)) || fail "the tables were not saved; any earlier checkpoint is in $folder/data"
 done
-echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
+! compgen -G "$folder/data/*/checkpoint-*/confirmed" >/dev/null ||
+  echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
 
 # A command that has been refused an update gets a moment to end in its own way.
 for _ in {1..25}; do ! is_running $command || sleep 0.2; done

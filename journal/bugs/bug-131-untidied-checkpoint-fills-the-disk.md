@@ -1,4 +1,4 @@
-# Bug 131, open: a checkpoint that was never tidied up after leaves no room for the next
+# Bug 131: a checkpoint that was never tidied up after leaves no room for the next
 
 Found by a tester of the operator's tools.
 
@@ -7,13 +7,13 @@ No record is lost, both checkpoints stay good, and the failure is loud. But unti
 
 **Cause.** Only `Job::Supersede` removes a confirmed checkpoint, and a command sends that after its own save. Before it saves, `admin/src/uncounted.rs` removes only folders that are unconfirmed or uncounted.
 
-**No fix was tried.** The next command could finish the tidying before it saves. That was thought through, and left out of the last round, since it is a new way to remove a confirmed checkpoint and a mistake would cost the last good one.
+**No fix was tried at first.** The next command could finish the tidying before it saves. That was thought through, and left out of the last round, since it is a new way to remove a confirmed checkpoint and a mistake would cost the last good one.
 It is not enough to send the missing order again:
 
 - The marks may claim three copies where the command died before it could say that there are fewer, or some nodes may have no mark.
 - The newer checkpoint may have been damaged since, and the older one may have been restored for that very reason. So all of the newer one's files would have to be checked first.
 - The first command may only be slow, and a restore may be reading the older one.
 
-**What to do.** Allow room for three, or move the older folders to another disk until a checkpoint has succeeded. The operator's guide now says so.
+**Fixed later**, by [removing the oldest checkpoint where room is short](../keeping-and-stopping.md), which meets each of those three points.
 
-**Test.** `room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks` in `crates/cli/tests/checkpoints/uncounted.rs` is expected to fail. It counts folders, since a small disk would need root.
+**Test.** `room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks` in `crates/cli/tests/checkpoints/keeping.rs` now runs on real disks with room for two and a half, in a mount namespace.

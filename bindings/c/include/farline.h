@@ -385,6 +385,13 @@ FarlineError farline_checkpoint(const struct FarlineClient *client,
                                 void *context,
                                 char **json);
 
+// As farline_checkpoint, which keeps two, but it keeps the latest `keep` checkpoints, counting this one.
+FarlineError farline_checkpoint_keeping(const struct FarlineClient *client,
+                                        size_t keep,
+                                        FarlineObserver observe,
+                                        void *context,
+                                        char **json);
+
 // Compares all replicas at one committed state. The report's `differences` is empty if all is well.
 FarlineError farline_verify(const struct FarlineClient *client,
                             FarlineObserver observe,

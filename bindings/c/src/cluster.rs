@@ -93,6 +93,21 @@ pub extern "C" fn farline_checkpoint(
     report(json, || enter(client)?.checkpoint(observer(observe, context)))
 }
 
+/// As farline_checkpoint, which keeps two, but it keeps the latest `keep` checkpoints, counting this one.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_checkpoint_keeping(
+    client: Option<&FarlineClient>,
+    keep: usize,
+    observe: FarlineObserver,
+    context: *mut c_void,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || {
+        let keep = keep.try_into().or_else(|_| invalid("keep must be at least 1".into()))?;
+        enter(client)?.checkpoint_keeping(keep, observer(observe, context))
+    })
+}
+
 /// Compares all replicas at one committed state. The report's `differences` is empty if all is well.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_verify(

@@ -38,6 +38,8 @@ static void clients_and_tables(Bank *bank) {
     NULL_ARGUMENT(farline_drop_table(bank->client, NULL), "table");
     NULL_ARGUMENT(farline_tables(bank->client, NULL, NULL), "take");
     NULL_ARGUMENT(farline_checkpoint(bank->client, NULL, NULL, NULL), "json");
+    char *json;
+    INVALID(farline_checkpoint_keeping(bank->client, 0, NULL, NULL, &json), "at least 1");
     INVALID(farline_drain(bank->client, "somewhere"), "not an IP address");
     INVALID(farline_table_field(bank->table, "balance", FARLINE_F64, &field), "is i64, not f64");
     INVALID(farline_table_field(bank->table, "colour", FARLINE_U8, &field), "has no field \"colour\"");

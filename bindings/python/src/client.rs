@@ -286,8 +286,18 @@ impl Client {
         self.call(python, |client| Ok(json(client.counters())))
     }
 
-    fn checkpoint(&self, python: Python<'_>, receipt: &Receipt, observe: Py<PyAny>) -> PyResult<()> {
-        self.change(python, receipt, |client| client.checkpoint(self.observer(observe)).map(json))
+    fn checkpoint(
+        &self,
+        python: Python<'_>,
+        receipt: &Receipt,
+        keep: i64,
+        observe: Py<PyAny>,
+    ) -> PyResult<()> {
+        let keep = usize::try_from(keep).ok().and_then(std::num::NonZero::new);
+        let keep = keep.ok_or_else(|| InvalidError::new_err("keep must be at least 1"))?;
+        self.change(python, receipt, |client| {
+            client.checkpoint_keeping(keep, self.observer(observe)).map(json)
+        })
     }
 
     fn verify(&self, python: Python<'_>, observe: Py<PyAny>) -> PyResult<String> {

@@ -183,6 +183,13 @@ def test_ctrl_c_in_a_long_array_says_what_happened(cluster, client, graph):
     assert_all_is_accounted_for(client, graph, before, error)
 
 
+def test_as_many_checkpoints_are_kept_as_were_asked_for(cluster, client, graph):
+    names = [client.checkpoint(keep=3)["name"] for _ in range(4)]
+    assert farline.restore(cluster, force=True)["others"] == names[1:3]
+    with pytest.raises(farline.InvalidError, match="at least 1"):
+        client.checkpoint(keep=0)
+
+
 def test_a_checkpoint_is_restored(cluster, client, graph):
     before, checkpoint = client.export(graph), client.checkpoint()
     client.update(farline.Update().set(EVERY_ID, graph.field("label"), 0))

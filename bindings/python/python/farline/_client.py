@@ -212,10 +212,13 @@ class Client(Reader):
         """What this client has seen so far."""
         return cast(Counters, json.loads(self._client.counters()))
 
-    def checkpoint(self, observe: Observer = lambda *_: None) -> Checkpoint:
-        """Writes one committed state of all tables to the nodes' disks, while updates go on."""
+    def checkpoint(self, observe: Observer = lambda *_: None, *, keep: int = 2) -> Checkpoint:
+        """Writes one committed state of all tables to the nodes' disks, while updates go on.
+
+        The latest `keep` checkpoints stay, counting this one, as far as the disks have room.
+        """
         return carry_out(
-            lambda receipt: self._client.checkpoint(receipt, in_turn(observe)),
+            lambda receipt: self._client.checkpoint(receipt, keep, in_turn(observe)),
             lambda text: cast(Checkpoint, json.loads(text)),
         )
 
