@@ -85,6 +85,7 @@ const FINGERPRINTS: &[&str] = &[
     "d11ebeba5f2bcf3a",
     "3ea199493af09df7",
     "3bf74a1cbead4b6c",
+    "09669f6097b16d45",
 ];
 
 #[test]
