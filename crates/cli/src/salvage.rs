@@ -49,6 +49,7 @@ struct Salvaged {
     /// By table.
     lost_records: BTreeMap<String, u64>,
     /// The files with those of them that a survivor still had.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     perhaps_old: Vec<PerhapsOld>,
     /// Whether every shard has three machines with room for its updates.
     takes_updates: bool,
