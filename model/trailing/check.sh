@@ -1,14 +1,5 @@
 #!/usr/bin/env bash
-# Model-checks every case in the table below. Needs spin and a C compiler.
-#
-#   ./check.sh             all cases
-#   ./check.sh C5          the cases whose line matches a pattern
-#   TRACE=1 ./check.sh C5  also print a short counterexample for each, step by step
-#   JOBS=4 ./check.sh      limit the cases run at once (the largest takes 3 GiB)
-#
-# A case expects one of:
-#   ok      the search is exhaustive and finds no error
-#   bad_*   a counterexample that breaks this check first
+# Model-checks every case in the table below. ../search.sh says how to use it.
 set -euo pipefail
 
 cases() { sed -e 's/ *#.*//' -e '/^$/d' <<'TABLE'
@@ -134,48 +125,6 @@ takeover bad_witness  WITNESS=4              # a cut is made after an unsealed w
 TABLE
 }
 
-# one NUMBER MODEL EXPECTED SWITCH...: prints one line, and fails if the result is not the one expected.
-one() {
-    local dir=$work/$1 model=$2 want=$3 got verdict=FAIL optimise=-O1
-    shift 3
-    [[ $want == ok ]] && optimise=-O2
-    mkdir -p "$dir/trailing" && cp "$here/../common.h" "$dir" && cd "$dir/trailing" && cp "$here/$model.pml" .
-    if spin "${@/#/-D}" -a "$model.pml" >log 2>&1 &&
-       ${CC:-cc} $optimise -w -DSAFETY -DNOREDUCE -DMEMLIM=4000 -o pan pan.c >>log 2>&1; then
-        ./pan -n -m100000 -w24 >log 2>&1 || true
-    fi
-
-    if grep -q 'errors: 0$' log && ! grep -qE 'not completed|too small|out of memory|MEMLIM' log; then
-        got=ok
-    elif grep -q '^pan:1: assertion violated' log; then
-        got=$(grep '^pan:1:' log | grep -oE 'bad_[a-z_]+' || echo assertion)
-    elif grep -q '^pan:1: invalid end state' log; then
-        got=deadlock
-    else
-        got=incomplete
-    fi
-    [[ $got == "$want" ]] && verdict=pass
-
-    printf '%-4s %-8s %-56s %-18s %9s states\n' "$verdict" "$model" "${*:-intact}" "$got" \
-        "$(awk '/states, stored/ { print $1 }' log)" >../line
-    [[ $got == incomplete ]] && tail -n 5 log >>../line
-    if [[ ${TRACE:-} && -f $model.pml.trail ]]; then    # search again, for the shortest
-        ${CC:-cc} -O2 -w -DSAFETY -DNOREDUCE -DREACH -DMEMLIM=4000 -o pan pan.c && ./pan -n -i -m100 -w24 >log 2>&1
-        spin "${@/#/-D}" -t -T -B "$model.pml" | sed -e '/^spin:/,$d' -e 's/^/        /' >>../line
-    fi
-    [[ $verdict == pass ]]
-}
-
-here=$(cd "$(dirname "$0")" && pwd)
-work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
-export here work
-export -f one
-
-cores=$(getconf _NPROCESSORS_ONLN)
-cases | grep -E -- "${1:-.}" | nl -n rz -w 3 >"$work/cases"
-status=0
-xargs -L 1 -P "${JOBS:-$((cores < 8 ? cores : 8))}" bash -c 'one "$@"' one <"$work/cases" || status=1
-cat "$work"/*/line
-if ((status == 0)); then echo "all $(wc -l <"$work/cases") cases as expected"; else echo FAILED; fi
-exit $status
+UNREDUCED=1
+# shellcheck source=model/search.sh
+source "$(dirname "$0")/../search.sh"
