@@ -18,7 +18,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-// A connection to a cluster. It has no thread of its own: operations move only during its calls.
+// A connection to a cluster. While the program is away, a thread of the library carries its operations on.
 typedef struct FarlineClient FarlineClient;
 
 // One field of one table. It lasts as long as the table's handle.
@@ -60,6 +60,7 @@ typedef struct FarlineOptions {
   // Whether an update is sent again after a long pause, however late, where it would end with FARLINE_PAUSED.
   bool resend_after_pause;
   // Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
+  // With this set, updates move only during the client's calls.
   void (*on_commit_step)(void *context, FarlineCommitStep step);
   // Optional: asked about 20 times a second while the client waits. While it says yes, every operation
   // ends at once as though its deadline had passed.
@@ -248,7 +249,7 @@ typedef uint32_t FarlineComparison;
 // The record went with its shard's last complete replica, and an operator has given it up. The message names it.
 #define FARLINE_LOST 14
 
-// The client was stopped, or not polled, while it had the update, which did not happen in time.
+// The process was stopped while it had the update, which did not happen in time.
 #define FARLINE_PAUSED 15
 
 // The change did not happen, because `farline stop` is saving the tables in order to end the nodes.

@@ -7,7 +7,7 @@ use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
-/// A connection to a cluster. It has no thread of its own: operations move only during its calls.
+/// A connection to a cluster. While the program is away, a thread of the library carries its operations on.
 pub struct FarlineClient(Mutex<Client>);
 
 /// How a client's requests reach the nodes.
@@ -45,6 +45,7 @@ pub struct FarlineOptions {
     // This and the next are unset for the reasons that `farline::Options` gives, with their gains and uses
     // (journal/paused-writers.md and journal/python.md).
     /// Optional, for tracing and fault tests: called as each step of a commit is about to be sent.
+    /// With this set, updates move only during the client's calls.
     pub on_commit_step: Option<extern "C" fn(context: *mut c_void, step: FarlineCommitStep)>,
     /// Optional: asked about 20 times a second while the client waits. While it says yes, every operation
     /// ends at once as though its deadline had passed.

@@ -40,7 +40,7 @@ pub const FARLINE_BUG: FarlineError = 12;
 pub const FARLINE_PARTIAL: FarlineError = 13;
 /// The record went with its shard's last complete replica, and an operator has given it up. The message names it.
 pub const FARLINE_LOST: FarlineError = 14;
-/// The client was stopped, or not polled, while it had the update, which did not happen in time.
+/// The process was stopped while it had the update, which did not happen in time.
 pub const FARLINE_PAUSED: FarlineError = 15;
 /// The change did not happen, because `farline stop` is saving the tables in order to end the nodes.
 pub const FARLINE_CLUSTER_STOPPING: FarlineError = 16;

@@ -124,18 +124,18 @@ static void a_load_that_stops_midway_says_so(Bank *bank) {
     farline_table_free(table), farline_client_free(client);
 }
 
-static void dawdle_once(void *has_dawdled, FarlineCommitStep step) {
-    if (step != FARLINE_STEP_POST || *(bool *)has_dawdled) return;
-    *(bool *)has_dawdled = true;
-    sleep(2);
+static void stop_once(void *has_stopped, FarlineCommitStep step) {
+    if (step != FARLINE_STEP_POST || *(bool *)has_stopped) return;
+    *(bool *)has_stopped = true;
+    EXPECT(system("kill -STOP $PPID; sleep 2; kill -CONT $PPID") == 0);
 }
 
 static void a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(Bank *bank) {
     for (int resends = 0; resends <= 1; resends++) {
-        bool has_dawdled = false;
+        bool has_stopped = false;
         Account record = {0};
         FarlineOptions options = farline_default_options();
-        options.on_commit_step = dawdle_once, options.context = &has_dawdled, options.resend_after_pause = resends;
+        options.on_commit_step = stop_once, options.context = &has_stopped, options.resend_after_pause = resends;
         FarlineClient *client;
         FarlineTable *table;
         OK(farline_connect_with(getenv("FARLINE_CLUSTER"), &options, &client));
@@ -144,6 +144,15 @@ static void a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(Bank *bank
         OK(farline_drop_table(bank->client, table));
         farline_table_free(table), farline_client_free(client);
     }
+}
+
+static void an_update_goes_on_while_the_program_is_away(Bank *bank, FarlineUpdate *update) {
+    FarlineCompletion completion;
+    transfer(bank, update, 0, 1, 0);
+    OK(farline_submit_update(bank->client, 7, update));
+    sleep(2);
+    OK(farline_next_completion(bank->client, &completion));
+    EXPECT(completion.tag == 7 && completion.error == FARLINE_OK && completion.outcome.committed);
 }
 
 static void note_progress(void *stages, const char *stage, uint64_t done_bytes, uint64_t total_bytes) {
@@ -174,6 +183,7 @@ void test_faults(Bank *bank) {
     an_unknown_outcome_is_learned_later(bank, update);
     a_load_that_stops_midway_says_so(bank);
     a_long_pause_ends_an_update_unless_it_is_to_be_sent_again(bank);
+    an_update_goes_on_while_the_program_is_away(bank, update);
     the_status_says_that_a_frozen_node_trails_and_why(bank);
     a_checkpoint_is_restored(bank);
     farline_update_free(update);

@@ -1,5 +1,6 @@
 //! The client's calls. Each gives up the GIL, and ends soon after a signal handler raises something.
 
+use crate::board::SideDoor;
 use crate::callback::{call, call_back};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
@@ -15,6 +16,7 @@ use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use std::sync::Arc;
 use std::time::Duration;
 
 #[pyclass(frozen, module = "farline._native")]
@@ -23,6 +25,7 @@ pub struct Snapshot(pub farline::Snapshot);
 #[pyclass(frozen, module = "farline._native")]
 pub struct Client {
     flights: Guarded<Flights>,
+    side_door: SideDoor,
     interruption: Interruption,
     /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
     _owner: Py<PyAny>,
@@ -34,12 +37,34 @@ impl Client {
         python: Python<'_>,
         work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
     ) -> PyResult<R> {
+        Ok(self.in_turn_unless(python, || false, work)?.expect("nothing made it needless"))
+    }
+
+    fn in_turn_unless<R: Send>(
+        &self,
+        python: Python<'_>,
+        is_needless: impl Fn() -> bool + Send,
+        work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
+    ) -> PyResult<Option<R>> {
         listening(python, || {
-            self.flights.with_queueing(python, |flights, queueing| {
-                flights.client.take_turn_after(queueing);
+            self.flights.with_unless(python, is_needless, |flights, waited| {
+                flights.client.count_calls_from(waited);
                 work(flights)
             })
         })
+    }
+
+    /// Waits for what was submitted. That moves on while another thread has the client, so it may need no turn.
+    fn wait_until(&self, python: Python<'_>, is_over: impl Fn() -> bool + Sync) -> PyResult<()> {
+        let has_ended_meanwhile = || {
+            self.side_door.collect();
+            is_over()
+        };
+        let wait = |flights: &mut Flights| {
+            flights.wait_until(&is_over);
+            self.interruption.end(Ok(()))
+        };
+        self.in_turn_unless(python, has_ended_meanwhile, wait).map(drop)
     }
 
     fn fly<R: Send>(
@@ -117,18 +142,32 @@ impl Client {
         };
         let connected = python.detach(|| farline::Client::connect_with(cluster, options));
         let client = interruption.end(connected.map_err(exception))?;
-        Ok(Client { flights: Guarded::new("client", Flights::new(client)), interruption, _owner: owner })
+        let side_door = SideDoor { board: Arc::default(), submitted: client.submitted() };
+        let flights = Guarded::new("client", Flights::new(client, Arc::clone(&side_door.board)));
+        Ok(Client { flights, side_door, interruption, _owner: owner })
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
         self.flights.close(python, |mut flights| flights.abandon())
     }
 
-    fn abandon(&self, python: Python<'_>) -> PyResult<()> {
-        self.flights.with(python, |flights| {
+    /// Ends all that is in flight, or only `array` if another thread has the client.
+    fn abandon(&self, python: Python<'_>, array: &UpdateArray) -> PyResult<()> {
+        let has_ended_aside = || {
+            self.side_door.abandon(array);
+            array.is_over()
+        };
+        let abandon = |flights: &mut Flights, _| {
             flights.abandon();
             Ok(())
-        })
+        };
+        self.flights.with_unless(python, has_ended_aside, abandon).map(drop)
+    }
+
+    fn collect(&self, python: Python<'_>) {
+        if !self.flights.is_inherited() {
+            python.detach(|| self.side_door.collect());
+        }
     }
 
     fn set_timeout(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {
@@ -184,10 +223,7 @@ impl Client {
     }
 
     fn await_read(&self, python: Python<'_>, read: &Read) -> PyResult<()> {
-        self.fly(python, |flights| {
-            flights.wait_until(|_| read.is_over());
-            Ok(())
-        })
+        self.wait_until(python, || read.is_over())
     }
 
     /// With no steps, it only waits for an array that was submitted before.
@@ -198,10 +234,11 @@ impl Client {
         given: Option<Vec<Given<'_>>>,
         wait: bool,
     ) -> PyResult<()> {
-        let steps = given.as_deref().map(steps).transpose()?;
+        let Some(given) = given else { return self.wait_until(python, || array.is_over()) };
+        let steps = steps(&given)?;
         self.fly(python, |flights| {
-            steps.map_or(Ok(()), |steps| flights.submit_array(array, &steps))?;
-            flights.wait_until(|_| !wait || array.is_over());
+            flights.submit_array(array, &steps)?;
+            flights.wait_until(|| !wait || array.is_over());
             Ok(())
         })
     }
@@ -247,7 +284,7 @@ impl Client {
     ) -> PyResult<()> {
         let bytes = bytes.as_slice()?;
         self.change(python, receipt, |client| {
-            client.take_turn_after(preparation.so_far());
+            client.count_calls_from(preparation.handover());
             client.load(&table.0, first_id, bytes)
         })
     }
@@ -263,7 +300,7 @@ impl Client {
     ) -> PyResult<()> {
         let records = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(table.0.record_bytes()));
         self.change(python, receipt, |client| {
-            client.take_turn_after(preparation.so_far());
+            client.count_calls_from(preparation.handover());
             client.load_scattered(&table.0, records)
         })
     }

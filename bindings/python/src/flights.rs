@@ -1,14 +1,14 @@
-//! Reads and arrays of updates that are in flight, and where their results go.
+//! Reads and arrays of updates that are in flight.
 
+use crate::board::Board;
 use crate::client::Snapshot;
 use crate::error::{UpdateId, exception_like};
 use crate::steps::ArrayStep;
 use farline::rpc::Rpc;
-use farline::{Completion, Error, Outcome, RecordId, Records, Result, Update};
+use farline::{Error, Outcome, RecordId, Records, Result, Update};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,7 +19,7 @@ const WINDOW: usize = 1 << 14;
 const PARKED_MAX: usize = 1 << 19;
 /// No completion tells that updates have been parked, so a wait for room looks again after this time.
 const ROOM_INTERVAL: Duration = Duration::from_millis(20);
-/// To build a whole window of wide rows would take so long that the client would seem paused.
+/// The first of a window of wide rows are sent while the others are built.
 const WORDS_BETWEEN_POLLS: usize = 1 << 18;
 
 /// What became of an update. A code from 0 up is the condition that refused it.
@@ -37,10 +37,14 @@ pub fn code(outcome: Option<Outcome>) -> i32 {
 
 /// One read, of any number of records.
 #[pyclass(frozen, module = "farline._native")]
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Read(Arc<OnceLock<Result<Records>>>);
 
 impl Read {
+    pub fn end(&self, result: Result<Records>) {
+        self.0.get_or_init(|| result);
+    }
+
     fn records(&self) -> PyResult<&Records> {
         self.0.get().expect("it is waited for first").as_ref().map_err(exception_like)
     }
@@ -69,7 +73,6 @@ impl Read {
 }
 
 fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
-    let _work = farline::OwnWork::on(range.len());
     let record_bytes = range.clone().next().map_or(0, |first| records.bytes(first).len());
     let mut bytes = Vec::with_capacity(range.len() * record_bytes);
     range.for_each(|index| bytes.extend_from_slice(records.bytes(index)));
@@ -78,11 +81,27 @@ fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
 
 /// An array of updates, each atomic on its own.
 #[pyclass(frozen, module = "farline._native")]
+#[derive(Clone)]
 pub struct UpdateArray(Arc<Mutex<Outcomes>>);
+
+impl UpdateArray {
+    pub fn end_update(&self, tag: u64, result: Result<Outcome>) {
+        let mut outcomes = self.0.lock();
+        let row = (tag - outcomes.tags.start) as usize;
+        outcomes.in_flight -= 1;
+        outcomes.record(row, result);
+    }
+
+    /// Those of its rows.
+    pub fn tags(&self) -> Range<u64> {
+        self.0.lock().tags.clone()
+    }
+}
 
 #[derive(Default)]
 struct Outcomes {
     codes: Vec<i32>,
+    tags: Range<u64>,
     has_begun: bool,
     in_flight: usize,
     unknown: Vec<(usize, farline::UpdateId)>,
@@ -141,14 +160,12 @@ impl UpdateArray {
 pub struct Flights {
     pub client: farline::Client,
     next_tag: u64,
-    reads: BTreeMap<u64, Arc<OnceLock<Result<Records>>>>,
-    /// By the tag of the first row.
-    arrays: BTreeMap<u64, Arc<Mutex<Outcomes>>>,
+    board: Arc<Mutex<Board>>,
 }
 
 impl Flights {
-    pub fn new(client: farline::Client) -> Flights {
-        Flights { client, next_tag: 0, reads: BTreeMap::new(), arrays: BTreeMap::new() }
+    pub fn new(client: farline::Client, board: Arc<Mutex<Board>>) -> Flights {
+        Flights { client, next_tag: 0, board }
     }
 
     pub fn submit_read(
@@ -157,11 +174,12 @@ impl Flights {
         records: impl Iterator<Item = RecordId>,
     ) -> Result<Read> {
         let (tag, read) = (self.take_tags(1), Read::default());
+        let mut board = self.board.lock();
         match snapshot {
             Some(snapshot) => self.client.submit_read_at(tag, snapshot, records)?,
             None => self.client.submit_read(tag, records)?,
         }
-        self.reads.insert(tag, read.0.clone());
+        board.reads.insert(tag, read.clone());
         Ok(read)
     }
 
@@ -170,7 +188,9 @@ impl Flights {
     pub fn submit_array(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
         let count = array.0.lock().codes.len();
         let (first_tag, mut row) = (self.take_tags(count), 0);
-        let handover = self.client.hand_over();
+        array.0.lock().tags = first_tag..first_tag + count as u64;
+        let work = self.client.take_on();
+        let handover = work.handover();
         let for_first_window = self.client.for_first_parts(handover);
         let rows_at_once =
             WORDS_BETWEEN_POLLS.div_ceil(steps.iter().map(ArrayStep::words).sum::<usize>().max(1));
@@ -185,7 +205,8 @@ impl Flights {
                 break;
             }
             let (start, end) = (row, count.min(row + rows_at_once.min(self.room())));
-            // No lock is held here, since the client may take the GIL to look for signals.
+            let mut board = self.board.lock();
+            // The array is not locked here, since the client may take the GIL to look for signals.
             let submitted = (start..end).try_for_each(|_| {
                 let mut update = Update::new();
                 steps.iter().for_each(|step| step.add_row_to(&mut update, row));
@@ -195,7 +216,7 @@ impl Flights {
             if row == 0 {
                 return submitted;
             }
-            self.arrays.insert(first_tag, array.0.clone());
+            board.arrays.insert(first_tag, array.clone());
             let mut outcomes = array.0.lock();
             outcomes.codes[start..row].fill(UNKNOWN);
             outcomes.has_begun = true;
@@ -210,8 +231,8 @@ impl Flights {
     }
 
     /// Every operation has a deadline, and ends at once after Ctrl-C.
-    pub fn wait_until(&mut self, condition: impl Fn(&Flights) -> bool) {
-        while !condition(self) {
+    pub fn wait_until(&mut self, condition: impl Fn() -> bool) {
+        while !condition() {
             self.poll(Duration::MAX);
         }
     }
@@ -228,20 +249,7 @@ impl Flights {
     }
 
     fn take_completions(&mut self) {
-        while let Some(completion) = self.client.next_completion() {
-            match completion {
-                Completion::Read { tag, result } => {
-                    self.reads.remove(&tag).expect("the tag is a read's").get_or_init(|| result);
-                }
-                Completion::Update { tag, result } => {
-                    let (first_tag, array) = self.arrays.range(..=tag).next_back().expect("it has an array");
-                    let mut outcomes = array.lock();
-                    outcomes.in_flight -= 1;
-                    outcomes.record((tag - first_tag) as usize, result);
-                }
-            }
-        }
-        self.arrays.retain(|_, array| array.lock().in_flight > 0);
+        self.board.lock().deliver(std::iter::from_fn(|| self.client.next_completion()));
     }
 
     fn take_tags(&mut self, count: usize) -> u64 {

@@ -3,7 +3,7 @@
 use crate::callback::{attach, call_back};
 use crate::error::{ForkedError, InvalidError};
 use crate::signals;
-use farline::{Queueing, StopWatcher};
+use farline::{Handover, InHand};
 use parking_lot::{Mutex, ReentrantMutex};
 use pyo3::prelude::*;
 use std::cell::RefCell;
@@ -32,17 +32,20 @@ impl<T: Send> Guarded<T> {
         python: Python<'_>,
         work: impl FnOnce(&mut T) -> PyResult<R> + Send,
     ) -> PyResult<R> {
-        self.with_queueing(python, |value, _| work(value))
+        let done = self.with_unless(python, || false, |value, _| work(value))?;
+        Ok(done.expect("nothing made it needless"))
     }
 
-    /// The same, and `work` learns how the wait for its turn went.
-    pub fn with_queueing<R: Send>(
+    /// The same, and `work` learns when it began to wait for its turn, if it had to. It is left undone if it
+    /// `is_needless` at some time in that wait.
+    pub fn with_unless<R: Send>(
         &self,
         python: Python<'_>,
-        work: impl FnOnce(&mut T, Queueing) -> PyResult<R> + Send,
-    ) -> PyResult<R> {
+        is_needless: impl Fn() -> bool + Send,
+        work: impl FnOnce(&mut T, Option<Handover>) -> PyResult<R> + Send,
+    ) -> PyResult<Option<R>> {
         let closed = || InvalidError::new_err(format!("the {} is closed", self.noun));
-        self.take_turn(python, |value, queueing| work(value.as_mut().ok_or_else(closed)?, queueing))
+        self.take_turn(python, is_needless, |value, waited| work(value.as_mut().ok_or_else(closed)?, waited))
     }
 
     /// In a forked child this does nothing, so that leaving a `with` block there harms nobody.
@@ -50,19 +53,21 @@ impl<T: Send> Guarded<T> {
         if self.is_inherited() {
             return Ok(());
         }
-        self.take_turn(python, |value, _| {
+        let close = |value: &mut Option<T>, _| {
             if let Some(value) = value.take() {
                 wind_up(value);
             }
             Ok(())
-        })
+        };
+        self.take_turn(python, || false, close).map(drop)
     }
 
     fn take_turn<R: Send>(
         &self,
         python: Python<'_>,
-        work: impl FnOnce(&mut Option<T>, Queueing) -> PyResult<R> + Send,
-    ) -> PyResult<R> {
+        is_needless: impl Fn() -> bool + Send,
+        work: impl FnOnce(&mut Option<T>, Option<Handover>) -> PyResult<R> + Send,
+    ) -> PyResult<Option<R>> {
         let Guarded { noun, pid, value } = self;
         if self.is_inherited() {
             return Err(ForkedError::new_err(format!(
@@ -70,32 +75,30 @@ impl<T: Send> Guarded<T> {
             )));
         }
         let nested = |_| InvalidError::new_err(format!("the {noun} cannot be used inside its own call"));
-        python.detach(|| {
+        python.detach(move || {
             if let Some(turn) = value.try_lock() {
-                return work(&mut *turn.try_borrow_mut().map_err(nested)?, Queueing::begin());
+                return work(&mut *turn.try_borrow_mut().map_err(nested)?, None).map(Some);
             }
-            // This thread gives its core away as it waits, which can look like a stop. So its own notes
-            // serve only if no other can be started.
-            let (mut own_notes, watcher) = (Queueing::begin(), StopWatcher::begin());
-            let interval = if watcher.is_ok() { SIGNAL_INTERVAL } else { Queueing::LOOK_INTERVAL };
-            loop {
-                let turn = value.try_lock_for(interval);
-                own_notes.note();
+            let wait = InHand::begin();
+            while !is_needless() {
+                let turn = value.try_lock_for(SIGNAL_INTERVAL);
+                wait.note();
                 match turn {
                     Some(turn) => {
-                        let queueing = watcher.map_or(own_notes, StopWatcher::end);
-                        return work(&mut *turn.try_borrow_mut().map_err(nested)?, queueing);
+                        return work(&mut *turn.try_borrow_mut().map_err(nested)?, Some(wait.handover()))
+                            .map(Some);
                     }
                     None if signals::may_have_come() => call_back(|python| python.check_signals())?,
                     None => {}
                 }
             }
+            Ok(None)
         })
     }
 }
 
 impl<T> Guarded<T> {
-    fn is_inherited(&self) -> bool {
+    pub fn is_inherited(&self) -> bool {
         self.pid != std::process::id()
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The package in `python/farline` checks dtypes and lengths, and is all that users see.
 
+mod board;
 mod callback;
 mod client;
 mod error;
@@ -9,7 +10,6 @@ mod flights;
 mod guarded;
 mod local;
 mod lookups;
-mod own_work;
 mod preparation;
 mod receipt;
 mod signals;
@@ -28,7 +28,6 @@ mod _native {
         error::UpdateId,
         flights::{Read, UpdateArray},
         local::LocalCluster,
-        own_work::OwnWork,
         preparation::Preparation,
         receipt::Receipt,
         table::{Field, Table},

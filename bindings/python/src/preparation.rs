@@ -1,27 +1,24 @@
-//! Watches for stops while a call converts its arguments, which takes seconds for a large load.
-//!
-//! The calling thread cannot tell a stop from that work, or from a wait for the GIL. One that does nothing else can.
+//! Has a large load count as handed over while it still converts its arguments, which takes seconds.
 
-use farline::{Queueing, StopWatcher};
+use farline::{Handover, InHand};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-/// Lasts from when it is made until it is ended.
+/// Lasts from when it is made until it is closed.
 #[pyclass(module = "farline._native", frozen)]
-pub struct Preparation(Mutex<Option<StopWatcher>>);
+pub struct Preparation(Mutex<Option<InHand>>);
 
 impl Preparation {
-    /// How the call has fared since it began, its wait for the client included.
-    pub fn so_far(&self) -> Queueing {
-        self.0.lock().as_ref().map(StopWatcher::so_far).unwrap_or_default()
+    pub fn handover(&self) -> Option<Handover> {
+        self.0.lock().as_ref().map(InHand::handover)
     }
 }
 
 #[pymethods]
 impl Preparation {
     #[new]
-    fn new() -> PyResult<Preparation> {
-        Ok(Preparation(Mutex::new(Some(StopWatcher::begin()?))))
+    fn new() -> Preparation {
+        Preparation(Mutex::new(Some(InHand::begin())))
     }
 
     fn close(&self) {

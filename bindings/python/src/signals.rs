@@ -1,5 +1,5 @@
-//! Tells a waiting call that a signal has come, without the GIL. Another thread may hold that for seconds, and a
-//! client that stood still for so long would be taken for paused.
+//! Tells a waiting call that a signal has come, without the GIL. Another thread may hold that for seconds, and the
+//! call would stand still for so long.
 //!
 //! Python runs signal handlers only on the main thread. For the length of a call there, it is asked to write each
 //! signal's number to a socket of ours, as it does for an event loop.

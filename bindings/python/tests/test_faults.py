@@ -5,13 +5,14 @@ import os
 import pickle
 import signal
 import subprocess
+import sys
 import threading
 import time
 from contextlib import contextmanager
 
 import numpy as np
 import pytest
-from conftest import VERTICES, assert_totals_match_labels, moves, stopped, wait_until
+from conftest import VERTICES, assert_totals_match_labels, moves, stopped, thread_states, wait_until
 
 import farline
 from farline._command import PROGRAM
@@ -202,17 +203,31 @@ def test_a_checkpoint_is_restored(cluster, client, graph):
 
 
 @pytest.mark.parametrize("resends", [False, True])
-def test_updates_that_are_left_alone_for_too_long_happen_only_if_that_was_asked_for(cluster, graph, resends):
-    with farline.Client(cluster, resend_after_pause=resends) as sleeper:
-        pending = sleeper.submit_update_each(farline.Update().set([0], graph.field("label"), 7))
+def test_updates_that_meet_a_long_stop_happen_only_if_that_was_asked_for(cluster, graph, resends):
+    program = """
+import os, signal, sys, farline
+sleeper = farline.Client(sys.argv[1], resend_after_pause=sys.argv[3] == "True")
+label = sleeper.open_table(sys.argv[2]).field("label")
+print("connected", flush=True)
+sys.stdin.readline()
+pending = sleeper.submit_update_each(farline.Update().set([0], label, 7))
+os.kill(os.getpid(), signal.SIGSTOP)
+try:
+    print(pending.result()["committed"].all())
+except farline.IncompleteError as error:
+    print(type(error.__cause__).__name__)
+print(sleeper.read(label.table, 0)["label"])
+"""
+    command = [sys.executable, "-c", program, os.fspath(cluster), graph.name, str(resends)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as sleeper:
+        assert sleeper.stdout.readline() == "connected\n"
+        # So the update cannot happen before the stop, however late that comes.
+        with stopped(cluster):
+            print(file=sleeper.stdin, flush=True)
+            wait_until(lambda: thread_states(sleeper.pid) == {"T"})
         time.sleep(2)
-        if resends:
-            assert pending.result()["committed"].all()
-        else:
-            with pytest.raises(farline.IncompleteError) as raised:
-                pending.result()
-            assert isinstance(raised.value.__cause__, farline.PausedError)
-        assert sleeper.read(graph, 0)["label"] == (7 if resends else 0)
+        sleeper.send_signal(signal.SIGCONT)
+        assert sleeper.communicate()[0].split() == (["True", "7"] if resends else ["PausedError", "0"])
 
 
 @pytest.fixture

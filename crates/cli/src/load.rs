@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::{Error, Schema, StopWatcher};
+use farline::{Error, InHand, Schema};
 use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
@@ -37,8 +37,8 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     if by_id {
         return crate::load_by_id::run(source);
     }
-    // Connecting may take a whole failover. A stop in it is a pause of the load.
-    let watcher = StopWatcher::begin()?;
+    // Connecting may take a whole failover, and the check minutes. A stop in either is a pause of the load.
+    let work = InHand::begin();
     let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
     // Signals end the load with an error, and not the process, so that it can say how far it came.
     let interrupted = interruption::by_any_signal()?;
@@ -47,15 +47,11 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
     let bar = progress::records("checking", limit);
 
-    // So is one in the check, which can take minutes, so the client is seen to run meanwhile.
-    client.take_turn_after(watcher.end());
-    let handover = client.hand_over();
     let mut hashes = VecDeque::new();
     let mut check = || {
-        read_aside(format, &file, table.schema(), &interrupted, |piece| {
-            client.poll(Duration::ZERO);
-            hashes.extend(piece.map(blake3::hash));
-            bar.inc((piece.map_or(0, <[u8]>::len) / record_bytes) as u64);
+        read_aside(format, &file, table.schema(), &interrupted, |records| {
+            hashes.push_back(blake3::hash(records));
+            bar.inc((records.len() / record_bytes) as u64);
             Ok(())
         })?;
         let rows = bar.position();
@@ -80,17 +76,13 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    let loaded = read_aside(format, &file, table.schema(), &interrupted, |piece| {
-        let Some(records) = piece else {
-            client.poll(Duration::ZERO);
-            return Ok(());
-        };
+    let loaded = read_aside(format, &file, table.schema(), &interrupted, |records| {
         let count = (records.len() / record_bytes) as u64;
         ensure!(
             hashes.pop_front() == Some(blake3::hash(records)),
             "the file has changed since it was checked"
         );
-        client.load_part(handover, &table, first_id + bar.position(), records)?;
+        client.load_part(work.handover(), &table, first_id + bar.position(), records)?;
         bar.inc(count);
         Ok(())
     });
@@ -108,14 +100,13 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     Ok(())
 }
 
-/// Reads on another thread, so that a disk that does not answer neither hides a signal nor passes for a pause.
-/// While no records come, `sink` is called with none.
+/// Reads on another thread, so that a disk that does not answer hides no signal.
 fn read_aside(
     format: Format,
     file: &Path,
     schema: &Schema,
     interrupted: &AtomicBool,
-    mut sink: impl FnMut(Option<&[u8]>) -> Result<()>,
+    mut sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<()> {
     let (file, schema, (sender, pieces)) = (file.to_owned(), schema.clone(), mpsc::sync_channel(0));
     let read = move || format.read(&file, &schema, &mut |records| Ok(sender.send(records.to_vec())?));
@@ -126,6 +117,6 @@ fn read_aside(
             return reader.join().ok().context("it is damaged")?;
         }
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-        sink(piece.ok().as_deref())?;
+        piece.map_or(Ok(()), |records| sink(&records))?;
     }
 }

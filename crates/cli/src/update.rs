@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use farline::{Comparison, Field, Outcome, StopWatcher, Table, Untyped, Update};
+use farline::{Comparison, Field, InHand, Outcome, Table, Untyped, Update};
 use farline_workers::println;
 
 use crate::cluster::ClusterArguments;
@@ -45,7 +45,7 @@ pub struct Arguments {
 
 pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Result<ExitCode> {
     // Connecting may take a whole failover. A stop in it is a pause of the update.
-    let watcher = StopWatcher::begin()?;
+    let work = InHand::begin();
     let mut client = cluster.connect_for_change()?;
     let (table, mut update) = (client.open_table(&table)?, Update::new());
     for text in &conditions {
@@ -65,7 +65,7 @@ pub fn run(Arguments { cluster, table, changes, conditions }: Arguments) -> Resu
             }
         };
     }
-    client.take_turn_after(watcher.end());
+    client.count_calls_from(Some(work.handover()));
     match client.update(update)? {
         Outcome::Committed => println!("committed"),
         Outcome::Refused { condition } => {

@@ -2,7 +2,7 @@
 
 use crate::process::Process;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Handover, OwnWork, Result, Snapshot, Table, Update};
+use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
@@ -15,11 +15,6 @@ const EXPORTS_IN_FLIGHT: usize = 4;
 /// About how much an export hands to its sink at a time.
 const EXPORT_STEP_BYTES: usize = 1 << 20;
 
-/// Going through a load's records is no pause, also where their number is not known.
-fn work_on(records: &impl Iterator) -> Option<OwnWork> {
-    OwnWork::on(records.size_hint().1.unwrap_or(usize::MAX))
-}
-
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
@@ -27,8 +22,8 @@ impl Client {
     /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
     /// stops it, as it does one update: see [`Error::Paused`].
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
-        let handover = self.hand_over();
-        self.load_part(handover, table, first_id, bytes)
+        let work = self.take_on();
+        self.load_part(work.handover(), table, first_id, bytes)
     }
 
     /// As [`load`](Self::load), for a part of a longer load. A long pause at any time since `handover` stops it.
@@ -63,9 +58,8 @@ impl Client {
         table: &Table,
         records: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
     ) -> Result<()> {
-        let handover = self.hand_over();
+        let work = self.take_on();
         let (records, record_bytes) = (records.into_iter(), table.record_bytes());
-        let work = work_on(&records);
         for (id, record) in records.clone() {
             if id >= table.record_count() {
                 return Err(table.out_of_range(id));
@@ -77,8 +71,7 @@ impl Client {
                 )));
             }
         }
-        drop(work);
-        self.load_checked(handover, table, records)
+        self.load_checked(work.handover(), table, records)
     }
 
     fn load_checked<'a>(
@@ -87,11 +80,9 @@ impl Client {
         table: &Table,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
-        let work = work_on(&records);
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
-        drop(work);
         let mut is_in_doubt = false;
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);

@@ -66,20 +66,11 @@ impl Client {
         if !self.is_live(table) {
             self.tables()?;
         }
-        self.description().table(table).cloned().map(Table).ok_or_else(|| self.no_such_table(table))
-    }
-
-    pub(crate) fn no_such_table(&self, table: TableId) -> Error {
-        // The others may drop any table once they have fenced this client.
-        if self.guard.has_used(table) || self.guard.table().is_some_and(|guard| !self.is_live(guard)) {
-            return Error::GroupChanged { is_partial: false };
-        }
-        Error::NoSuchTable(self.name_of(table))
-    }
-
-    pub(crate) fn name_of(&self, table: TableId) -> String {
-        let entry = self.description().table(table).or(self.known_tables.get(&table).map(|known| &known.0));
-        entry.map_or_else(|| format!("#{table}"), |entry| entry.spec.name.clone())
+        self.description()
+            .table(table)
+            .cloned()
+            .map(Table)
+            .ok_or_else(|| self.connection.driver().no_such_table(table))
     }
 }
 

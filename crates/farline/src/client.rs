@@ -1,65 +1,40 @@
 //! Reads and updates, pipelined and blocking.
 
 use crate::connection::Connection;
+use crate::driver::Driver;
 use crate::guard::Guard;
-use crate::own_work::{LONG_WORK_RECORDS, OwnWork};
+use crate::results::{AWAITED, IN_FLIGHT_MAX, is_awaited};
 use crate::{
-    CLUSTER_VARIABLE, Error, Handover, Options, Outcome, RecordId, Records, Result, Snapshot, Table, Update,
-    UpdateId,
+    CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
+    Snapshot, Table, Update, UpdateId,
 };
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
-use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::STEPS_MAX;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// The most operations that may be submitted and not yet taken as completions.
-const IN_FLIGHT_MAX: usize = 1 << 20;
-/// Set in the serial of an operation that a blocking call waits for.
-const AWAITED: u64 = 1 << 63;
-
-/// A connection to a cluster, for one thread.
+/// A connection to a cluster, for one thread of one process.
 ///
-/// No thread of its own does its work: operations move only while one of its methods runs. A client that
-/// stays away for 800 ms with updates in flight is evicted, so that it holds nobody up. When it is next
-/// polled, it learns which of them happened. It sends the others again if it was away for at most 1.1 s in all,
-/// until 1.5 s after it was first away. Otherwise they end with [`Error::Paused`].
+/// Its calls do its work. If the program stays away with operations in flight, a thread of the library carries
+/// them on. Only a stop of the whole process is a pause, which may end an update with [`Error::Paused`].
 pub struct Client {
     pub(crate) connection: Connection,
-    /// Every table that this client has heard of, dropped ones too, so that errors can name them.
-    pub(crate) known_tables: BTreeMap<TableId, Table>,
     pub(crate) guard: Guard,
+    /// When the present call's work was handed over, if that was before the call reached this client.
+    pub(crate) call_began: Option<Time>,
+    /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
+    pub(crate) open_ended_work: Option<InHand>,
     last_serial: u64,
-    in_flight: usize,
-    /// Completions that came while a blocking call was waiting.
-    set_aside: VecDeque<Done>,
-    /// Results for blocking calls, which came while the caller was waiting for another.
-    awaited: BTreeMap<u64, Done>,
-    /// What became of the updates that ended as unknown, until the caller asks.
-    late: BTreeMap<UpdateId, Option<Outcome>>,
+    /// The operations submitted, less those that `next_completion` has returned.
+    untaken: usize,
+    /// Operations that are over. They are fetched together, so that taking one needs no lock.
+    over: VecDeque<Done>,
     places: Vec<Place>,
-}
-
-/// A submitted operation that is over.
-#[derive(Debug)]
-pub enum Completion {
-    /// See [`Client::submit_read`].
-    Read {
-        /// As submitted.
-        tag: u64,
-        /// The records.
-        result: Result<Records>,
-    },
-    /// See [`Client::submit_update`].
-    Update {
-        /// As submitted.
-        tag: u64,
-        /// Whether it was committed or refused.
-        result: Result<Outcome>,
-    },
 }
 
 /// What a client has seen so far.
@@ -97,15 +72,15 @@ impl Client {
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::new(cluster, options)?;
-        client.connection.is_connecting = true;
+        client.connection.driver().is_connecting = true;
         let timeout = client.connection.options.timeout;
         client.set_timeout(timeout.saturating_sub(client.connection.opening_took));
         let tables = client.tables();
         client.set_timeout(timeout);
-        client.connection.is_connecting = false;
+        client.connection.driver().is_connecting = false;
         match tables {
             Err(Error::TimedOut(mut reason)) => {
-                if let Some(failure) = client.connection.config_store_failure {
+                if let Some(failure) = &client.connection.driver().config_store_failure {
                     reason = format!("{failure}; and from the nodes that it last named: {reason}");
                 }
                 Err(Error::Connect { cluster: cluster.into(), reason })
@@ -117,14 +92,13 @@ impl Client {
     pub(crate) fn new(cluster: &str, options: Options) -> Result<Client> {
         Ok(Client {
             connection: Connection::open(cluster, options)?,
-            known_tables: BTreeMap::new(),
             guard: Guard::default(),
+            call_began: None,
+            open_ended_work: None,
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
-            in_flight: 0,
-            set_aside: VecDeque::new(),
-            awaited: BTreeMap::new(),
-            late: BTreeMap::new(),
+            untaken: 0,
+            over: VecDeque::new(),
             places: Vec::new(),
         })
     }
@@ -136,7 +110,8 @@ impl Client {
 
     /// What this client has seen so far.
     pub fn counters(&self) -> Counters {
-        let engine = self.connection.engine.counters();
+        let driver = self.connection.driver();
+        let engine = driver.engine.counters();
         Counters {
             torn_reads: engine.torn_reads,
             extra_trips: engine.extra_trips,
@@ -144,13 +119,13 @@ impl Client {
             lock_conflicts: engine.lock_conflicts,
             evictions: engine.evictions,
             late_writes_rejected: engine.late_writes_rejected,
-            wire_bytes: self.connection.endpoint.wire_bytes(),
+            wire_bytes: driver.endpoint.wire_bytes(),
         }
     }
 
     /// Where this client's reads and updates have spent their time so far.
     pub fn stage_times(&self) -> crate::StageTimes {
-        self.connection.engine.stage_times()
+        self.connection.driver().engine.stage_times()
     }
 
     /// Reads records of one table from one committed state.
@@ -177,7 +152,7 @@ impl Client {
     /// Operations that are in flight together may take effect in any order.
     pub fn submit_read(&mut self, tag: u64, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_read(token, None, records).map(|()| self.in_flight += 1)
+        self.start_read(token, None, records).map(|()| self.untaken += 1)
     }
 
     /// As [`submit_read`](Self::submit_read), from the state of `snapshot`.
@@ -188,14 +163,14 @@ impl Client {
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_read(token, Some(snapshot), records).map(|()| self.in_flight += 1)
+        self.start_read(token, Some(snapshot), records).map(|()| self.untaken += 1)
     }
 
     /// Queues an update. Unless this fails, one [`Completion`] with `tag` will follow.
     #[inline]
     pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_update(token, None, &update).map(|()| self.in_flight += 1)
+        self.start_update(token, None, &update).map(|()| self.untaken += 1)
     }
 
     /// As [`submit_update`](Self::submit_update). It ends with [`Error::Paused`], at once or in its completion,
@@ -203,40 +178,46 @@ impl Client {
     #[inline]
     pub fn submit_part(&mut self, handover: Handover, tag: u64, update: Update) -> Result<()> {
         let token = self.token(tag)?;
-        self.start_update(token, Some(handover), &update).map(|()| self.in_flight += 1)
+        self.start_update(token, Some(handover), &update).map(|()| self.untaken += 1)
     }
 
     /// Sends all that is queued, and receives. It returns once a completion is waiting, or after `wait`.
     pub fn poll(&mut self, wait: Duration) {
-        self.connection.poll(if self.set_aside.is_empty() { wait } else { Duration::ZERO });
+        let wait = if self.over.is_empty() { wait } else { Duration::ZERO };
+        self.connection.poll(wait, |driver| !driver.results.set_aside.is_empty());
     }
 
     /// Ends every submitted operation at once, as though its deadline had passed. Their completions are then waiting.
     pub fn interrupt(&mut self) {
-        self.connection.engine.interrupt();
+        self.connection.driver().engine.interrupt();
     }
 
     /// The next operation that is over, without waiting.
     #[inline]
     pub fn next_completion(&mut self) -> Option<Completion> {
         loop {
-            let completion =
-                match self.set_aside.pop_front().or_else(|| self.connection.engine.next_done())? {
-                    // Nobody submitted a blocking call's operation. It is here if the caller's code panicked in that call.
-                    Done::Read(token, _) | Done::Update(token, _) if token.serial & AWAITED != 0 => continue,
-                    Done::Read(token, result) => {
-                        Completion::Read { tag: token.tag, result: self.explain(result, None).map(Records) }
-                    }
-                    Done::Update(token, result) => {
-                        Completion::Update { tag: token.tag, result: self.explain(result, Some(token)) }
-                    }
-                    other => {
-                        self.file(other);
-                        continue;
-                    }
-                };
-            self.in_flight -= 1;
-            return Some(completion);
+            if self.over.is_empty() {
+                self.fetch_what_is_over();
+            }
+            let done = Done::take_next(&mut self.over)?;
+            match Completion::of(done, |failure, update| self.connection.driver().explain(failure, update)) {
+                Ok(completion) => {
+                    self.untaken -= 1;
+                    return Some(completion);
+                }
+                // Nobody submitted a blocking call's operation. It is here if the caller's code panicked in that call.
+                Err(Done::Read(..) | Done::Update(..)) => {}
+                Err(other) => self.connection.driver().results.file(other),
+            }
+        }
+    }
+
+    fn fetch_what_is_over(&mut self) {
+        let mut driver = self.connection.driver();
+        if driver.results.set_aside.is_empty() {
+            driver.engine.swap_done(&mut self.over);
+        } else {
+            std::mem::swap(&mut driver.results.set_aside, &mut self.over);
         }
     }
 
@@ -245,7 +226,7 @@ impl Client {
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
         let deadline = self.connection.deadline();
         loop {
-            if let Some(outcome) = self.late.remove(&update) {
+            if let Some(outcome) = self.filed().results.late.remove(&update) {
                 return Ok(outcome);
             }
             let left = deadline.checked_sub(self.connection.now());
@@ -255,19 +236,19 @@ impl Client {
                     update: Some(update),
                 });
             };
-            self.poll_and_file(wait);
+            self.connection.poll(wait, |_| false);
         }
     }
 
     /// How many submitted operations have not been taken as completions.
     pub fn in_flight(&self) -> usize {
-        self.in_flight
+        self.untaken - self.connection.shared.taken_aside.load(Relaxed)
     }
 
     #[inline]
     fn token(&mut self, tag: u64) -> Result<Token> {
         self.last_serial += 1;
-        if self.in_flight < IN_FLIGHT_MAX {
+        if self.in_flight() < IN_FLIGHT_MAX {
             Ok(Token { serial: self.last_serial, tag })
         } else {
             Err(Error::Busy)
@@ -288,21 +269,20 @@ impl Client {
     ) -> Result<()> {
         let mut places = std::mem::take(&mut self.places);
         places.clear();
-        let mut records = records.into_iter().map(|record| record.0);
-        places.extend(records.by_ref().take(LONG_WORK_RECORDS));
-        let is_long = places.len() == LONG_WORK_RECORDS;
-        let _work = is_long.then(OwnWork::begin);
-        if is_long {
-            places.extend(records);
-        }
+        places.extend(records.into_iter().map(|record| record.0));
         self.check_places(places.iter().copied())?;
         if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
             return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
         }
         let lifetime = self.lifetime(token);
-        self.connection.attend(lifetime.start);
-        self.connection.engine.read(token, lifetime.end, &places, at.map(|at| at.0));
-        self.connection.has_long_read |= is_long;
+        let mut driver = self.connection.driver_at(lifetime.start);
+        driver.engine.read(token, lifetime.end, &places, at.map(|at| at.0));
+        // A blocking call polls next, and wakes no other thread for a read.
+        if is_awaited(token) {
+            drop(driver)
+        } else {
+            self.connection.have_watched(driver)
+        }
         self.places = places;
         Ok(())
     }
@@ -316,9 +296,7 @@ impl Client {
         update: &Update,
     ) -> Result<()> {
         let lifetime = self.lifetime(token);
-        let now = self.connection.hand_over(lifetime.start);
-        let began = handover.map_or(self.connection.stop_in_queue(), |handover| handover.began);
-        let handover = handover.unwrap_or(now);
+        let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
         self.check_for_mistake(update)?;
         let steps_max = STEPS_MAX - self.guard.step_count();
         if update.steps.len() > steps_max {
@@ -327,17 +305,16 @@ impl Client {
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
+        let mut driver = self.connection.driver_at(lifetime.start);
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
-        if (self.connection.attendance.has_paused_since(handover) || self.connection.queueing.is_paused())
-            && !self.connection.options.resend_after_pause
+        if handover
+            .is_some_and(|handover| !self.connection.options.resend_after_pause && !driver.admit(handover))
         {
             return Err(Error::Paused);
         }
-        if let Some(began) = self.connection.attendance.paused_work(handover) {
-            self.connection.engine.count_as_paused(began);
-        }
-        let steps = self.guard.attach(&update.steps);
-        self.connection.engine.update(token, began.unwrap_or(lifetime.start)..lifetime.end, steps);
+        let began = handover.filter(|handover| handover.is_one_update).map_or(lifetime.start, |it| it.at);
+        driver.engine.update(token, began..lifetime.end, self.guard.attach(&update.steps));
+        self.connection.have_watched(driver);
         Ok(())
     }
 
@@ -351,8 +328,7 @@ impl Client {
     /// From now to the deadline. Submitted operations come by the million, and an exact clock would be a cost to each.
     #[inline]
     fn lifetime(&self, token: Token) -> Range<Time> {
-        let now =
-            if token.serial & AWAITED == 0 { self.connection.roughly_now() } else { self.connection.now() };
+        let now = if is_awaited(token) { self.connection.now() } else { self.connection.roughly_now() };
         now..now.saturating_add(self.connection.options.timeout)
     }
 
@@ -386,54 +362,24 @@ impl Client {
     /// Every operation has a deadline, so this ends.
     pub(crate) fn await_done(&mut self, token: Token) -> Done {
         loop {
-            if let Some(done) = self.awaited.remove(&token.serial) {
+            if let Some(done) = self.filed().results.awaited.remove(&token.serial) {
                 return done;
             }
-            self.poll_and_file(Duration::MAX);
+            self.connection.poll(Duration::MAX, |_| false);
         }
     }
 
-    fn poll_and_file(&mut self, wait: Duration) {
-        self.connection.poll(wait);
-        while let Some(done) = self.connection.engine.next_done() {
-            self.file(done);
-        }
-    }
-
-    /// Keeps a result for whoever will ask for it.
-    fn file(&mut self, done: Done) {
-        match done {
-            Done::Late(token, outcome) => {
-                self.late.insert(UpdateId(token.serial), outcome);
-                if self.late.len() > IN_FLIGHT_MAX {
-                    self.late.pop_first();
-                }
-            }
-            Done::Read(token, _) | Done::Update(token, _) if token.serial & AWAITED == 0 => {
-                self.set_aside.push_back(done)
-            }
-            Done::Read(token, _) | Done::Update(token, _) | Done::Asked(token, _) => {
-                drop(self.awaited.insert(token.serial, done))
-            }
-        }
+    /// The driver, with every result where a blocking call looks for it.
+    fn filed(&mut self) -> MutexGuard<'_, Driver> {
+        let mut driver = self.connection.driver();
+        self.over.drain(..).for_each(|done| driver.results.file(done));
+        driver.file_all();
+        driver
     }
 
     #[inline]
     pub(crate) fn explain<T>(&self, result: Result<T, Failure>, update: Option<Token>) -> Result<T> {
-        let or_silence = |trouble: String| if trouble.is_empty() { "no answer came".into() } else { trouble };
-        result.map_err(|failure| match failure {
-            Failure::TimedOut(trouble) => Error::TimedOut(or_silence(trouble)),
-            Failure::Unknown(trouble) => Error::Unknown {
-                reason: or_silence(trouble),
-                update: update.map(|token| UpdateId(token.serial)),
-            },
-            Failure::Paused => Error::Paused,
-            Failure::Stopping => Error::Stopping,
-            Failure::SnapshotTooOld => Error::SnapshotTooOld,
-            Failure::NoSuchTable(table) => self.no_such_table(table),
-            Failure::Lost(table, id) => Error::Lost { table: self.name_of(table), id },
-            Failure::Denied(reason) => Error::Connect { cluster: self.connection.name.to_string(), reason },
-        })
+        result.map_err(|failure| self.connection.driver().explain(failure, update))
     }
 }
 

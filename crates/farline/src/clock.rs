@@ -5,6 +5,7 @@
 use farline_protocol::Time;
 use rustix::time::{ClockId, Timespec, clock_getres, clock_gettime};
 use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 /// The kernel's clocks. A test has its own, since it cannot suspend the machine.
@@ -31,15 +32,15 @@ pub(crate) struct Clock<K = Linux> {
 }
 
 impl Clock {
-    pub fn start() -> Clock {
-        Clock::on(Linux, duration(clock_getres(ClockId::MonotonicCoarse)))
+    /// A clock that started when [`since_boot`] showed `origin`.
+    pub fn since(origin: Duration) -> Clock {
+        Clock::on(Linux, origin, duration(clock_getres(ClockId::MonotonicCoarse)))
     }
 }
 
 impl<K: Kernel> Clock<K> {
-    fn on(kernel: K, lag: Duration) -> Clock<K> {
-        let last_tick = Cell::new((kernel.read(ClockId::MonotonicCoarse), Time::ZERO));
-        Clock { origin: kernel.read(ClockId::Boottime), kernel, lag, last_tick }
+    fn on(kernel: K, origin: Duration, lag: Duration) -> Clock<K> {
+        Clock { origin, kernel, lag, last_tick: Cell::new((Duration::MAX, Time::ZERO)) }
     }
 
     pub fn now(&self) -> Time {
@@ -63,6 +64,32 @@ impl<K: Kernel> Clock<K> {
         }
         self.last_tick.get().1 + self.lag
     }
+}
+
+/// A moment that threads share. Any beyond five centuries is the same.
+#[derive(Debug, Default)]
+pub(crate) struct AtomicTime(AtomicU64);
+
+impl AtomicTime {
+    #[inline]
+    pub fn get(&self) -> Time {
+        Time::from_nanos(self.0.load(SeqCst))
+    }
+
+    #[inline]
+    pub fn set(&self, moment: Time) {
+        self.0.store(nanoseconds(moment), SeqCst);
+    }
+
+    /// Sets it, unless it is later already.
+    pub fn raise(&self, moment: Time) {
+        self.0.fetch_max(nanoseconds(moment), SeqCst);
+    }
+}
+
+#[inline]
+fn nanoseconds(moment: Time) -> u64 {
+    moment.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
 pub(crate) fn since_boot() -> Duration {
@@ -101,7 +128,7 @@ mod tests {
     #[test]
     fn both_readings_count_the_time_for_which_the_machine_was_suspended() {
         let machine = Machine::default();
-        let clock = Clock::on(&machine, TICK);
+        let clock = Clock::on(&machine, Duration::ZERO, TICK);
         for step in 1..100 {
             let suspends = step % 10 == 0;
             machine.awake.update(|awake| awake + if suspends { TICK } else { TICK / 3 });

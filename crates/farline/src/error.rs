@@ -60,12 +60,12 @@ pub enum Error {
         /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
-    /// This client was stopped, or not polled, while it had the update, which did not happen. The pauses came to over 1.1 s,
+    /// This process was stopped while it had the update, which did not happen. The pauses came to over 1.1 s,
     /// or the cluster could not take the update within 1.5 s of the first.
     /// To send it now would let it take effect long after the pause began, so that is left to the caller.
     /// See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
     #[error(
-        "the update did not happen, because this client was paused or not polled, and it could not appear within 2 s of that"
+        "the update did not happen, because this client was paused, and it could not appear within 2 s of that"
     )]
     Paused,
     /// A member of this client's group of workers was lost, or one has come or gone. The client's

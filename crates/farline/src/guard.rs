@@ -1,15 +1,11 @@
 //! The guard: a counter that every update of a client adds to, so that dropping its table fences the client (R14).
 
 use crate::{Client, Field, Update};
-use farline_protocol::model::ids::TableId;
 use farline_protocol::model::update::Step;
-use std::collections::BTreeSet;
 
 #[derive(Debug, Default)]
 pub(crate) struct Guard {
     step: Option<Step>,
-    /// Every table that has guarded this client. An update may end long after its guard was replaced.
-    tables: BTreeSet<TableId>,
     /// Kept from one update to the next, so that none allocates.
     guarded: Vec<Step>,
 }
@@ -29,14 +25,6 @@ impl Guard {
         self.guarded.push(step);
         &self.guarded
     }
-
-    pub fn table(&self) -> Option<TableId> {
-        self.step.map(|step| step.place.table())
-    }
-
-    pub fn has_used(&self, table: TableId) -> bool {
-        self.tables.contains(&table)
-    }
 }
 
 impl Client {
@@ -45,18 +33,20 @@ impl Client {
     /// Once anybody has dropped that table, none of them happens any more, however long it has been under way. They end with
     /// [`Error::GroupChanged`](crate::Error::GroupChanged). A group of workers (the crate `farline-group`) sets the guard by itself.
     pub fn set_guard(&mut self, counter: Field<u64>, id: u64) -> crate::Result<()> {
-        self.guard.tables.insert(counter.shape.table);
+        self.connection.driver().results.guard_tables.insert(counter.shape.table);
         let table = self.live_table(counter.shape.table)?;
         if id >= table.record_count() {
             return Err(table.out_of_range(id));
         }
         self.guard.step = Some(Update::new().add(id, counter, 1).steps[0]);
+        self.connection.driver().results.guard_table = Some(counter.shape.table);
         Ok(())
     }
 
     /// Leaves the updates that are handed over from now on unguarded.
     pub fn clear_guard(&mut self) {
         self.guard.step = None;
+        self.connection.driver().results.guard_table = None;
     }
 
     /// The cluster's name, with which another client can connect to it.

@@ -16,9 +16,13 @@ impl Interrupt {
         Interrupt { request, next_asking: Instant::now() }
     }
 
+    pub fn is_due(&self) -> bool {
+        Instant::now() >= self.next_asking
+    }
+
     /// After a yes it asks every time, so that the call's later steps end too, and the next call's do not.
     pub fn has_come(&mut self) -> bool {
-        if Instant::now() < self.next_asking {
+        if !self.is_due() {
             return false;
         }
         let has_come = (self.request)();

@@ -26,47 +26,54 @@
 //!
 //! Status, checkpoints and the rest of administration are in the crate `farline-admin`.
 
+mod attendance;
+mod attendant;
 mod bulk;
 mod catalog;
 mod client;
 mod clock;
 mod connection;
+mod driver;
 mod error;
 mod field;
 mod guard;
-mod handover;
+mod in_hand;
 mod interrupt;
 mod lookup;
 mod lost;
-mod own_work;
+mod opening;
+mod options;
 mod pieces;
 mod process;
 mod random;
 mod records;
+mod results;
 mod route;
 #[doc(hidden)]
 pub mod rpc;
+mod shared;
 mod snapshot;
-mod stop_watcher;
+mod stops;
+mod submitted;
 mod table;
 mod transaction;
 mod update;
 
-pub use client::{Client, Completion, Counters};
-pub use connection::{CLUSTER_VARIABLE, Options};
+pub use client::{Client, Counters};
 pub use error::{Error, Result, UpdateId};
 pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::model::stages::{Stage, StageMeans, StageTimes};
 pub use farline_protocol::model::update::{Comparison, Outcome};
 pub use field::{Bytes, Field, FieldType, Number, Untyped};
-pub use handover::{Handover, Queueing};
-pub use own_work::OwnWork;
+pub use in_hand::{Handover, InHand};
+pub use options::{CLUSTER_VARIABLE, Options};
 pub use pieces::Pieces;
 pub use records::Records;
+pub use results::Completion;
 pub use route::{ROUTE_VARIABLE, Route};
 pub use snapshot::Snapshot;
-pub use stop_watcher::StopWatcher;
+pub use submitted::Submitted;
 pub use table::{RecordId, Table};
 pub use transaction::Transaction;
 pub use update::Update;

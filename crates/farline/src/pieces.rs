@@ -1,6 +1,6 @@
 //! Joining updates, and cutting one that is too large into pieces that are the same whoever cuts it.
 
-use crate::{Client, Error, OwnWork, Result, Update};
+use crate::{Client, Error, Result, Update};
 use farline_protocol::model::update::{STEPS_MAX, Step};
 use std::collections::BTreeMap;
 use twox_hash::XxHash3_64;
@@ -44,7 +44,6 @@ impl Client {
     ///
     /// The order in which the update names its records makes no difference to the pieces. Nor does the cluster's size.
     pub fn split(&mut self, update: &Update) -> Result<Pieces> {
-        let _work = OwnWork::on(update.len());
         self.check_for_mistake(update)?;
         self.check_places(update.steps.iter().map(|step| step.place))?;
         let (mut changes, conditions): (Vec<Step>, Vec<Step>) =

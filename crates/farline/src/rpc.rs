@@ -65,9 +65,8 @@ pub trait Rpc {
 
 impl Rpc for Client {
     fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response> {
-        self.connection.attend(self.connection.now());
         let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        self.connection.engine.ask(token, deadline, node, request);
+        self.connection.driver_at(self.connection.now()).engine.ask(token, deadline, node, request);
         self.await_response(token)
     }
 
@@ -76,11 +75,15 @@ impl Rpc for Client {
         wait: Duration,
         requests: impl IntoIterator<Item = (SocketAddr, Request)>,
     ) -> Vec<Result<Response>> {
-        self.connection.attend(self.connection.now());
         let deadline = self.connection.deadline().min(self.connection.now() + wait);
         let ask = |(address, request)| {
             let token = self.awaited_token();
-            self.connection.engine.ask(token, deadline, Some(address), &request);
+            self.connection.driver_at(self.connection.now()).engine.ask(
+                token,
+                deadline,
+                Some(address),
+                &request,
+            );
             token
         };
         let tokens: Vec<_> = requests.into_iter().map(ask).collect();
@@ -91,7 +94,8 @@ impl Rpc for Client {
         match self.ask(None, &Request::Command(command))? {
             Response::Described(description) => {
                 let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
-                self.known_tables.extend(tables.iter().map(|table| (table.shape().table, table.clone())));
+                let known = tables.iter().map(|table| (table.shape().table, table.clone()));
+                self.connection.driver().results.known_tables.extend(known);
                 Ok(tables)
             }
             other => Err(Error::unexpected(other)),
@@ -109,11 +113,11 @@ impl Rpc for Client {
 
     #[inline]
     fn description(&self) -> &ClientMetadata {
-        self.connection.engine.description().expect("a client is described the cluster as it connects")
+        self.connection.description.as_ref().expect("a client is described the cluster as it connects")
     }
 
     fn description_or_addresses(&self) -> Result<&ClientMetadata, &[SocketAddr]> {
-        self.connection.engine.description().ok_or(&self.connection.first_addresses)
+        self.connection.description.as_ref().ok_or(&self.connection.first_addresses)
     }
 
     fn config_store(&self) -> ConfigStore {
@@ -121,7 +125,7 @@ impl Rpc for Client {
     }
 
     fn parked_updates(&self) -> usize {
-        self.connection.engine.parked_updates()
+        self.connection.driver().engine.parked_updates()
     }
 
     fn timeout(&self) -> Duration {

@@ -2,8 +2,8 @@
 
 use crate::process::Process;
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, OwnWork, RecordId, Records,
-    Result, Snapshot, Untyped, Update, random,
+    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, RecordId, Records, Result,
+    Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::HashMap;
@@ -12,8 +12,6 @@ use zerocopy::IntoBytes;
 
 /// The least time that a commit is given, unless the timeout is shorter. One that is cut off has an unknown outcome.
 const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
-/// Millions of lookups take seconds, which are the library's work and no pause. So it shows that it runs after so many.
-const LOOKUPS_PER_ATTENDANCE: u64 = 1024;
 
 /// What the closure of [`Client::transact`] works with.
 ///
@@ -29,8 +27,6 @@ pub struct Transaction<'a> {
     /// How many of the update's steps have been sorted into `changed`.
     sorted_steps: usize,
     changed: HashMap<RecordId, Changed>,
-    /// How often it has looked for a record in `fetched`.
-    lookups: u64,
     process: Process,
     started: Instant,
 }
@@ -49,12 +45,12 @@ impl Client {
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
     /// All its reads and tries share one timeout, though a commit that has begun is given up to a second more.
     ///
-    /// Once its pauses add up to over 1.1 s, or the first is 1.5 s ago, it commits nothing,
-    /// and ends with [`Error::Paused`]. Long work in
-    /// `body` counts, since it cannot be told from a pause. See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
+    /// `body` may take as long as that allows. But if the process is stopped at any time from this call on, the
+    /// transaction may commit nothing, and end with [`Error::Paused`].
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
-        let handover = self.hand_over_one();
+        let work = self.take_on();
+        let handover = Handover { is_one_update: true, ..work.handover() };
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot {
@@ -70,12 +66,11 @@ impl Client {
                 changes: false,
                 sorted_steps: 0,
                 changed: HashMap::new(),
-                lookups: 0,
                 process,
                 started,
             };
             let result = body(&mut transaction);
-            let (update, changes) = transaction.end();
+            let Transaction { update, changes, .. } = transaction;
             if let Err(forked) = process.refuse_child() {
                 return result.and(Err(forked));
             }
@@ -91,7 +86,6 @@ impl Client {
                 break;
             }
             std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
-            self.connection.attend(self.connection.now());
         }
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
     }
@@ -123,13 +117,6 @@ impl Client {
 }
 
 impl Transaction<'_> {
-    /// Lets go of what it has read, and returns its update, and whether that changes anything.
-    fn end(self) -> (Update, bool) {
-        let _work = OwnWork::on(self.fetched.len());
-        drop(self.fetched);
-        (self.update, self.changes)
-    }
-
     /// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
     ///
     /// No lock holds a counter still, so reading one here is an error. Use
@@ -173,16 +160,7 @@ impl Transaction<'_> {
 
     /// Fetches records in one round trip, so that reading their fields afterwards takes none.
     pub fn fetch(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
-        let mut ids = Vec::new();
-        for record in records {
-            self.lookups += 1;
-            if self.lookups.is_multiple_of(LOOKUPS_PER_ATTENDANCE) {
-                self.client.connection.attend(self.client.connection.now());
-            }
-            if !self.fetched.contains_key(&record) {
-                ids.push(record);
-            }
-        }
+        let ids = Vec::from_iter(records.into_iter().filter(|record| !self.fetched.contains_key(record)));
         if !ids.is_empty() {
             self.process.refuse_child()?;
             let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
@@ -191,9 +169,6 @@ impl Transaction<'_> {
                 client.await_read(token)
             })?;
             self.snapshot = Some(records.snapshot());
-            // Even one more record moves all the others, if the map has no room for it.
-            let has_room = self.fetched.len() + ids.len() <= self.fetched.capacity();
-            let _work = OwnWork::on(ids.len() + if has_room { 0 } else { self.fetched.len() });
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));
         }

@@ -3,33 +3,13 @@
 NumPy would round, wrap or cut a value to make it fit. Here that is an error.
 """
 
-from collections.abc import Iterator
-from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _native
 from ._given import Array, converted_items, flat
 from .errors import InvalidError
-
-
-@contextmanager
-def own_work(given: object) -> Iterator[None]:
-    """Keeps the converting of much data from counting as a pause. Other types run the caller's code."""
-    if isinstance(given, np.ndarray):
-        # A wide record is as much work as several.
-        count = max(given.size, given.nbytes // 128)
-    elif isinstance(given, range):
-        count = len(given[: 2**32])
-    else:
-        count = len(given) if isinstance(given, (list, tuple)) else 0
-    work = _native.OwnWork(count)
-    try:
-        yield
-    finally:
-        work.end()
 
 
 def check_integers(array: Array, low: int, high: int, what: str) -> None:
@@ -79,11 +59,6 @@ def floats(given: ArrayLike, array: Array, dtype: np.dtype[Any], what: str) -> A
 
 def values(given: ArrayLike, dtype: np.dtype[Any], what: str, amounts: bool) -> Array:
     """Values for a field. Amounts to add to an unsigned one may be negative."""
-    with own_work(given):
-        return _values(given, dtype, what, amounts)
-
-
-def _values(given: ArrayLike, dtype: np.dtype[Any], what: str, amounts: bool) -> Array:
     array = flat(given, what)
     kind = array.dtype.kind
     if dtype.kind in "iu":
@@ -113,5 +88,4 @@ def declarations(dtype: np.dtype[Any]) -> list[tuple[str, str]]:
 def raw(array: Array) -> NDArray[np.uint8]:
     if array.flags.c_contiguous:
         return array.reshape(-1).view(np.uint8)
-    with own_work(array):
-        return np.ascontiguousarray(array).view(np.uint8)
+    return np.ascontiguousarray(array).view(np.uint8)

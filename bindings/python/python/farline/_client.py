@@ -43,7 +43,7 @@ class Client(Reader):
     the KeyboardInterrupt's `__cause__` says whether a change may have happened: it is the call's own error,
     or FinishedError. With no cause, the signal came just before the call began or just after it ended.
 
-    An update that has not happened after a pause of over 1.1 s ends with PausedError. With
+    If the process is stopped, an update that cannot appear within 2 s ends with PausedError. With
     `resend_after_pause` it is sent again instead, however late, and still happens at most once.
     """
 
@@ -132,9 +132,7 @@ class Client(Reader):
     def submit_update_each(self, update: Update) -> PendingUpdates:
         """As `update_each`, but returns as soon as the last row is queued.
 
-        Rows move only while the client waits for something, or is polled. A client that stays away for
-        0.8 s with updates in flight is evicted, so that it holds nobody up. After over 1.1 s the rows
-        that have not happened never will, and the cause of the IncompleteError is a PausedError.
+        The rows go on while the program does other things, and fastest while it waits in a call or polls.
         """
         return PendingUpdates(self._client, update._rows())._submit(update._steps)
 

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, NoReturn
 import numpy as np
 
 from . import _native
-from ._arrays import own_work
 from ._changes import explain
 from ._given import Array
 from .errors import Error, IncompleteError
@@ -49,6 +48,7 @@ class PendingUpdates:
 
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
+        self._client.collect()
         return self._array.is_over()
 
     def result(self) -> Array:
@@ -65,7 +65,7 @@ class PendingUpdates:
     def _complete(self, steps: list[_Step] | None) -> Array:
         try:
             # An array that is over needs no client, which may be closed by now.
-            if steps is not None or not self.is_over():
+            if steps is not None or not self._array.is_over():
                 self._client.run_array(self._array, steps, True)
             failure = self._array.failure()
             if failure is None:
@@ -80,23 +80,21 @@ class PendingUpdates:
             raise raised
         # A signal that came as the compiled call returned has ended nothing, and rows in flight have no ids.
         # This fails only in a forked child or inside another call, where the rows are not this call's to end.
-        if not self.is_over():
-            self._client.abandon()
+        if not self._array.is_over():
+            self._client.abandon(self._array)
         explain(raised, self._incomplete("interrupted"))
 
     def _outcomes(self) -> Array:
-        with own_work(self._rows):
-            codes = self._array.codes()
-            outcomes = np.zeros(len(codes), OUTCOME)
-            outcomes["committed"] = codes == COMMITTED
-            outcomes["refused"] = codes >= 0
-            outcomes["unknown"] = codes == UNKNOWN
-            outcomes["condition"] = np.maximum(codes, -1)
+        codes = self._array.codes()
+        outcomes = np.zeros(len(codes), OUTCOME)
+        outcomes["committed"] = codes == COMMITTED
+        outcomes["refused"] = codes >= 0
+        outcomes["unknown"] = codes == UNKNOWN
+        outcomes["condition"] = np.maximum(codes, -1)
         return outcomes
 
     def _incomplete(self, reason: str) -> IncompleteError:
         outcomes = self._outcomes()
-        with own_work(self._rows):
-            counts = ", ".join(f"{outcomes[it].sum()} {it}" for it in ("committed", "refused", "unknown"))
-            message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
-            return IncompleteError(message, outcomes, dict(self._array.unknown()))
+        counts = ", ".join(f"{outcomes[it].sum()} {it}" for it in ("committed", "refused", "unknown"))
+        message = f"{len(outcomes)} updates: {counts}, and the rest did not happen; {reason}"
+        return IncompleteError(message, outcomes, dict(self._array.unknown()))

@@ -23,6 +23,7 @@ class PendingRead:
 
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
+        self._client.collect()
         return self._read.is_over()
 
     def result(self) -> Array:
@@ -39,7 +40,7 @@ class PendingRead:
 
     def _wait(self) -> None:
         # A read that is over needs no client, which may be closed by now.
-        if not self.is_over():
+        if not self._read.is_over():
             self._client.await_read(self._read)
 
     def _results(self) -> list[Array]:
@@ -69,7 +70,7 @@ class Reader:
         return PendingRead(self._client, self._state(), *parts)._results()
 
     def submit_read(self, table: Table, ids: ArrayLike) -> PendingRead:
-        """Queues a read. It moves whenever the client waits for anything, or is polled."""
+        """Queues a read, which goes on while the program does other things."""
         return PendingRead(self._client, self._state(), (table, ids))
 
 

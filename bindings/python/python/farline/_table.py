@@ -42,25 +42,21 @@ class Table:
     def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
         """A copy, so that the ids that were checked are the ids that are used."""
         what = f"ids of table {self.name!r}"
-        with _arrays.own_work(given):
-            ids = flat(given, what)
-        with _arrays.own_work(ids):
-            _arrays.check_integers(ids, 0, self.record_count - 1, what)
-            return ids.astype(np.uint64, order="C")
+        ids = flat(given, what)
+        _arrays.check_integers(ids, 0, self.record_count - 1, what)
+        return ids.astype(np.uint64, order="C")
 
     def _records(self, given: ArrayLike) -> Array:
         """Whole records in the table's layout. Only their padding may differ from it."""
-        with _arrays.own_work(given):
-            records = flat(given, "records")
+        records = flat(given, "records")
         found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(self.dtype)
         if found != wanted:
             raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")
         if records.dtype == self.dtype:
             return records
-        with _arrays.own_work(records):
-            padded = np.zeros(records.shape, self.dtype)
-            for name, kind in wanted:
-                padded[name] = records[name].view(kind)
+        padded = np.zeros(records.shape, self.dtype)
+        for name, kind in wanted:
+            padded[name] = records[name].view(kind)
         return padded
 
 

@@ -46,7 +46,7 @@ class StoppingError(Error):
 
 
 class PausedError(Error):
-    """The client was stopped, or not polled, while it had the update, which did not happen in time.
+    """The process was stopped while it had the update, which did not happen in time.
 
     Whether to send it again is the caller's choice. See `resend_after_pause` of `Client`.
     """

@@ -10,6 +10,7 @@ use farline::{Client, Completion, Options, Outcome, Schema, Type, Update};
 use farline_transport::Disorder;
 
 use crate::common::{PATIENCE, cluster, complete, connect, pausing_with_locks};
+use crate::own_process::{has_run_alone, stop_for};
 
 #[test]
 fn the_last_of_a_repeated_id_wins_though_an_earlier_one_waits_for_a_lock() {
@@ -108,6 +109,9 @@ fn update_after_a_load_has_given_up(is_interrupted: bool) {
 
 #[test]
 fn a_stop_while_a_load_checks_its_records_ends_it() {
+    if has_run_alone() {
+        return;
+    }
     let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let table = client.create_table("t", &Schema::new().plain("x", Type::U64), 10).unwrap();
@@ -117,7 +121,7 @@ fn a_stop_while_a_load_checks_its_records_ends_it() {
         let stop = |&id: &u64| {
             passes.update(|passes| passes + u32::from(id == 0));
             if id == 0 && passes.get() == stopping_pass {
-                thread::sleep(Duration::from_millis(2500));
+                stop_for(Duration::from_millis(2500));
             }
         };
         let loaded = client.load_scattered(&table, (0..10).inspect(stop).map(|id| (id, &[1; 8][..])));

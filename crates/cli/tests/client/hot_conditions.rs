@@ -68,9 +68,9 @@ impl Scene {
     /// Submits updates that need the held lock and [`SHARED`], and returns those that end before
     /// `forwarded` of them are with the combiner.
     fn queue_up(&self, client: &mut Client, count: usize, forwarded: usize) -> Vec<Completion> {
+        let (goal, mut early) = (client.counters().forwarded + forwarded as u64, Vec::new());
         (0..count as u64)
             .for_each(|tag| client.submit_update(tag, raise(self.plain, &[HELD, SHARED])).unwrap());
-        let (goal, mut early) = (client.counters().forwarded + forwarded as u64, Vec::new());
         while client.counters().forwarded < goal && early.is_empty() {
             client.poll(Duration::from_millis(1));
             early.extend(client.next_completion());

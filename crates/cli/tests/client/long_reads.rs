@@ -1,12 +1,12 @@
 //! The library's own work on millions of records is no pause, and a stop in the middle of that work still is.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Completion, Error, Outcome, Result, Schema, Table, Type, Update};
+use farline::{Client, Completion, Error, Options, Outcome, Result, Schema, Table, Type, Update};
 use farline_transport::Disorder;
 
 use crate::common::{cluster, complete, connect};
+use crate::own_process::{has_run_alone, stop_for};
 
 /// More than the pauses of an update may add up to.
 const TOO_LONG: Duration = Duration::from_millis(1600);
@@ -39,7 +39,9 @@ fn a_transaction_that_reads_millions_of_records_commits() {
 /// for tens of millions more.
 fn ending_beside_a_long_read(delay: fn()) -> Result<Outcome> {
     let cluster = cluster(Disorder::Mild);
-    let mut client = connect(&cluster);
+    // The hook keeps the update in hand, since it then moves only in calls.
+    let options = Options { on_commit_step: Some(Box::new(drop)), ..Options::default() };
+    let mut client = Client::connect_with(cluster.name(), options).unwrap();
     let (table, mut update) = (create(&mut client, 100_000), Update::new());
     update.set(0, table.field::<u64>("value").unwrap(), 1);
     client.submit_update(0, update).unwrap();
@@ -54,10 +56,13 @@ fn ending_beside_a_long_read(delay: fn()) -> Result<Outcome> {
 
 #[test]
 fn an_update_outlasts_the_work_on_a_long_read_but_not_a_stop_in_that_work() {
+    if has_run_alone() {
+        return;
+    }
     let work = || {
         let began = Instant::now();
         while began.elapsed() < TOO_LONG {}
     };
     assert_eq!(ending_beside_a_long_read(work).unwrap(), Outcome::Committed);
-    assert!(matches!(ending_beside_a_long_read(|| thread::sleep(TOO_LONG)), Err(Error::Paused)));
+    assert!(matches!(ending_beside_a_long_read(|| stop_for(TOO_LONG)), Err(Error::Paused)));
 }

@@ -1,5 +1,6 @@
 //! The client library against real clusters.
 
+mod away;
 mod bad_input;
 mod callbacks;
 #[path = "../common/mod.rs"]
@@ -9,6 +10,7 @@ mod connecting;
 mod fields;
 mod hot_conditions;
 mod long_reads;
+mod own_process;
 mod pipelining;
 mod snapshots;
 mod tables;

@@ -5,6 +5,7 @@ use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
+use crate::own_process::{has_run_alone, stop_for};
 
 fn open(cluster: &LocalCluster) -> (Table, [Field<i64>; 2]) {
     let schema = Schema::new().plain("limit", Type::I64).counter("total", Type::I64);
@@ -70,6 +71,9 @@ fn a_transaction_sees_its_own_changes_and_nobody_else_does_before_it_commits() {
 
 #[test]
 fn a_pause_in_a_transactions_closure_counts() {
+    if has_run_alone() {
+        return;
+    }
     let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();
@@ -80,7 +84,7 @@ fn a_pause_in_a_transactions_closure_counts() {
             for id in 0..pauses {
                 transaction.get(id, value)?;
                 transaction.set(0, value, 1);
-                std::thread::sleep(std::time::Duration::from_millis(milliseconds));
+                stop_for(std::time::Duration::from_millis(milliseconds));
             }
             Ok(())
         });
@@ -92,8 +96,11 @@ fn a_pause_in_a_transactions_closure_counts() {
 /// None of the stops is a pause by itself, and those in its reads stay below 1.1 s.
 #[test]
 fn short_stops_in_a_transactions_reads_and_in_its_commit_add_up() {
+    if has_run_alone() {
+        return;
+    }
     let cluster = cluster(Disorder::Mild);
-    let stop = || std::thread::sleep(std::time::Duration::from_millis(200));
+    let stop = || stop_for(std::time::Duration::from_millis(200));
     let options = farline::Options { on_commit_step: Some(Box::new(move |_| stop())), ..Default::default() };
     let mut client = farline::Client::connect_with(cluster.name(), options).unwrap();
     let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();

@@ -5,18 +5,22 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::Duration;
 
-use farline::{Client, Comparison, Completion, Error, Outcome, Schema, Type, Update};
+use farline::{Client, Comparison, Completion, Error, Options, Outcome, Schema, Type, Update};
 use farline_protocol::model::limits::FORWARDED_MAX;
 use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
+use crate::own_process::{has_run_alone, stop_for};
 use crate::take_turn;
 
 const WRITERS: usize = 128;
 const MOST: u64 = 120;
 
 #[test]
-fn every_one_of_128_writers_that_stop_polling_learns_its_outcomes() {
+fn every_one_of_128_writers_that_are_stopped_learns_its_outcomes() {
+    if has_run_alone() {
+        return;
+    }
     let (_turn, cluster) = (take_turn(), cluster(Disorder::Mild));
     let mut client = connect(&cluster);
     let table = client.create_table("hot", &Schema::new().plain("value", Type::U64), 1000).unwrap();
@@ -31,7 +35,9 @@ fn every_one_of_128_writers_that_stop_polling_learns_its_outcomes() {
     };
     let all_have_stopped = Barrier::new(WRITERS);
     let write = || {
-        let mut writer = connect(&cluster);
+        // With a hook its updates move only in calls, so they are still under way when the last writer is ready.
+        let options = Options { on_commit_step: Some(Box::new(drop)), ..Options::default() };
+        let mut writer = Client::connect_with(cluster.name(), options).unwrap();
         // So that no outcome is unknown merely because this machine is slow.
         writer.set_timeout(Duration::from_secs(300));
         // The last writer may find the record no longer hot, and forward nothing.
@@ -44,8 +50,10 @@ fn every_one_of_128_writers_that_stop_polling_learns_its_outcomes() {
             take_completions(&mut writer);
         }
         stopped.fetch_add(1, SeqCst);
+        if all_have_stopped.wait().is_leader() {
+            stop_for(Duration::from_secs(2));
+        }
         all_have_stopped.wait();
-        thread::sleep(Duration::from_secs(2));
         while writer.in_flight() > 0 {
             take_completions(&mut writer);
         }

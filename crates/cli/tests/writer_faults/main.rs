@@ -8,6 +8,8 @@ mod common;
 mod crowd;
 mod forwarding;
 mod locking;
+#[path = "../client/own_process.rs"]
+mod own_process;
 mod waking;
 mod writer;
 

@@ -16,11 +16,11 @@ mod pauses;
 mod read;
 mod rpcs;
 mod silences;
+mod standing_in;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
 pub use operation::{Counters, Done, Failure, Token};
-pub use pauses::Pauses;
 
 use crate::Time;
 use crate::model::stages::{Census, StageTimes};
@@ -30,8 +30,9 @@ use crate::timing::EXPIRY_INTERVAL;
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
-use context::{PREFETCH_AHEAD, Shared, View, purpose};
+use context::{Shared, View, purpose};
 use farline_verbs::{BackOff, Fault, Outbox, Tag};
+use pauses::Pauses;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -215,10 +216,7 @@ impl ClientEngine {
     /// The next operation that is over.
     #[inline]
     pub fn next_done(&mut self) -> Option<Done> {
-        if let Some(Done::Read(_, Ok(later))) = self.shared.done.get(PREFETCH_AHEAD) {
-            later.prefetch();
-        }
-        self.shared.done.pop_front()
+        Done::take_next(&mut self.shared.done)
     }
 
     /// Whether [`next_done`](Self::next_done) has something.
@@ -361,11 +359,6 @@ impl ClientEngine {
     /// waits in the combiner may be overtaken.
     pub fn settle_unknown_updates(&mut self) {
         self.writer.end_session();
-    }
-
-    /// Whether it has reads that are not over.
-    pub fn is_reading(&self) -> bool {
-        !self.reader.is_idle()
     }
 
     /// How many updates wait for a closed shard.

@@ -1,9 +1,11 @@
 //! What a caller sees of its operations: their names, their results, and why they fail.
 
+use super::context::PREFETCH_AHEAD;
 use super::fetched::Fetched;
 use crate::model::ids::TableId;
 use crate::model::update::Outcome;
 use crate::wire::message::Response;
+use std::collections::VecDeque;
 
 /// The caller's name for an operation, which comes back when it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +23,7 @@ pub enum Failure {
     TimedOut(String),
     /// The deadline passed in the middle of a commit. It holds the last trouble seen.
     Unknown(String),
-    /// The engine was not driven for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which
+    /// The client did not run for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which
     /// has not happened and never will.
     Paused,
     /// The cluster is being stopped, so this update has not happened and never will.
@@ -47,6 +49,17 @@ pub enum Done {
     Late(Token, Option<Outcome>),
     /// See [`ask`](super::ClientEngine::ask).
     Asked(Token, Result<Box<Response>, Failure>),
+}
+
+impl Done {
+    /// Takes the first of `queue`, and asks for the memory of one that will follow.
+    #[inline]
+    pub fn take_next(queue: &mut VecDeque<Done>) -> Option<Done> {
+        if let Some(Done::Read(_, Ok(later))) = queue.get(PREFETCH_AHEAD) {
+            later.prefetch();
+        }
+        queue.pop_front()
+    }
 }
 
 /// What an engine has seen so far.

@@ -17,7 +17,7 @@ struct Gap {
     is_stop: bool,
 }
 
-/// The gaps between the turns of one thread.
+/// The gaps between the moments at which a client is known to have run.
 #[derive(Clone, Debug, Default)]
 pub struct Pauses {
     last_seen: Time,
@@ -30,9 +30,10 @@ pub struct Pauses {
 }
 
 impl Pauses {
-    /// For a thread that is watched from `now` on.
-    pub fn starting_at(now: Time) -> Pauses {
-        Pauses { last_seen: now, ..Pauses::default() }
+    /// Notes that the client has run all the time since it was last seen.
+    #[inline]
+    pub fn attend_throughout(&mut self, now: Time) {
+        self.last_seen = self.last_seen.max(now);
     }
 
     /// Notes that the client runs.
@@ -69,11 +70,6 @@ impl Pauses {
     fn note_pause(&mut self, start: Time, met_before: Time) {
         self.paused_before = self.paused_before.max(met_before);
         self.latest.iter_mut().for_each(|gap| gap.is_stop |= gap.end + PAUSE_MAX >= start);
-    }
-
-    /// The start of the first gap that has ended after `moment`.
-    pub fn first_gap_after(&self, moment: Time) -> Option<Time> {
-        self.latest.iter().find(|gap| gap.end > moment).map(|gap| gap.start)
     }
 
     /// What was handed over before this moment must not be sent any more. It never goes back.

@@ -3,6 +3,7 @@
 //! A node's clock does show them: it gets further ahead of the writer's than drift explains. That does not say when
 //! the pause was, so it ends all the updates in hand. It takes an earlier reading of the same node's clock, so a
 //! client reads those of all the witnesses as soon as it knows them. One of those outlives any two crashes.
+//! Drift wears a reading out, so even an idle client takes new ones, every minute or two.
 
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
@@ -15,6 +16,9 @@ use std::time::Duration;
 
 /// Drift could hide 10 ms in this time.
 const COMPARISON_LIFETIME: Duration = Duration::from_secs(10);
+/// And up to twice this in an idle client, where it could hide 120 ms. Each witness of 8,192 idle clients is then asked
+/// 90 times a second.
+const IDLE_COMPARISON_LIFETIME: Duration = Duration::from_secs(60);
 const QUESTION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
@@ -30,6 +34,7 @@ impl HiddenPauses {
         self.sequencer = Some(sequencer);
         let clock = self.clock_of(sequencer);
         (clock.fresh, clock.question) = (Some((asked, shown)), None);
+        clock.rest(asked);
     }
 
     /// A clock that is new cannot show a pause that is over, so the others are then read again.
@@ -84,7 +89,19 @@ impl HiddenPauses {
         questions.any(|(_, asked)| now < asked + QUESTION_INTERVAL)
     }
 
-    /// Reads each witness's clock once, and again now and then while the writer `is_busy`.
+    /// When a client with nothing else to do should next be driven, or `None` while it expects a reading.
+    pub fn idle_until(&self, now: Time) -> Option<Time> {
+        self.clocks.iter().try_fold(Time::MAX, |earliest, clock| {
+            let next = match clock.question {
+                Some((_, asked)) if now < asked + QUESTION_INTERVAL => return None,
+                Some(_) => now + IDLE_COMPARISON_LIFETIME,
+                None => clock.next_idle_question,
+            };
+            Some(earliest.min(next))
+        })
+    }
+
+    /// Reads each witness's clock once, and again now and then, more often while the writer `is_busy`.
     pub fn compare_clocks(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, is_busy: bool) {
         let witnesses =
             view.map().witnesses().iter().map(|&it| (view.map().members[it.index()].id, view.peer(it)));
@@ -92,7 +109,8 @@ impl HiddenPauses {
         witnesses.clone().for_each(|(node, _)| _ = self.clock_of(node));
         for (node, peer) in witnesses {
             let clock = self.clock_of(node);
-            let is_due = clock.next_question == Time::ZERO || (is_busy && shared.now >= clock.next_question);
+            let is_due = clock.next_question == Time::ZERO
+                || shared.now >= if is_busy { clock.next_question } else { clock.next_idle_question };
             if is_due && clock.question.is_none() {
                 clock.ask(shared, peer, outbox);
             }
@@ -114,6 +132,7 @@ struct NodeClock {
     question: Option<(u32, Time)>,
     /// Zero if even an idle client should ask.
     next_question: Time,
+    next_idle_question: Time,
     /// Whether the witnesses have changed, and no clock from before has been read since.
     is_awaited: bool,
 }
@@ -128,6 +147,7 @@ impl NodeClock {
             reached,
             question: None,
             next_question,
+            next_idle_question: next_question,
             is_awaited: false,
         }
     }
@@ -138,6 +158,13 @@ impl NodeClock {
         outbox.rpc(peer, tags::tag(purpose::HIDDEN_PAUSE, serial, 0), &request);
         self.question = Some((serial, shared.now));
         self.next_question = shared.now + QUESTION_INTERVAL;
+        self.rest(shared.now);
+    }
+
+    /// The clock's last digits keep clients that began together from asking together.
+    fn rest(&mut self, now: Time) {
+        let spread = IDLE_COMPARISON_LIFETIME / 1000 * (now.subsec_micros() % 1000);
+        self.next_idle_question = now + IDLE_COMPARISON_LIFETIME + spread;
     }
 
     fn has_outrun(&self, now: Time) -> bool {

@@ -154,6 +154,17 @@ impl Writer {
             .for_each(|pending| pending.give_up(shared));
     }
 
+    /// Ends the `chosen` updates as though their deadlines had passed.
+    pub fn interrupt(&mut self, shared: &mut Shared, chosen: impl Fn(Token) -> bool) {
+        let Queues { waiting, overflow, parked, forwarded, .. } = &mut self.queues;
+        let unsent = waiting.iter_mut().chain(overflow).chain(parked);
+        let all =
+            unsent.chain(forwarded.values_mut()).chain(self.batches.iter_mut().flat_map(Batch::pending));
+        all.filter(|pending| chosen(pending.token)).for_each(|pending| pending.deadline = Time::ZERO);
+        shared.passed = Time::ZERO;
+        self.expire(shared);
+    }
+
     /// After a long pause, sends nothing more for the updates that were handed over before `moment`.
     pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
         self.queues.retain_unsent(|pending| {

@@ -182,12 +182,22 @@ fn a_reader_compares_the_clocks_again_after_a_hidden_pause() {
 
 /// By then the clocks might have drifted apart by more than this pause lasts.
 #[test]
-#[ignore = "bug 93 is open, so checks/known runs this and expects it to fail"]
 fn a_hidden_pause_is_found_after_a_long_idle_time() {
     let mut rig = Rig::new(3);
     let table = rig.create(4);
     rig.add(table);
-    rig.run(2_000_000);
+    rig.run(100);
+    // It is driven only when it asks to be, which is every minute or two.
+    let mut wakings = 0;
+    while rig.now_ms < 2_000_000 {
+        let asked = rig.client.idle_until().expect("an idle client has nothing under way");
+        rig.client_turn_ms = u64::MAX;
+        rig.run((asked.as_millis() as u64).min(2_000_000).saturating_sub(rig.now_ms));
+        rig.client_turn_ms = 1;
+        rig.run(20);
+        wakings += 1;
+    }
+    assert!((16..=70).contains(&wakings), "{wakings}");
     rig.begin_adding(table, 0..4);
     hide_a_pause(&mut rig, 2100);
     assert_eq!(await_failure(&mut rig), Some(Failure::Paused));

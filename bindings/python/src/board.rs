@@ -1,0 +1,53 @@
+//! Who waits for each tag of a client. A thread can get its results here while another has the client.
+
+use crate::flights::{Read, UpdateArray};
+use farline::{Completion, Submitted};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// It is locked from before an operation is submitted until that is entered, and while completions are taken.
+#[derive(Default)]
+pub struct Board {
+    pub reads: BTreeMap<u64, Read>,
+    /// By the tag of the first row.
+    pub arrays: BTreeMap<u64, UpdateArray>,
+}
+
+impl Board {
+    pub fn deliver(&mut self, completions: impl IntoIterator<Item = Completion>) {
+        for completion in completions {
+            match completion {
+                Completion::Read { tag, result } => {
+                    self.reads.remove(&tag).expect("the tag is a read's").end(result)
+                }
+                Completion::Update { tag, result } => {
+                    self.arrays.range(..=tag).next_back().expect("it has an array").1.end_update(tag, result);
+                }
+            }
+        }
+        self.arrays.retain(|_, array| !array.is_over());
+    }
+}
+
+/// The way to the board for a thread that does not have the client. It does nothing while the board is locked, since
+/// whoever holds that may be running a signal's handler.
+pub struct SideDoor {
+    pub board: Arc<Mutex<Board>>,
+    pub submitted: Submitted,
+}
+
+impl SideDoor {
+    /// Delivers what is over.
+    pub fn collect(&self) {
+        if let Some(mut board) = self.board.try_lock() {
+            board.deliver(self.submitted.take_completions());
+        }
+    }
+
+    /// Ends the array's updates as their deadline would, and no others.
+    pub fn abandon(&self, array: &UpdateArray) {
+        self.submitted.interrupt_updates(array.tags());
+        self.collect();
+    }
+}

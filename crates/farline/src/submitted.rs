@@ -1,0 +1,45 @@
+//! Lets a thread reach the operations that it has submitted, while another thread has the client for a long call.
+
+use crate::results::is_awaited;
+use crate::shared::Shared;
+use crate::{Client, Completion};
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+/// For the bindings. It does nothing once the client is gone.
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct Submitted(Weak<Shared>);
+
+impl Client {
+    /// For the bindings, which must leave no completion of [`next_completion`](Self::next_completion)'s untaken.
+    #[doc(hidden)]
+    pub fn submitted(&self) -> Submitted {
+        Submitted(Arc::downgrade(&self.connection.shared))
+    }
+}
+
+impl Submitted {
+    /// Takes the completions that are waiting.
+    pub fn take_completions(&self) -> Vec<Completion> {
+        let Some(shared) = self.0.upgrade() else { return Vec::new() };
+        let mut driver = shared.lock_in_line();
+        driver.results.has_news |= driver.engine.has_done() || !driver.results.set_aside.is_empty();
+        driver.file_all();
+        let over = std::mem::take(&mut driver.results.set_aside);
+        shared.taken_aside.fetch_add(over.len(), Relaxed);
+        let explain = |failure, update| driver.explain(failure, update);
+        over.into_iter().filter_map(|done| Completion::of(done, explain).ok()).collect()
+    }
+
+    /// As [`Client::interrupt`], but only for the submitted updates that have these tags.
+    pub fn interrupt_updates(&self, tags: Range<u64>) {
+        if let Some(shared) = self.0.upgrade() {
+            shared
+                .lock_in_line()
+                .engine
+                .interrupt_updates(|token| !is_awaited(token) && tags.contains(&token.tag));
+        }
+    }
+}

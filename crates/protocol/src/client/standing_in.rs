@@ -1,0 +1,38 @@
+//! What a host needs if a thread of its own drives the engine while the program is away.
+
+use crate::Time;
+use crate::client::{ClientEngine, Done, Token};
+use std::collections::VecDeque;
+
+impl ClientEngine {
+    /// Notes that the client has run all the time until this moment, so that the time since it was last seen is no gap.
+    #[inline]
+    pub fn attend_throughout(&mut self, moment: Time) {
+        self.pauses.attend_throughout(moment);
+    }
+
+    /// When it should next be driven, to keep its readings of the nodes' clocks fresh. It is `None` while anything is
+    /// under way.
+    pub fn idle_until(&self) -> Option<Time> {
+        let is_idle = self.rpcs.is_idle() && self.reader.is_idle() && self.writer.is_idle();
+        is_idle.then(|| self.writer.hidden_pauses.idle_until(self.shared.now))?
+    }
+
+    /// Whether it has updates that are not over, or whose outcome it has yet to learn.
+    pub fn has_updates(&self) -> bool {
+        !self.writer.is_idle()
+    }
+
+    /// Takes all the operations that are over, in exchange for an `empty` queue.
+    pub fn swap_done(&mut self, empty: &mut VecDeque<Done>) {
+        assert!(empty.is_empty(), "operations would end twice");
+        std::mem::swap(&mut self.shared.done, empty);
+    }
+
+    /// As [`interrupt`](Self::interrupt), for the `chosen` updates alone.
+    pub fn interrupt_updates(&mut self, chosen: impl Fn(Token) -> bool) {
+        let trouble = std::mem::replace(&mut self.shared.trouble, "interrupted".into());
+        self.writer.interrupt(&mut self.shared, chosen);
+        self.shared.trouble = trouble;
+    }
+}
