@@ -4,6 +4,7 @@ pub mod machine;
 
 mod checkpoint_store;
 mod config_client;
+mod control_groups;
 mod fail_stop;
 mod host;
 mod log_queue;

@@ -1,5 +1,6 @@
 //! What a node finds out about the machine that it runs on.
 
+use crate::control_groups;
 use farline_protocol::node::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -17,22 +18,12 @@ pub fn cores() -> usize {
 pub fn memory_for_tables_bytes(settings: &Settings, nodes: u64) -> u64 {
     let system = rustix::system::sysinfo();
     let bytes =
-        (system.totalram * u64::from(system.mem_unit)).min(control_group_limit_bytes().unwrap_or(u64::MAX));
+        (system.totalram * u64::from(system.mem_unit)).min(control_groups::limit_bytes().unwrap_or(u64::MAX));
     let each =
         settings.log_bytes.saturating_add(2 * settings.pinned_history_bytes + settings.recent_history_bytes);
     // Under a snapshot, a slot of 64 bytes may have a link of 4 beside it.
     let reserve = MEMORY_RESERVE_BYTES + bytes / 17;
     (bytes - each.saturating_mul(nodes).saturating_add(reserve).min(bytes / 4)) / nodes
-}
-
-fn control_group_limit_bytes() -> Option<u64> {
-    let groups = procfs::process::Process::myself().ok()?.cgroups().ok()?.0;
-    // Hierarchy 0 is that of version 2.
-    let group = groups.iter().find(|group| group.hierarchy == 0)?.pathname.strip_prefix('/')?;
-    let limit = |folder: &std::path::Path| {
-        std::fs::read_to_string(folder.join("memory.max")).ok()?.trim().parse().ok()
-    };
-    std::path::Path::new("/sys/fs/cgroup").join(group).ancestors().filter_map(limit).min()
 }
 
 pub(crate) fn cpu_seconds_used() -> f64 {
