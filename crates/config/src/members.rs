@@ -13,6 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use ureq::http::StatusCode;
 
 use crate::scouting::Scouting;
 use crate::{Error, tls};
@@ -24,6 +25,8 @@ const ROUND: Duration = Duration::from_millis(500);
 const TIMEOUT: Duration = Duration::from_millis(1500);
 /// An etcd that is slow must still be usable. So the limit doubles while requests run into it, up to this.
 const TIMEOUT_MAX: Duration = Duration::from_secs(6);
+/// A proxy may refuse with a whole page.
+const REASON_CHARACTERS_MAX: usize = 300;
 
 #[derive(Debug)]
 pub(crate) struct Members {
@@ -72,6 +75,7 @@ impl Members {
         let http = ureq::Agent::config_builder()
             .proxy(None)
             .max_redirects(0)
+            .http_status_as_error(false)
             .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
@@ -158,11 +162,8 @@ impl Members {
         let http = self.http.clone();
         let send = move || {
             let response = http.post(url).config().timeout_global(Some(timeout)).build().send_json(&*request);
-            let result = match response.and_then(|mut response| response.body_mut().read_json::<Value>()) {
-                Ok(body) if body.get("header").is_some() => Ok(body),
-                Ok(_) => {
-                    Err(Failure { reason: "what answers there is not etcd".into(), was_never_sent: true })
-                }
+            let result = match response.and_then(|mut it| Ok((it.status(), it.body_mut().read_to_vec()?))) {
+                Ok((status, body)) => interpret(status, &body),
                 Err(error) => {
                     Err(Failure { reason: error.to_string(), was_never_sent: was_never_sent(&error) })
                 }
@@ -194,6 +195,30 @@ impl OtherCopies {
     pub(crate) fn are_accounted_for(&self) -> bool {
         self.in_doubt == 0
     }
+}
+
+/// etcd's answer, or else what it gave as its reason.
+fn interpret(status: StatusCode, body: &[u8]) -> Result<Value, Failure> {
+    let json = serde_json::from_slice::<Value>(body);
+    let reason = match json {
+        Ok(answer) if status.is_success() && answer.get("header").is_some() => return Ok(answer),
+        Ok(_) if status.is_success() => {
+            return Err(Failure { reason: "what answers there is not etcd".into(), was_never_sent: true });
+        }
+        Err(error) if status.is_success() => format!("its answer is malformed: {error}"),
+        _ if status == StatusCode::NOT_FOUND => format!(
+            "{status}, so it is no etcd of version 3.4 or later, or its JSON gateway is off (enable-grpc-gateway)"
+        ),
+        _ => {
+            let message =
+                json.ok().and_then(|it| Some(it["message"].as_str().or(it["error"].as_str())?.to_owned()));
+            let text = message.unwrap_or_else(|| String::from_utf8_lossy(body).into_owned());
+            let words: String =
+                text.trim().chars().filter(|it| !it.is_control()).take(REASON_CHARACTERS_MAX).collect();
+            format!("it refuses, with {status}: {words}")
+        }
+    };
+    Err(Failure { reason, was_never_sent: false })
 }
 
 fn was_never_sent(error: &ureq::Error) -> bool {
