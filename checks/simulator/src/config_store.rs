@@ -21,7 +21,13 @@ pub enum Visit {
 
 #[derive(Debug, Default)]
 pub struct ConfigStore {
+    /// Its last value that had the last map. That is what it holds, unless it has gone back.
     pub holds: Configuration,
+    /// What it holds then.
+    stale: Option<Configuration>,
+    /// All that it has held before.
+    backups: Vec<Configuration>,
+    pub has_gone_back: bool,
     pub version: u64,
     /// How many faults keep it down, and how many make it lose answers.
     pub outages: usize,
@@ -39,7 +45,45 @@ impl ConfigStore {
 
     /// Whether a failover can count on it.
     pub fn works(&self) -> bool {
-        self.outages == 0 && self.flaws == 0 && self.lag <= LAG_MAX
+        self.outages == 0 && self.flaws == 0 && self.lag <= LAG_MAX && self.is_in_order()
+    }
+
+    pub fn value(&self) -> &Configuration {
+        self.stale.as_ref().unwrap_or(&self.holds)
+    }
+
+    pub fn is_in_order(&self) -> bool {
+        self.stale.is_none() && self.holds.trouble().is_none()
+    }
+
+    pub fn go_back(&mut self, changes: usize) {
+        let backup = self.backups[self.backups.len().saturating_sub(changes)].clone();
+        self.has_gone_back = true;
+        self.replace(backup);
+    }
+
+    /// Undoes any going back, as a perfect backup would.
+    pub fn recover(&mut self) {
+        self.version += u64::from(self.stale.take().is_some());
+    }
+
+    /// Takes an operator's `value`, whose map is the last from now on.
+    pub fn overrule(&mut self, value: Configuration) {
+        self.replace(value.clone());
+        (self.holds, self.stale) = (value, None);
+    }
+
+    /// Returns what `holds` was, if that has changed.
+    pub fn replace(&mut self, value: Configuration) -> Option<Configuration> {
+        self.version += 1;
+        self.backups.push(self.value().clone());
+        let is_old = value.map() != self.holds.map() && self.backups.iter().any(|it| it.map() == value.map());
+        if self.has_gone_back && is_old {
+            self.stale = Some(value);
+            return None;
+        }
+        self.stale = None;
+        Some(std::mem::replace(&mut self.holds, value))
     }
 
     /// Whether it has told anybody what it now holds. A swap whose answer is lost leaves that a secret.
@@ -58,8 +102,7 @@ impl ConfigStore {
                 match value.filter(|_| is_reached) {
                     Some(value) if is_current => {
                         stage.diary.add("register: swap made and its answer lost", is_lost.into());
-                        before = Some(std::mem::replace(&mut self.holds, *value));
-                        self.version += 1;
+                        before = self.replace(*value);
                     }
                     Some(_) => stage.diary.count("register: swap lost to a rival"),
                     None => {}
@@ -68,7 +111,7 @@ impl ConfigStore {
                     travel(
                         stage,
                         self.lag,
-                        Visit::Returning(process, Some((self.version, Box::new(self.holds.clone())))),
+                        Visit::Returning(process, Some((self.version, Box::new(self.value().clone())))),
                     );
                 } else {
                     let timeout = stage.now + stage.dice.time(millis(1), millis(1000));

@@ -26,6 +26,8 @@ pub struct Host {
     records_applied: u64,
     /// Whether it has been drained.
     pub has_left: bool,
+    /// When its lookout next looks at the configuration store.
+    pub next_look: Time,
 }
 
 impl Host {
@@ -57,6 +59,7 @@ impl Host {
             prefaulting_until: Time::ZERO,
             records_applied: 0,
             has_left: false,
+            next_look: Time::ZERO,
         }
     }
 

@@ -16,6 +16,7 @@
 mod audit;
 mod capacity;
 mod config_store;
+mod custody;
 mod diary;
 mod dice;
 mod faults;
@@ -38,8 +39,8 @@ pub use diary::{Counts, Detail};
 pub use faults::script::Script;
 pub use fleet::moves::{Figures, MovesSetup};
 pub use plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
-    SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
+    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 pub use sweep::{Summary, sweep};
 

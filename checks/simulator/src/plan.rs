@@ -30,6 +30,8 @@ pub const TRAILING_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 /// The seeds in which crashes go on whenever no shard is under-replicated, or strike the holders of an update that a
 /// spare has. Many end in a salvage.
 pub const CRASHING_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
+/// The seeds in which the configuration store comes back with an earlier value, or with none, beside other faults.
+pub const FORGETFUL_SEEDS: Range<u64> = 9_000_000_000..9_100_000_000;
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,9 +39,13 @@ impl World {
     /// are given up. Returns whether any active member was left to go on.
     pub fn mend(&mut self) -> Result<bool, Violation> {
         self.require("healing", |world| world.remedies_due == 0)?;
+        self.repair_store()?;
         self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
         let mut next_look = self.stage.now + INTERVAL;
         for _ in 0..TRIES_MAX {
+            // The members may notice only now that the store has forgotten a proposal.
+            self.repair_store()?;
+            next_look = next_look.max(self.stage.now);
             let is_settled =
                 self.run_until(next_look - self.stage.now, |world| world.outlook().is_settled)?;
             next_look = self.stage.now + INTERVAL;

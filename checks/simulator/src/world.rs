@@ -18,6 +18,7 @@ use farline_history::History;
 use farline_protocol::Time;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::NodeId;
+use farline_protocol::node::Settings;
 use farline_protocol::wire::message::{Command, Request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -105,7 +106,8 @@ impl World {
 
     pub fn start_node(&mut self, address: SocketAddr) {
         let id = NodeId(Dice::for_purpose(self.seed, &format!("node {}", self.lives.len())).u64(..));
-        let host = Host::start(&mut self.stage, &mut self.network, id, address, self.plan.settings());
+        let settings = Settings { may_have_forerunner: !self.maps.is_empty(), ..self.plan.settings() };
+        let host = Host::start(&mut self.stage, &mut self.network, id, address, settings);
         self.stage.tell(Detail::Faults, format_args!("{:?} is a node at {address}", host.id));
         self.lives.push((host.member.id, host.id));
         self.hosts.insert(host.id, host);
@@ -191,11 +193,15 @@ impl World {
                     self.watch.reconsider();
                     self.remember_stores();
                     self.start_sprees(3);
+                    self.audit_succession(&before)?;
                     self.audit_drops(&before)?;
                 }
             }
             Event::Heal(remedy) => self.heal(remedy),
-            Event::Patrol => self.patrol()?,
+            Event::Patrol => {
+                self.look_out();
+                self.patrol()?
+            }
         }
         Ok(())
     }

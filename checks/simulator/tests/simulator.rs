@@ -2,8 +2,8 @@
 //! feature, also that every rule is needed. The number of cores changes only how long they take.
 
 use farline_simulator::{
-    CRASHING_SEEDS, DROPPING_SEEDS, Detail, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
-    Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
+    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
+    RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -310,6 +310,12 @@ fn crashes_beyond_two_cost_no_update_that_one_of_its_holders_has_outlived() {
 }
 
 #[test]
+fn a_configuration_store_that_goes_back_breaks_no_promise() {
+    let summary = require_all_pass(FORGETFUL_SEEDS.take(160));
+    require_all_happened(&summary, ["register: put right by the members", "operator: repairs the store"]);
+}
+
+#[test]
 fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held() {
     require_all_pass([8_152_792_016].into_iter());
 }
@@ -357,7 +363,8 @@ mod without {
     const RUNS_MAX: u64 = 100;
 
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
-    const HARM: [&str; 4] = ["no serial order", "saw bit", "was acknowledged when", "the replicas of"];
+    const HARM: [&str; 5] =
+        ["no serial order", "saw bit", "was acknowledged when", "the replicas of", "a second map"];
 
     fn seeds(range: Range<u64>) -> impl Fn(u64) -> Script + Sync {
         move |index| Script::draw(range.start + index)
@@ -414,5 +421,6 @@ mod without {
         c8_spares_have_whole_records: C8 in seeds(TRAILING_SEEDS),
         c9_no_cuts_beside_unsealed_witnesses: C9 in |index| super::map_of_two(6 * index),
         c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
+        c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
     }
 }

@@ -1,7 +1,7 @@
 //! Administration of a farline cluster: its status, checkpoints, recovery, and clusters on one machine.
 //!
 //! What needs a connection is a method of [`Admin`]. What is meant for a cluster that may not be serving is a
-//! function that takes the cluster's name: [`status()`], [`stop()`], [`checkpoints`], [`restore()`], [`shortfall`] and [`salvage()`].
+//! function that takes the cluster's name: [`status()`], [`stop()`], [`checkpoints`], [`restore()`], [`repair()`], [`shortfall`] and [`salvage()`].
 //!
 //! ```no_run
 //! use farline_admin::Admin;
@@ -21,6 +21,7 @@ mod checkpoint;
 mod drain;
 mod jobs;
 mod remnants;
+mod repair;
 mod restore;
 mod room;
 mod salvage;
@@ -34,6 +35,7 @@ pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;
+pub use repair::{Repair, StoreState, repair};
 pub use restore::{Restore, Restored, restore};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall};
 pub use status::{NodeStatus, Status, status};

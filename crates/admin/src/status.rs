@@ -38,6 +38,9 @@ pub struct Status {
     /// For each table that has lost records in a [salvage](crate::salvage()), how many. Only a node that
     /// serves names the tables, so this is empty if the client has yet to hear from one.
     pub lost_records: BTreeMap<String, u64>,
+    /// What is wrong with the configuration store, if a member has found that it went back or was emptied, and it has
+    /// not been put right. [`repair`](crate::repair()) is the remedy.
+    pub store_trouble: Option<String>,
 }
 
 /// The state of one member. Its figures are zero if it did not answer.
@@ -268,6 +271,7 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         epoch: map.epoch.0.into(),
         short_shards,
         rebuilding: map.is_rebuilding(),
+        store_trouble: nodes.iter().find_map(|node| node.activity.store_trouble.clone()),
         nodes,
         lost_records: survey.description.as_ref().map(salvage::lost_records).unwrap_or_default(),
     })

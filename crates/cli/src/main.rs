@@ -17,6 +17,7 @@ mod louvain;
 mod node;
 mod progress;
 mod reaper;
+mod repair;
 mod restore;
 mod salvage;
 mod secret;
@@ -65,6 +66,8 @@ enum Command {
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left
     Salvage(salvage::Arguments),
+    /// Keep the records after the configuration store went back or was emptied, if `status` asks for it
+    Repair(repair::Arguments),
     /// Compare all replicas at one committed state
     Verify(arguments::Reporting),
     /// Move a node's shards to the others, and wait until it has left
@@ -112,6 +115,7 @@ impl Command {
             Command::Table(arguments) => arguments.makes_a_change(),
             Command::Checkpoint(arguments) => arguments.makes_a_change(),
             Command::Salvage(arguments) => arguments.makes_a_change(),
+            Command::Repair(arguments) => arguments.makes_a_change(),
             Command::Louvain(arguments) => arguments.makes_a_change(),
             Command::Up(_)
             | Command::Down(_)
@@ -143,6 +147,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Stop(arguments) => stop::run(arguments),
         Command::Restore(arguments) => restore::run(arguments),
         Command::Salvage(arguments) => salvage::run(arguments),
+        Command::Repair(arguments) => repair::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
         Command::Louvain(arguments) => louvain::run(arguments),

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use farline::Options;
 use farline::rpc::Rpc;
-use farline_admin::{NodeStatus, Status};
+use farline_admin::{NodeStatus, Repair, Status};
 use farline_workers::println;
 
 use crate::arguments::Reporting;
@@ -22,7 +22,11 @@ pub fn run(arguments: Reporting) -> Result<()> {
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
     // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
     loop {
-        let status = survey()?;
+        // The store may name nodes that are long gone, in place of those that run.
+        let status = survey().inspect_err(|_| {
+            let state = farline_admin::repair(&cluster, Repair::default());
+            state.into_iter().flat_map(|it| it.store_trouble).for_each(|trouble| eprintln!("{trouble}"));
+        })?;
         let epoch = match arguments.cluster.connect_with(options()) {
             Ok(client) => u64::from(client.description().map.epoch.0),
             Err(error) => return arguments.print(&survey().unwrap_or(status), print_table).and(Err(error)),
@@ -41,6 +45,9 @@ fn print_table(status: &Status) {
         short => format!("{short} shards have fewer than three complete replicas"),
     };
     println!("epoch {}, {} nodes, {health}", status.epoch, status.nodes.len());
+    if let Some(trouble) = &status.store_trouble {
+        println!("{trouble}");
+    }
     for node in status.nodes.iter().filter(|node| node.cause.is_some()) {
         println!(
             "{} on {} trails, {} cuts behind: {}",

@@ -23,23 +23,27 @@ const LOOKS_MAX: usize = 10_000;
 /// One attempt to write a version. The tag tells apart those who race for the same version.
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Entry {
-    version: Version,
+    count: u64,
     tag: u64,
 }
 
 impl Entry {
-    fn new(version: Version) -> io::Result<Self> {
+    fn new(count: u64) -> io::Result<Self> {
         let tag = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        Ok(Self { version, tag })
+        Ok(Self { count, tag })
+    }
+
+    fn version(self) -> Version {
+        Version { count: self.count, mark: Some(self.tag) }
     }
 
     fn path(self, folder: &Path, kind: &str) -> PathBuf {
-        folder.join(format!("{kind}.{}.{}", self.version.0, self.tag))
+        folder.join(format!("{kind}.{}.{}", self.count, self.tag))
     }
 
     fn parse(file_name: &str, kind: &str) -> Option<Self> {
-        let (version, tag) = file_name.strip_prefix(kind)?.strip_prefix('.')?.split_once('.')?;
-        Some(Self { version: Version(version.parse().ok()?), tag: tag.parse().ok()? })
+        let (count, tag) = file_name.strip_prefix(kind)?.strip_prefix('.')?.split_once('.')?;
+        Some(Self { count: count.parse().ok()?, tag: tag.parse().ok()? })
     }
 }
 
@@ -56,7 +60,7 @@ impl Directory {
 
     pub(crate) fn read(&self) -> Result<Option<(Version, Vec<u8>)>, Error> {
         let current = self.current().map_err(|cause| self.error(cause))?;
-        Ok(current.map(|(head, value)| (head.version, value)))
+        Ok(current.map(|(head, value)| (head.version(), value)))
     }
 
     pub(crate) fn swap(&self, expected: Option<Version>, value: &[u8]) -> Result<Option<Version>, Error> {
@@ -76,7 +80,11 @@ impl Directory {
             let Some(heads) = unless_missing(self.list(HEAD))? else {
                 return fs::metadata(&self.cluster).map(|_| None);
             };
-            if let Some(head) = heads.into_iter().max_by_key(|head| head.version)
+            // A folder that has been emptied is as good as none. Any swap leaves some value in it throughout.
+            if heads.is_empty() && fs::read_dir(&self.folder).is_ok_and(|mut files| files.next().is_none()) {
+                return Ok(None);
+            }
+            if let Some(head) = heads.into_iter().max_by_key(|head| head.count)
                 && let Some(value) = unless_missing(fs::read(head.path(&self.folder, VALUE)))?
             {
                 return Ok(Some((head, value)));
@@ -90,7 +98,7 @@ impl Directory {
 
     /// The first value arrives with the whole folder, whose rename fails if there is one already.
     fn create(&self, value: &[u8]) -> io::Result<Option<Version>> {
-        let first = Entry::new(Version(1))?;
+        let first = Entry::new(1)?;
         let mut draft = tempfile::Builder::new()
             .prefix(DRAFT_PREFIX)
             .permissions(fs::Permissions::from_mode(0o700))
@@ -100,7 +108,7 @@ impl Directory {
         match fs::rename(draft.path(), &self.folder) {
             Ok(()) => {
                 draft.disable_cleanup(true);
-                Ok(Some(first.version))
+                Ok(Some(first.version()))
             }
             Err(cause) if matches!(cause.kind(), ErrorKind::DirectoryNotEmpty | ErrorKind::AlreadyExists) => {
                 Ok(None)
@@ -110,10 +118,12 @@ impl Directory {
     }
 
     fn replace(&self, expected: Version, value: &[u8]) -> io::Result<Option<Version>> {
-        let Some((old, _)) = self.current()?.filter(|(head, _)| head.version == expected) else {
+        let Some((old, _)) = self.current()?.filter(|(head, _)| {
+            head.count == expected.count && expected.mark.is_none_or(|mark| mark == head.tag)
+        }) else {
             return Ok(None);
         };
-        let new = Entry::new(Version(expected.0 + 1))?;
+        let new = Entry::new(expected.count + 1)?;
         fs::write(new.path(&self.folder, VALUE), value)?;
         let renamed = fs::rename(old.path(&self.folder, HEAD), new.path(&self.folder, HEAD));
         if unless_missing(renamed)?.is_none() {
@@ -122,11 +132,11 @@ impl Directory {
         }
         // Values up to this version can never be the head again, whoever wrote them and wherever it stopped.
         for entry in self.list(VALUE).unwrap_or_default() {
-            if entry.version <= new.version && entry != new {
+            if entry.count <= new.count && entry != new {
                 self.remove_value(entry);
             }
         }
-        Ok(Some(new.version))
+        Ok(Some(new.version()))
     }
 
     /// A failure is harmless: the next swap tries again.

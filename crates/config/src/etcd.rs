@@ -1,5 +1,5 @@
 //! The configuration store as one key in etcd, reached through its JSON gateway. A version is the key's
-//! `mod_revision`.
+//! `mod_revision`, marked with the value's checksum, since an etcd that has been restored counts revisions again.
 //!
 //! TCP lets some damage through. So a second key has the value's CRC-32, and a third its [`parity`], with which a reader
 //! mends damage to one of the other two. A swap reads those back, and writes again if they disagree. While they are
@@ -78,11 +78,14 @@ impl Etcd {
     /// Returns the response, with what the keys hold afterwards, unless another swap came first.
     fn write(&mut self, expected: Option<Version>, value: &[u8]) -> Result<Option<Value>, Error> {
         // A key that does not exist compares as revision 0.
-        let expected = expected.map_or(0, |version| version.0).to_string();
-        let compare =
-            json!({ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": expected });
+        let revision = expected.map_or(0, |version| version.count).to_string();
+        let mut compare =
+            vec![json!({ "key": self.key, "target": "MOD", "result": "EQUAL", "mod_revision": revision })];
+        compare.extend(expected.and_then(|version| version.mark).map(|mark| {
+            json!({ "key": self.checksum_key, "target": "VALUE", "result": "EQUAL", "value": written(mark) })
+        }));
         let writing = json!({
-            "compare": [compare],
+            "compare": compare,
             "success": [
                 { "request_put": { "key": self.key, "value": BASE64_STANDARD.encode(value) } },
                 { "request_put": { "key": self.checksum_key, "value": checksum(value) } },
@@ -91,7 +94,7 @@ impl Etcd {
             ],
         });
         // It compares twice. One flipped bit can make a stale revision the present one, or have etcd skip a field.
-        let request = json!({ "compare": [compare], "success": [{ "request_txn": writing }] });
+        let request = json!({ "compare": compare, "success": [{ "request_txn": writing }] });
         // At most one copy succeeds, and it need not be the first to be answered.
         let scout = json!({ "key": self.key, "count_only": true });
         let Answer { mut body, mut other_copies } = self.members.ask("txn", request, Some(scout))?;
@@ -122,12 +125,19 @@ impl Etcd {
             }
             _ => Some(value),
         });
-        Ok(Some(Held { version: revision(&found["mod_revision"])?, value }))
+        let is_stored =
+            |&mark: &u64| beside(&self.checksum_key).is_some_and(|it| it["value"] == written(mark));
+        let mark = value.as_deref().map(|value| crc32fast::hash(value).into()).filter(is_stored);
+        Ok(Some(Held { version: Version { count: revision(&found["mod_revision"])?, mark }, value }))
     }
 }
 
 fn checksum(value: &[u8]) -> String {
-    BASE64_STANDARD.encode(format!("{:08x}", crc32fast::hash(value)))
+    written(crc32fast::hash(value).into())
+}
+
+fn written(checksum: u64) -> String {
+    BASE64_STANDARD.encode(format!("{checksum:08x}"))
 }
 
 fn damaged() -> Error {
@@ -135,7 +145,7 @@ fn damaged() -> Error {
 }
 
 /// The gateway writes 64-bit numbers as strings.
-fn revision(number: &Value) -> Result<Version, Error> {
+fn revision(number: &Value) -> Result<u64, Error> {
     let parsed = number.as_str().and_then(|text| text.parse().ok());
-    parsed.map(Version).ok_or_else(|| Error::Etcd(format!("{number} is not a revision")))
+    parsed.ok_or_else(|| Error::Etcd(format!("{number} is not a revision")))
 }

@@ -7,6 +7,7 @@ mod addresses;
 mod directory;
 mod error;
 mod etcd;
+mod generation;
 mod members;
 mod name;
 mod parity;
@@ -17,6 +18,7 @@ mod secret;
 mod tls;
 
 pub use error::Error;
+pub use generation::Generation;
 pub use name::ClusterName;
 pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
@@ -26,9 +28,14 @@ pub use tls::TLS_VARIABLE;
 /// How the name of a secret or a store begins until it is whole. Nobody else would choose it, so leftovers can be removed.
 pub const DRAFT_PREFIX: &str = ".farline-draft-";
 
-/// Names one value that the configuration store has held. Versions rise, not always by one, and never repeat.
+/// Names one value that the configuration store has held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Version(pub u64);
+pub struct Version {
+    /// It rises, not always by one. But a store that has been restored or emptied counts some again.
+    pub count: u64,
+    /// Tells apart the values that have had one count. A version without it stands for any of them.
+    pub mark: Option<u64>,
+}
 
 /// One value that every process of a cluster can read and compare-and-swap. Its calls block.
 #[derive(Debug)]
@@ -41,7 +48,7 @@ enum Backend {
 }
 
 impl ConfigStore {
-    /// The current value, or `None` if there has never been one. It reflects every swap that returned
+    /// The current value, or `None` if it is empty. It reflects every swap that returned
     /// before this call began.
     pub fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {
         match &mut self.0 {

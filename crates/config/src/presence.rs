@@ -12,10 +12,11 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use std::os::unix::net::{self, UnixDatagram};
 use std::path::Path;
 
-use crate::ClusterName;
+use crate::{ClusterName, Generation};
 
 /// Machines that were started from one snapshot have the same boot id. So the first node on each leaves a random mark, in
 /// the first of these places that takes it. If that is removed, later nodes only fail to show that earlier ones have ended.
+/// A copy that was made with the machine's memory has the mark too, so each [`Generation`] has its own.
 const MARKS: [&str; 2] = ["/dev/shm/.farline-mark", "/tmp/.farline-mark"];
 
 /// Shows that a node runs, for as long as it is kept.
@@ -45,7 +46,9 @@ impl Presence {
     /// after all its processes have ended.
     pub fn network() -> u64 {
         let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
-        let mark = MARKS.into_iter().find_map(|path| mark(Path::new(path)));
+        let generation = Generation::of_this_machine().ok().flatten();
+        let suffix = generation.map_or(String::new(), |generation| format!("-{}", generation.number));
+        let mark = MARKS.into_iter().find_map(|path| mark(Path::new(&format!("{path}{suffix}"))));
         let namespace = std::fs::metadata("/proc/thread-self/ns/net");
         let (Ok(boot), Some(mark), Ok(namespace)) = (boot, mark, namespace) else { return 0 };
         u64::from(crc32fast::hash(&[boot, mark].concat())) << 32 | u64::from(namespace.ino() as u32)

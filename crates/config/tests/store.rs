@@ -23,7 +23,7 @@ fn directory() -> (TempDir, ClusterName) {
 fn only_the_current_version_can_be_replaced(name: &ClusterName) {
     let (mut config_store, mut other) = (name.config_store(), name.config_store());
     assert_eq!(config_store.read().unwrap(), None);
-    assert_eq!(config_store.swap(Some(Version(1)), b"early").unwrap(), None);
+    assert_eq!(config_store.swap(Some(Version { count: 1, mark: None }), b"early").unwrap(), None);
     let mut versions = vec![config_store.swap(None, b"").unwrap().unwrap()];
     assert_eq!(other.read().unwrap(), Some((versions[0], Vec::new())));
 
@@ -34,7 +34,9 @@ fn only_the_current_version_can_be_replaced(name: &ClusterName) {
     }
     assert!(versions.is_sorted_by(|earlier, later| earlier < later));
     let current = versions.pop().unwrap();
-    for wrong in versions.into_iter().map(Some).chain([None, Some(Version(current.0 + 1))]) {
+    for wrong in
+        versions.into_iter().map(Some).chain([None, Some(Version { count: current.count + 1, ..current })])
+    {
         assert_eq!(other.swap(wrong, b"stale").unwrap(), None, "{wrong:?}");
     }
     assert_eq!(other.read().unwrap(), Some((current, value)));
@@ -166,7 +168,7 @@ fn a_directory_outlasts_processes_stopped_and_killed_at_any_instant() {
             rival.signal(Signal::CONT);
             rival.let_run(&mut config_store);
             let (version, later) = read_count(&mut config_store);
-            assert!(later > count && version == Some(Version(later)), "a stale swap went through");
+            assert!(later > count && version.map(|it| it.count) == Some(later), "a stale swap went through");
         }
     }
     increment(&mut config_store);
@@ -183,6 +185,45 @@ fn etcd_is_reached_past_a_closed_and_a_silent_endpoint() {
 
     let nowhere: ClusterName = format!("etcd://{closed}/test").parse().unwrap();
     assert!(nowhere.config_store().read().unwrap_err().to_string().contains(&closed));
+}
+
+/// Two stores that have each had one value are as one that has been emptied in between.
+#[test]
+fn a_version_from_before_the_store_went_back_replaces_nothing() {
+    let (etcd, (_first, first), (_second, second)) =
+        ([(); 2].map(|()| EtcdServer::start()), directory(), directory());
+    for [before, after] in [[first, second], etcd.each_ref().map(|etcd| etcd.cluster("test"))] {
+        let stale = before.config_store().swap(None, b"one").unwrap().unwrap();
+        let present = after.config_store().swap(None, b"another").unwrap().unwrap();
+        assert_eq!(stale.count, present.count);
+        assert_eq!(after.config_store().swap(Some(stale), b"late").unwrap(), None);
+    }
+}
+
+#[test]
+fn a_folder_whose_files_have_been_removed_is_an_empty_store() {
+    let (folder, name) = directory();
+    fs::create_dir(folder.path().join("register")).unwrap();
+    only_the_current_version_can_be_replaced(&name);
+}
+
+#[test]
+fn a_refusal_comes_with_etcds_own_reason() {
+    let etcd = EtcdServer::start();
+    let error = etcd.cluster("test").config_store().swap(None, &[0; 1600 << 10]).unwrap_err().to_string();
+    assert!(error.contains("request is too large"), "{error}");
+    for (status, body, reason) in
+        [("404 Not Found", "", "gateway is off"), ("403 Forbidden", "no entry\n", "no entry")]
+    {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let name: ClusterName = format!("etcd://{}/test", listener.local_addr().unwrap()).parse().unwrap();
+        thread::spawn(move || {
+            let (mut client, _) = take_request(&listener);
+            write!(client, "HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n{body}", body.len())
+        });
+        let error = name.config_store().read().unwrap_err().to_string();
+        assert!(error.contains(reason), "{error}");
+    }
 }
 
 #[test]
@@ -221,7 +262,11 @@ fn a_swap_gets_past_two_silent_members_and_through_an_election() {
     // A new client of the store begins with the silent members.
     let mut other = cluster_in(&members).parse::<ClusterName>().unwrap().config_store();
     let (version, _) = other.read().unwrap().unwrap();
-    assert_eq!(Some(version.0), before.map(|before| before.0 + 1), "the swap happened more than once");
+    assert_eq!(
+        Some(version.count),
+        before.map(|before| before.count + 1),
+        "the swap happened more than once"
+    );
     assert_eq!(other.swap(before, b"stale").unwrap(), None);
 }
 

@@ -11,14 +11,17 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 pub struct ConfigClient {
     /// A value to swap in, if any, before reading.
     requests: Sender<Option<Box<Configuration>>>,
-    responses: Receiver<anyhow::Result<Option<Configuration>>>,
+    responses: Receiver<anyhow::Result<Result<Configuration, String>>>,
+    /// Why the last read failed, and the last swap. A store that is full fails only the latter.
+    failures: [Option<String>; 2],
+    is_swapping: bool,
 }
 
 impl ConfigClient {
     pub fn start(cluster: Whereabouts, waker: Waker) -> std::io::Result<ConfigClient> {
         let ((requests, asked), (response, responses)) = (channel::<Option<Box<Configuration>>>(), channel());
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
-            let (mut version, mut has_found_a_value, mut logged) = (None, false, None);
+            let (mut version, mut has_found_a_value) = (None, false);
             let mut config_store = cluster.name().config_store();
             for value in asked {
                 if let Whereabouts::Directory(_) = cluster {
@@ -27,38 +30,42 @@ impl ConfigClient {
                 let result = exchange(&mut config_store, &mut version, value.as_deref());
                 has_found_a_value |= version.is_some();
                 let _node_may_be_gone = response.send(match result {
-                    Ok(configuration) => {
-                        logged = None;
-                        Ok(Some(configuration))
-                    }
+                    Ok(configuration) => Ok(Ok(configuration)),
                     // A node that has been in a cluster may hold records, and stays.
                     Err(error) if is_of_other_versions(&error) && !has_found_a_value => Err(error),
-                    Err(error) => {
-                        let kind = is_of_other_versions(&error);
-                        if logged.replace(kind) != Some(kind) {
-                            tracing::warn!("cannot use the configuration store: {error:#}");
-                        }
-                        Ok(None)
-                    }
+                    Err(error) => Ok(Err(format!("{error:#}"))),
                 });
                 waker.wake();
             }
         })?;
-        Ok(ConfigClient { requests, responses })
+        Ok(ConfigClient { requests, responses, failures: [None, None], is_swapping: false })
     }
 
-    pub fn read(&self) {
+    pub fn read(&mut self) {
+        self.is_swapping = false;
         self.requests.send(None).expect("the config client runs as long as the node");
     }
 
-    pub fn swap(&self, value: Box<Configuration>) {
+    pub fn swap(&mut self, value: Box<Configuration>) {
+        self.is_swapping = true;
         self.requests.send(Some(value)).expect("the config client runs as long as the node");
     }
 
     /// A response is what the configuration store holds, or `None` if it could not be used. An error means that this
     /// node can never join.
-    pub fn next_response(&self) -> anyhow::Result<Option<Option<Configuration>>> {
-        self.responses.try_recv().ok().transpose()
+    pub fn next_response(&mut self) -> anyhow::Result<Option<Option<Configuration>>> {
+        let Some(response) = self.responses.try_recv().ok().transpose()? else { return Ok(None) };
+        let failure = response.as_ref().err().cloned();
+        if let Some(reason) = failure.as_ref().filter(|_| !self.failures.contains(&failure)) {
+            tracing::warn!("cannot use the configuration store: {reason}");
+        }
+        self.failures[usize::from(self.is_swapping)] = failure;
+        Ok(Some(response.ok()))
+    }
+
+    /// Why the configuration store could not be used when this node last tried, in the store's own words.
+    pub fn failure(&self) -> Option<&String> {
+        self.failures.iter().flatten().next()
     }
 }
 

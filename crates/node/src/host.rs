@@ -10,7 +10,7 @@ use crate::trailing_log::TrailingLog;
 use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
-use farline_config::{ClusterName, Presence, host_name};
+use farline_config::{ClusterName, Generation, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
@@ -73,6 +73,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     fail_stop::end_process_on_panic();
     ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
     let mut settings = Settings { founders: options.founders, ..Settings::default() };
+    settings.may_have_forerunner = !is_brand_new(&options.cluster);
     if let Some(bytes) = options.history_bytes {
         let (least, most) = Settings::HISTORY_BYTES.into_inner();
         ensure!(
@@ -91,6 +92,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         );
         settings.log_bytes = bytes;
     }
+    let generation = Generation::of_this_machine().unwrap_or_else(|error| {
+        tracing::warn!("this node cannot tell if its machine is copied: {error}");
+        None
+    });
     let secret = Secret::from_bytes(options.cluster.secret()?)
         .for_node()
         .with_protocol(PROTOCOL)
@@ -140,13 +145,14 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.take_ferries_at(&agent);
     let host = Host {
         agent,
+        generation,
         id: me.id,
         machine: me.machine.clone(),
         introduced: None,
         called_back: Vec::new(),
         memory_bytes: me.memory_bytes,
         metrics,
-        lookout: Lookout::start(me.id, cluster.clone(), waker.clone())?,
+        lookout: Lookout::start(cluster.clone(), waker.clone())?,
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, waker)?,
         prefaulter: Prefaulter::start()?,
@@ -157,6 +163,12 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         last_rpc: 0,
     };
     host.serve()
+}
+
+/// Whether the cluster's directory was made for this very start, which then need not wait for any that it has forgotten.
+fn is_brand_new(cluster: &ClusterName) -> bool {
+    let age = || cluster.secret_path().ok()?.metadata().ok()?.modified().ok()?.elapsed().ok();
+    matches!(cluster, ClusterName::Directory(_)) && age().is_some_and(|age| age < Duration::from_secs(1))
 }
 
 /// Those that the node itself may reach over bridges. While a machine can be spared, one end of a link that is down
@@ -172,6 +184,7 @@ fn own_neighbours(map: &Map, machine: &str, is_held_up: bool) -> Neighbours {
 struct Host {
     id: NodeId,
     machine: String,
+    generation: Option<Generation>,
     /// The map whose members the agent has been told of, and whether the node was held up then.
     introduced: Option<(Epoch, bool)>,
     /// The members that the agent has been told to call back.
@@ -196,6 +209,11 @@ impl Host {
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         loop {
             let has_more_rpcs = self.take_rpcs();
+            // A copy would answer as this member, and could be sealed in its place while the original serves on.
+            assert!(
+                !self.generation.as_ref().is_some_and(Generation::has_passed),
+                "its machine has been loaded from a snapshot, so it may be a copy of a node that still runs"
+            );
             while let Some(configuration) = self.config_client.next_response()? {
                 self.node.config_store_holds(configuration);
             }
@@ -203,7 +221,7 @@ impl Host {
             self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
             self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
-            if self.lookout.calls(self.node.map()) {
+            if self.lookout.calls(self.node.watched()) {
                 self.node.read_config_store();
             }
             while let Some(effect) = self.node.next_effect() {
@@ -281,6 +299,15 @@ impl Host {
 
     fn report(&mut self) -> Report {
         let agent = self.agent.counters();
+        let mut activity = Box::new(self.node.activity());
+        // A cluster that serves can do without the configuration store, so its failure matters only beside another.
+        if let Some(failure) = self.config_client.failure() {
+            match activity.store_trouble.as_mut().or(activity.stall.as_mut()) {
+                Some(reason) => *reason += &format!(" ({failure})"),
+                None if self.node.map().is_none() => activity.store_trouble = Some(failure.clone()),
+                None => {}
+            }
+        }
         Report {
             node: self.id,
             cpu_seconds: machine::cpu_seconds_used(),
@@ -294,7 +321,7 @@ impl Host {
             frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
-            activity: Box::new(self.node.activity()),
+            activity,
         }
     }
 }

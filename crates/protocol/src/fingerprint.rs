@@ -86,6 +86,7 @@ const FINGERPRINTS: &[&str] = &[
     "3ea199493af09df7",
     "3bf74a1cbead4b6c",
     "09669f6097b16d45",
+    "5a29cc273147978d",
 ];
 
 #[test]

@@ -172,6 +172,12 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub const FAREWELL: Duration = Duration::from_millis(300);
 /// What each founder of a large cluster adds to the longest time between two requests of another.
 pub const BOOTSTRAP_SPACING: Duration = Duration::from_millis(80);
+/// How often the witnesses of a healthy cluster look at the configuration store.
+pub const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
+/// By then they have put their map back in a store that has lost it, if they reach that.
+pub const PUTTING_BACK_TIME: Duration = LOOKOUT_INTERVAL.saturating_add(Duration::from_millis(500));
+/// A store that is out of reach for less may only have been electing a leader.
+pub const LONG_STORE_OUTAGE: Duration = Duration::from_secs(3);
 
 // The budgets.
 

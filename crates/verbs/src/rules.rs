@@ -44,6 +44,8 @@ pub enum Rule {
     C8,
     /// No cut is made while the witnesses of an earlier map may still serve reads.
     C9,
+    /// No map follows one that the configuration store has gone back to, or been given back, unless that is the last.
+    C10,
 }
 
 impl Rule {
@@ -67,7 +69,7 @@ mod sabotage {
     static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
         use Rule::*;
         let name = std::env::var("FARLINE_WITHOUT").ok()?;
-        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, C1, C2, C3, C4, C5, C6, C7, C8, C9];
+        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10];
         let rule = rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.
         Some(rule.unwrap_or_else(|| panic!("FARLINE_WITHOUT is {name:?}, which is none of {rules:?}")) as u8)

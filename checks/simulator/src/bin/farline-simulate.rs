@@ -11,7 +11,8 @@ struct Arguments {
     /// The first seed. From 1000000000 the clusters are large, from 2000000000 their nodes are sluggish,
     /// from 2100000000 several at once, from 3000000000 the faults aim at rare races, from 4000000000
     /// links stall, from 5000000000 crashes follow a node's stepping aside, from 6000000000 the machines are
-    /// overloaded, from 7000000000 crashes meet its return, and from 8000000000 they go on until a salvage is needed.
+    /// overloaded, from 7000000000 crashes meet its return, from 8000000000 they go on until a salvage is needed,
+    /// and from 9000000000 the configuration store goes back.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
     // This, `--print` and `--show` are for studying one run that has failed, and are off because a sweep needs only

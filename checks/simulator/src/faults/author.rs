@@ -158,6 +158,7 @@ impl Author<'_> {
             },
             Kind::StopRegister => Fault::StopRegister { lasts },
             Kind::FlawRegister => Fault::FlawRegister { lasts },
+            Kind::RestoreRegister => self.restore_register(),
             Kind::AddNode => self.add_node()?,
             Kind::DrainNode => self.drain()?,
             Kind::LoseOnePeer => self.lose_peers(1..=1)?,
@@ -352,6 +353,18 @@ impl Author<'_> {
         self.wait(micros(10), 20 * self.plan.weather.latency);
         let any = Victim::Node(self.some_node()?);
         self.crash_two(&[Victim::LastHolder, Victim::LastHolder, Victim::Sequencer, any])
+    }
+
+    /// The other fault may be over by then, or its change of map under way, or it may strike while the store is down.
+    fn restore_register(&mut self) -> Fault {
+        use Kind::*;
+        let other =
+            self.dice.pick(&[PauseNode, Isolate, IsolateSequencer, CrashNode, CrashTwo, AddNode, DrainNode]);
+        self.write(other);
+        let changes = Moment::ConfigurationChanges(self.dice.u64(0..=4));
+        self.steps.extend([Step::Await(changes, Span(millis(2500))), Step::Load]);
+        let loses = self.dice.pick(&[1, 2, 2, 3, 4, 6, 1000]);
+        Fault::RestoreRegister { loses, lasts: self.duration() }
     }
 
     /// A node stays away for long, so that its log is still needed when the others crash.

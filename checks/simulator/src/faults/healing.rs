@@ -21,6 +21,7 @@ pub enum Remedy {
     EndFraying,
     EndOverload,
     StartRegister,
+    RestoreRegister(usize),
     MendRegister,
     SpeedRegisterUp,
 }
@@ -62,6 +63,10 @@ impl World {
                 }
             }
             Remedy::StartRegister => self.config_store.outages -= 1,
+            Remedy::RestoreRegister(loses) => {
+                self.config_store.outages -= 1;
+                self.config_store.go_back(loses);
+            }
             Remedy::MendRegister => self.config_store.flaws -= 1,
             Remedy::SpeedRegisterUp => self.config_store.lag = Duration::ZERO,
         }

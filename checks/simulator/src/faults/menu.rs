@@ -3,8 +3,8 @@
 
 use crate::dice::Dice;
 use crate::plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS,
-    SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
+    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 
 /// A kind of fault.
@@ -34,6 +34,8 @@ pub enum Kind {
     CutPartly,
     StopRegister,
     FlawRegister,
+    /// The configuration store goes back or is emptied, while another fault changes the map.
+    RestoreRegister,
     AddNode,
     DrainNode,
     /// Two machines lose each other for a second or two.
@@ -119,6 +121,8 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend(vec![Kind::Overload; count]);
     } else if CRASHING_SEEDS.contains(&seed) {
         menu.extend([Kind::CrashWheneverWhole, Kind::CrashHoldersOfUpdate].repeat(2 * count));
+    } else if FORGETFUL_SEEDS.contains(&seed) {
+        menu.extend(vec![Kind::RestoreRegister; 2 * count]);
     }
     menu
 }

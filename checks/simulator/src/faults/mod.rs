@@ -125,6 +125,10 @@ impl World {
                 self.config_store.flaws += 1;
                 self.disturb_for("fault: register loses answers", lasts.0, Remedy::MendRegister)
             }
+            Fault::RestoreRegister { loses, lasts } => {
+                self.config_store.outages += 1;
+                self.disturb_for("fault: register goes back", lasts.0, Remedy::RestoreRegister(loses))
+            }
             Fault::SlowRegister { by, lasts } => {
                 self.config_store.lag = by.0;
                 self.disturb_for("fault: register is slow", lasts.0, Remedy::SpeedRegisterUp)

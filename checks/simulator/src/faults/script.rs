@@ -176,6 +176,11 @@ pub enum Fault {
     FlawRegister {
         lasts: Span,
     },
+    /// The configuration store is down, and comes back without so many of its last changes. It may have had no more.
+    RestoreRegister {
+        loses: usize,
+        lasts: Span,
+    },
     /// Each request to the configuration store takes so much longer.
     SlowRegister {
         by: Span,

@@ -26,7 +26,7 @@ pub fn read_configuration(config_store: &mut ConfigStore) -> Result<(Option<Vers
 }
 
 /// Returns whether the configuration store was still at `version`.
-fn swap(
+pub fn swap(
     config_store: &mut ConfigStore,
     version: Option<Version>,
     configuration: &Configuration,

@@ -163,6 +163,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
         floors: None,
         obstacle: None,
         stall: None,
+        store_trouble: None,
     })
 }
 

@@ -10,7 +10,7 @@ pub(crate) mod census;
 pub(crate) mod endings;
 mod sources;
 
-pub(crate) use bootstrap::read_configuration;
+pub(crate) use bootstrap::{read_configuration, swap};
 
 use crate::jobs::{self, Progress};
 use census::Finding;

@@ -39,6 +39,7 @@ impl Wire {
             floors: None,
             obstacle: None,
             stall: None,
+            store_trouble: None,
         };
         let Response::Status(status) = self.ask(node, &Request::Probe(probe)) else { panic!() };
         status.inventory

@@ -7,6 +7,7 @@ mod crowd;
 mod etcd;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
+mod forgetful_store;
 mod kills;
 mod links;
 mod lost_answers;

@@ -21,6 +21,7 @@ pub struct EtcdServer {
     /// Where they reach it by TLS, if it was given certificates.
     pub tls_endpoint: String,
     child: Child,
+    command: Command,
     folder: TempDir,
 }
 
@@ -78,6 +79,40 @@ impl EtcdServer {
         kill_process(Pid::from_child(&self.child), Signal::CONT).unwrap();
     }
 
+    /// What `etcdctl snapshot save` writes.
+    pub fn snapshot(&self) -> Vec<u8> {
+        self.control(&["snapshot", "save", "snapshot"]);
+        fs::read(self.folder.path().join("snapshot")).unwrap()
+    }
+
+    /// Ends an etcd of one member, and brings it back from a snapshot.
+    pub fn restore(&mut self, snapshot: &[u8]) {
+        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+        fs::remove_dir_all(self.folder.path().join("data")).unwrap();
+        fs::write(self.folder.path().join("snapshot"), snapshot).unwrap();
+        let arguments = Vec::from_iter(self.command.get_args().map(|it| it.to_str().unwrap()));
+        let is_needed =
+            |pair: &&[&str]| ["--initial-", "--name", "--data-dir"].iter().any(|it| pair[0].starts_with(it));
+        let options = arguments.windows(2).filter(is_needed).flatten().copied();
+        self.control(&Vec::from_iter(["snapshot", "restore", "snapshot"].into_iter().chain(options)));
+        self.child = self.command.spawn().unwrap();
+    }
+
+    /// Deletes every key.
+    pub fn empty(&self) {
+        self.control(&["del", "--prefix", "/"]);
+    }
+
+    fn control(&self, arguments: &[&str]) {
+        let mut command = Command::new("etcdctl");
+        command
+            .env("ETCDCTL_API", "3")
+            .env("ETCDCTL_ENDPOINTS", &self.endpoint)
+            .current_dir(self.folder.path());
+        let output = command.args(arguments).output().expect("etcdctl runs (scripts/check installs it)");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+
     fn is_leader(&self) -> bool {
         let (mut stream, mut metrics) = (TcpStream::connect(&self.endpoint).unwrap(), String::new());
         stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
@@ -111,7 +146,8 @@ impl EtcdServer {
             tls_options.extend(options.map(|(option, file)| format!("--{option}={}", file.display())));
             tls_options.push("--client-cert-auth".into());
         }
-        let child = Command::new("setpriv")
+        let mut command = Command::new("setpriv");
+        let child = command
             .args(["--pdeathsig", "KILL", "etcd", "--data-dir"])
             .arg(folder.path().join("data"))
             .args(["--listen-client-urls", &urls])
@@ -123,7 +159,7 @@ impl EtcdServer {
             .stderr(File::create(folder.path().join("log")).unwrap())
             .spawn()
             .expect("setpriv, from util-linux, runs");
-        Self { endpoint, tls_endpoint, child, folder }
+        Self { endpoint, tls_endpoint, child, command, folder }
     }
 }
 

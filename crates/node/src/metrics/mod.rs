@@ -69,6 +69,8 @@ fn respond(published: &Published, path: &str) -> Response {
 fn ailment(age: Duration, Report { activity, .. }: &Report) -> Option<String> {
     if age > STUCK_AFTER {
         Some("the node's thread is stuck".into())
+    } else if let Some(trouble) = &activity.store_trouble {
+        Some(trouble.clone())
     } else if let Some(obstacle) = &activity.obstacle {
         Some(obstacle.clone())
     } else if let Some(cause) = &activity.trailing {

@@ -1,6 +1,7 @@
 //! What the configuration store holds: the last map, how the epochs before it ended, and who is changing it.
 
 use super::arrangement::{Map, Member};
+use super::lineage::{GivenUp, Lineage};
 use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use serde::{Deserialize, Serialize};
@@ -63,15 +64,22 @@ pub struct Opened {
     pub map: Arc<Map>,
     /// The ends of the epoch before it, and of those that a trailing member may have missed, oldest first.
     pub endings: Vec<Ending>,
+    /// What came before it.
+    pub lineage: Lineage,
 }
 
 impl Opened {
+    /// A map that has followed no other.
+    pub fn first(map: Arc<Map>) -> Opened {
+        Opened { map, endings: Vec::new(), lineage: Lineage::default() }
+    }
+
     /// What is recorded when `map` follows this one.
     pub(crate) fn followed_by(&self, map: Map, ending: Ending) -> Opened {
         let trailing = || map.standings.iter().flat_map(|standing| &standing.trailing);
         let is_awaited = |old: &&Ending| trailing().any(|trailing| trailing.epochs.contains(&old.epoch));
         let endings = self.endings.iter().filter(is_awaited).cloned().chain([ending]).collect();
-        Opened { map: Arc::new(map), endings }
+        Opened { map: Arc::new(map), endings, lineage: self.lineage.and(&self.map) }
     }
 
     /// The epoch of the map before this one.
@@ -125,6 +133,12 @@ pub struct Configuration {
     pub is_unused: bool,
     /// Whether the cluster is founded for a restore. Its first tables must then be the restore's.
     pub is_for_restore: bool,
+    /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
+    pub given_up: Vec<GivenUp>,
+    /// Whether a node has put the map back after the store had lost it. It may then not be the last, so none may follow.
+    pub is_in_doubt: bool,
+    /// The map of nodes that have found the store taken by another cluster, or by another history of their own.
+    pub displaced: Option<Arc<Opened>>,
 }
 
 impl Configuration {
@@ -143,7 +157,20 @@ impl Configuration {
 
     /// The same with no map, so that the nodes begin again.
     pub fn cleared(&self, founding: Option<Founding>) -> Configuration {
-        Configuration { founders: Vec::new(), founding, roll_call: None, opened: None, ..self.clone() }
+        Configuration {
+            founders: Vec::new(),
+            founding,
+            roll_call: None,
+            opened: None,
+            given_up: self.giving_up(false),
+            is_in_doubt: false,
+            ..self.clone()
+        }
+    }
+
+    /// The same, where no operator has asked for it, since the cluster seems never to have had a table.
+    pub(crate) fn cleared_as_unused(&self) -> Configuration {
+        Configuration { given_up: self.giving_up(true), ..self.cleared(None) }
     }
 
     /// How many founders a restore has counted on.
@@ -159,7 +186,8 @@ impl Configuration {
             Some(founding) => founding.draw(self.proposed, founders),
             None => Map::first(cluster, self.proposed, founders),
         };
-        self.opened = Some(Arc::new(Opened { map: Arc::new(map), endings: Vec::new() }));
+        let lineage = Lineage::after(&self.given_up);
+        self.opened = Some(Arc::new(Opened { lineage, ..Opened::first(Arc::new(map)) }));
         self.is_unused = true;
     }
 

@@ -2,11 +2,14 @@
 //!
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
-//! A `loss` is what an operator has given up in a `salvage`.
+//! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
+//! back from one that has moved on.
 
 mod arrangement;
+mod bearing;
 mod configuration;
 mod keepers;
+mod lineage;
 mod loss;
 mod placement;
 mod salvage;
@@ -16,7 +19,9 @@ mod survey;
 pub use arrangement::{
     COPIES, Cause, Follower, Keepers, Map, Member, Placement, Standing, Trailing, machines,
 };
+pub(crate) use bearing::{Bearing, LEAP};
 pub use configuration::{Configuration, Ending, Founding, Opened, StandIn};
+pub use lineage::{GivenUp, Lineage};
 pub use loss::{Loss, Position};
 pub use placement::Succession;
 pub use salvage::Losses;

@@ -19,6 +19,8 @@ pub struct Activity {
     pub obstacle: Option<String>,
     /// Why no update can commit under that map, if a member that watches the others knows that none can.
     pub stall: Option<String>,
+    /// What is wrong with the configuration store, if that has gone back or been emptied and is not yet put right.
+    pub store_trouble: Option<String>,
     /// Whether its map has machines enough for updates.
     pub takes_updates: bool,
     /// How many shards of its map have fewer than three complete replicas.

@@ -73,6 +73,9 @@ pub trait ThreadPool: std::fmt::Debug + Send + Sync {
 pub struct Settings {
     /// How many nodes the first map waits for.
     pub founders: usize,
+    /// Whether a cluster may be running that the configuration store has forgotten. The first map then waits a moment
+    /// for that to put its own back.
+    pub may_have_forerunner: bool,
     /// The room for every older version, which sets how long an ordinary read may take.
     pub recent_history_bytes: u64,
     /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
@@ -102,6 +105,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             founders: 5,
+            may_have_forerunner: false,
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,

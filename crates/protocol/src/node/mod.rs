@@ -27,7 +27,7 @@ pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;
 
 use crate::Time;
-use crate::map::{Base, Configuration, Map, Member};
+use crate::map::{Base, Configuration, Map, Member, Opened};
 use crate::model::activity::{Activity, Totals};
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::job::{DISCARDED, Present, Progress, RESTORING};
@@ -48,6 +48,7 @@ use replica::Replica;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 /// One node's state.
 #[derive(Debug)]
@@ -86,7 +87,7 @@ impl Node {
                 most_contended: Busiest::default(),
                 me,
             },
-            reconfig: Reconfiguration::new(settings.founders),
+            reconfig: Reconfiguration::new(&settings),
             replica: Replica::new(memory, settings),
             ending: Ending::default(),
             requests: VecDeque::new(),
@@ -105,7 +106,16 @@ impl Node {
 
     /// Has it ask what the configuration store holds, unless it is doing so or has just done so.
     pub fn read_config_store(&mut self) {
-        self.reconfig.read_config_store(&mut self.shared);
+        self.reconfig.read_config_store(&mut self.shared, &self.replica);
+    }
+
+    /// Its map, if it is a witness. The host is then to look at the configuration store once in each
+    /// [`LOOKOUT_INTERVAL`](crate::timing::LOOKOUT_INTERVAL), and to have it read a value that
+    /// [calls for](Configuration::calls_for) that.
+    pub fn watched(&self) -> Option<&Arc<Opened>> {
+        let is_witness =
+            |map: &Map| map.witnesses().iter().any(|it| map.members[it.index()].id == self.shared.me.id);
+        self.replica.opened.as_ref().filter(|opened| is_witness(&opened.map))
     }
 
     /// Says whether the host is still busy with an [`Effect::Prefault`].
@@ -202,6 +212,7 @@ impl Node {
             uptime_seconds: now.as_secs_f64(),
             obstacle: self.reconfig.obstacle(),
             stall: self.reconfig.stall().or(has_closed_shards.then(|| SHARDS_ARE_CLOSED.into())).or(stopping),
+            store_trouble: self.reconfig.store_trouble(*now),
             observations: self.reconfig.observations(&self.replica),
             totals: totals.clone(),
             hottest: list(hottest),

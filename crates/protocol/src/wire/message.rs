@@ -386,6 +386,8 @@ pub struct Probe {
     pub obstacle: Option<String>,
     /// Why no update can commit, if the monitor knows that none can.
     pub stall: Option<String>,
+    /// What the monitor has found wrong with the configuration store's value.
+    pub store_trouble: Option<String>,
 }
 
 /// How a node is.

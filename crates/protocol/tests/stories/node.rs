@@ -15,7 +15,13 @@ use std::sync::Arc;
 const ME: u16 = 9;
 
 fn opening(map: &Arc<Map>) -> Vec<u64> {
-    message::encode(&Request::Open(Arc::new(Opened { map: Arc::clone(map), endings: Vec::new() })))
+    message::encode(&Request::Open(Arc::new(Opened::first(Arc::clone(map)))))
+}
+
+/// What a restore leaves in the configuration store.
+fn cleared_of(map: &Arc<Map>) -> Configuration {
+    let opened = Some(Arc::new(Opened::first(Arc::clone(map))));
+    Configuration { proposed: map.epoch, opened, ..Configuration::default() }.cleared(None)
 }
 
 struct Newcomer {
@@ -40,7 +46,7 @@ impl Newcomer {
     /// Of a cluster with no tables, which the configuration store records as in use.
     fn start_as_sequencer() -> Newcomer {
         let map = Arc::new(Map { began: CutNumber(0), ..Map::clone(&map(2, &[ME, 1, 2], 3)) });
-        let opened = Some(Arc::new(Opened { map: Arc::clone(&map), endings: Vec::new() }));
+        let opened = Some(Arc::new(Opened::first(Arc::clone(&map))));
         let mut sequencer = Newcomer::start();
         sequencer.node.config_store_holds(Some(Configuration {
             proposed: map.epoch,
@@ -87,7 +93,7 @@ impl Newcomer {
     fn open(&mut self, map: &Arc<Map>) {
         // A first map that does not name it can come only from its own configuration store.
         if self.node.epoch().is_none() && map.index_of(member(ME).id).is_none() {
-            let opened = Some(Arc::new(Opened { map: Arc::clone(map), endings: Vec::new() }));
+            let opened = Some(Arc::new(Opened::first(Arc::clone(map))));
             self.node.config_store_holds(Some(Configuration {
                 proposed: map.epoch,
                 opened,
@@ -241,7 +247,7 @@ fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the
 fn a_node_emptied_for_a_new_cluster_ignores_late_news_of_the_old_one() {
     let (mut newcomer, old, new) = (Newcomer::start(), map(1, &[1, 2, 3], 3), map(2, &[1, 2, ME], 2));
     newcomer.change_map(&old, &new);
-    newcomer.node.config_store_holds(Some(Configuration { proposed: new.epoch, ..Configuration::default() }));
+    newcomer.node.config_store_holds(Some(cleared_of(&new)));
     newcomer.drive();
     newcomer.open(&new);
     assert_eq!(newcomer.serves(&new), None);
@@ -255,9 +261,7 @@ fn a_node_emptied_for_a_new_cluster_does_not_open_the_first_map_of_the_old_one_a
     let (mut founder, first) = (Newcomer::start(), Arc::clone(founding.map().unwrap()));
     founder.open(&first);
     assert!(founder.serves(&first).is_some());
-    founder
-        .node
-        .config_store_holds(Some(Configuration { proposed: first.epoch, ..Configuration::default() }));
+    founder.node.config_store_holds(Some(cleared_of(&first)));
     founder.drive();
     founder.open(&first);
     assert_eq!(founder.serves(&first), None);

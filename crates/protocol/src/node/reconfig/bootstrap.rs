@@ -5,11 +5,12 @@
 //! ends, so the first map may turn out to be of no use. The nodes then begin again. So that they can tell that from a
 //! power cut, a cluster serves only once the store records that it is in use.
 
+use super::custody;
 use super::store::ConfigStore;
 use crate::Time;
 use crate::map::Configuration;
-use crate::model::ids::{CutNumber, MemberIndex};
-use crate::node::context::Shared;
+use crate::model::ids::{CutNumber, Epoch, MemberIndex};
+use crate::node::context::{Settings, Shared};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::node::sequencer::Sequencer;
@@ -59,6 +60,8 @@ pub fn give_up_stillborn_map(
     let is_empty_member = stored.endings.is_empty()
         && replica.metadata().is_some_and(|it| it.cut <= CutNumber(1) && it.tables.is_empty());
     if (is_empty_member || store.known.is_unused)
+        && !store.known.is_in_doubt
+        && !custody::has_had_tables(replica)
         && store.can_swap(shared.now)
         && map.shards.iter().any(|placement| placement.holders.iter().all(has_gone))
     {
@@ -67,7 +70,7 @@ pub fn give_up_stillborn_map(
             // Whatever has become of the others, no cut can close from now on.
             replica.seal(shared, map.cluster, map.epoch, map.epoch.next())?;
         }
-        let cleared = store.known.cleared(None);
+        let cleared = store.known.cleared_as_unused();
         store.swap(shared, cleared);
     }
     Ok(())
@@ -77,14 +80,15 @@ pub fn give_up_stillborn_map(
 pub struct Bootstrap {
     /// How many nodes the first map waits for.
     founders: usize,
+    may_have_forerunner: bool,
     /// Whether the store's next response is to this node's attempt to become a founder.
     is_enrolling: bool,
     next_answer: Time,
 }
 
 impl Bootstrap {
-    pub fn new(founders: usize) -> Bootstrap {
-        Bootstrap { founders, is_enrolling: false, next_answer: Time::ZERO }
+    pub fn new(&Settings { founders, may_have_forerunner, .. }: &Settings) -> Bootstrap {
+        Bootstrap { founders, may_have_forerunner, is_enrolling: false, next_answer: Time::ZERO }
     }
 
     /// How many founders there are beyond those that need no pacing.
@@ -97,8 +101,8 @@ impl Bootstrap {
         store.poll(shared, interval);
     }
 
-    /// The store holds no map.
-    pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore) {
+    /// The store holds no map. The first must have an epoch above `used`.
+    pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore, used: Epoch) {
         let has_just_tried = std::mem::take(&mut self.is_enrolling);
         // A restore does not count on a node that is about to leave, so that must take no founder's place.
         let is_unwanted = shared.me.draining && store.known.founding.is_some();
@@ -111,7 +115,12 @@ impl Bootstrap {
             return;
         }
         let mut configuration = store.known.with_founder(&shared.me);
+        configuration.proposed = configuration.proposed.max(used);
         if configuration.founders.len() >= self.founders.max(configuration.planned_founders()) {
+            // C10: a store that nobody has cleared may have been emptied under a cluster that is running.
+            if self.may_have_forerunner && configuration.given_up.is_empty() && !store.has_settled() {
+                return;
+            }
             configuration.open_first_map(shared.random.u64(..));
         }
         self.is_enrolling = true;

@@ -4,9 +4,10 @@
 //! *monitor* asks `selection` who should be active. If that takes a new map it waits for its turn, proposes the
 //! next epoch in the configuration `store`, and takes the `proposal` through its steps, which in a salvage include a
 //! `rescue`. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
-//! A healthy cluster needs the store only for changes, and so serves without it.
+//! `custody` keeps the map when the store loses it. A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
+mod custody;
 mod footprint;
 mod proposal;
 mod rescue;
@@ -17,10 +18,10 @@ mod store;
 mod takeover;
 
 use crate::Time;
-use crate::map::{COPIES, Configuration, Map, Member, Opened};
+use crate::map::{COPIES, Configuration, LEAP, Map, Member, Opened};
 use crate::model::activity::Observation;
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
-use crate::node::context::{Effect, Shared, purpose};
+use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::{FailureDetector, Verdict};
 use crate::node::replica::Replica;
 use crate::node::strain::Strain;
@@ -30,6 +31,8 @@ use crate::timing::{
 use crate::wire::message::{self, MAP_IS_CHANGING, Probe, Rejection, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use bootstrap::Bootstrap;
+use custody::Custody;
+use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
 use proposal::{Proposal, Stage, announce};
 use selection::View;
@@ -47,6 +50,9 @@ const DOUBLINGS_MAX: u32 = 3;
 pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
+    custody: Custody,
+    /// The cluster whose records this node has last dropped. No map of that may count on them.
+    forgotten: Option<u64>,
     /// Present when this node knows of a map.
     detector: Option<FailureDetector>,
     /// Whether it acts on what the detector finds.
@@ -75,10 +81,12 @@ pub struct Reconfiguration {
 }
 
 impl Reconfiguration {
-    pub fn new(founders: usize) -> Reconfiguration {
+    pub fn new(settings: &Settings) -> Reconfiguration {
         Reconfiguration {
-            bootstrap: Bootstrap::new(founders),
+            bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
+            custody: Custody::default(),
+            forgotten: None,
             detector: None,
             is_monitor: false,
             intent: None,
@@ -105,6 +113,10 @@ impl Reconfiguration {
         self.stall.reason()
     }
 
+    pub fn store_trouble(&self, now: Time) -> Option<String> {
+        self.custody.reason(now)
+    }
+
     /// Whether the cluster, or this node's own work, waits for something that no map has cured.
     pub fn is_held_up(&self, now: Time) -> bool {
         self.obstacle.is_some() || self.stall.is_found() || now < self.probes_until
@@ -122,8 +134,9 @@ impl Reconfiguration {
         self.store.on_response(configuration);
     }
 
-    pub fn read_config_store(&mut self, shared: &mut Shared) {
+    pub fn read_config_store(&mut self, shared: &mut Shared, replica: &Replica) {
         self.store.poll(shared, POLL_INTERVAL);
+        self.custody.note_request(&self.store, replica);
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
@@ -174,6 +187,7 @@ impl Reconfiguration {
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;
             }
+            self.custody.hear(shared.now, probe.store_trouble);
             // Only the sequencer sends floors. A word that came back to where it began would go round for ever.
             if probe.floors.is_some() && replica.sequencer().is_none() {
                 self.stall.hear_sequencer(shared.clock.now, probe.stall.clone());
@@ -233,7 +247,10 @@ impl Reconfiguration {
         opened: Arc<Opened>,
     ) -> io::Result<()> {
         let names_this_node = opened.map.index_of(shared.me.id).is_some();
-        if replica.map().map_or(names_this_node, |own| own.cluster == opened.map.cluster) {
+        let is_of_one_history = |own: &Arc<Map>| {
+            own.cluster == opened.map.cluster && (opened.map.epoch <= own.epoch || opened.descends_from(own))
+        };
+        if replica.map().map_or(names_this_node, is_of_one_history) {
             return self.opened(shared, replica, outbox, opened);
         }
         self.store.poll(shared, POLL_INTERVAL);
@@ -249,9 +266,14 @@ impl Reconfiguration {
         opened: Arc<Opened>,
     ) -> io::Result<()> {
         let (old, map) = (replica.map().cloned(), Arc::clone(&opened.map));
-        if !replica.open(shared, outbox, opened)? {
+        let counts_on_what_is_gone =
+            self.forgotten == Some(map.cluster) && map.index_of(shared.me.id).is_some();
+        if counts_on_what_is_gone || !replica.open(shared, outbox, opened)? {
             return Ok(());
         }
+        self.forgotten =
+            old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
+        self.store.outage = None;
         log_opening(shared, old.as_deref(), &map);
         // A drain is only a wish until a map shows it, and those of others may have come first.
         shared.me.draining &= map.refuses_drain(shared.me.id).is_none();
@@ -288,12 +310,12 @@ impl Reconfiguration {
             let intent = self.intent.take();
             if is_reached {
                 self.learn(shared, replica, outbox, intent)?;
-                self.store.vouch_for(shared, replica.map());
-            }
-            if !is_reached {
+                self.settle_doubt(shared, replica);
+                let may_vouch = self.may_rely_on_store(shared, replica);
+                self.store.vouch_for(shared, replica.map().filter(|_| may_vouch));
+            } else {
+                self.custody.note_failure();
                 self.stall.note_store_trouble("the configuration store cannot be used");
-            } else if self.store.known.map().map(|map| map.epoch) < replica.map().map(|map| map.epoch) {
-                self.stall.note_store_trouble("the configuration store has lost the last map");
             }
             self.next_tick = Time::ZERO;
         }
@@ -316,7 +338,44 @@ impl Reconfiguration {
         }
         // This comes last, so that however many reads wait for it, a swap gets its turn.
         self.store.read_if_needed(shared);
+        self.custody.note_request(&self.store, replica);
         Ok(())
+    }
+
+    /// C10: whether the store, if it has this node's map, shows that to be the last.
+    fn may_rely_on_store(&self, shared: &Shared, replica: &Replica) -> bool {
+        !self.store.known.is_in_doubt
+            && !self.custody.owes_map()
+            && (self.store.has_settled() || !self.suspects_store(shared, replica))
+    }
+
+    fn suspects_store(&self, shared: &Shared, replica: &Replica) -> bool {
+        let suspects = |detector| View::new(shared.clock.now, detector, replica.floor).suspects(&self.store);
+        self.detector.as_ref().is_some_and(suspects) && Rule::C10.holds()
+    }
+
+    /// C10: if the store holds this node's map in doubt, asks the members afresh, and proposes an epoch once their
+    /// answers allow it. Its map tells them all how far the epochs have leapt.
+    fn settle_doubt(&mut self, shared: &mut Shared, replica: &Replica) {
+        let (known, Some(detector)) = (&self.store.known, &mut self.detector) else { return };
+        let is_in_doubt = known.is_in_doubt && known.map() == Some(&detector.map);
+        if self.custody.note_doubt(shared.now, is_in_doubt.then_some(detector.map.epoch)) {
+            detector.rest(shared.clock.now);
+        }
+        let view = View::new(shared.clock.now, detector, replica.floor);
+        if can_coordinate(view.map(), shared.me.id, replica) && self.custody.can_end_doubt(shared.now, &view)
+        {
+            let (machines, trusted) =
+                (view.map().machines_of(view.map().active()), known.trusted(shared.random.u32(..)));
+            let base = Configuration { proposed_machines: machines, ..trusted };
+            self.take_epoch(
+                shared,
+                base,
+                "the map has been put back in the configuration store",
+                Vec::new(),
+                Vec::new(),
+            );
+        }
     }
 
     /// Acts on what the store has been found to hold.
@@ -327,19 +386,28 @@ impl Reconfiguration {
         outbox: &mut Outbox,
         intent: Option<(Epoch, Vec<NodeId>)>,
     ) -> io::Result<()> {
-        let Configuration { proposed, coordinator, is_unused, is_for_restore, .. } = self.store.known;
+        let Configuration { proposed, coordinator, is_unused, is_for_restore, is_in_doubt, .. } =
+            self.store.known;
+        let may_act = self.custody.review(shared, replica, &mut self.store);
+        // A store that has gone back may give the same epoch to another.
+        let holds = |epoch| (proposed, coordinator, is_in_doubt) == (epoch, shared.me.id, false) && may_act;
+        let intent = intent.filter(|(epoch, _)| holds(*epoch));
+        let has_lost_proposal = self.proposal.as_ref().is_some_and(|proposal| !holds(proposal.epoch));
+        if !may_act {
+            self.end_proposal();
+            return Ok(());
+        }
         shared.cluster_in_use = self.store.known.map().filter(|_| !is_unused).map(|map| map.cluster);
         shared.is_for_restore = is_for_restore;
         let Some(opened) = self.store.known.opened.clone() else {
-            // An operator who clears the store, to restore a checkpoint, brings every node back here. But the
-            // response may also have been overtaken by the first map.
-            if replica.map().is_none_or(|map| map.epoch <= proposed) {
-                replica.wipe(shared, proposed)?;
-                self.end_proposal();
-                self.detector = None;
-                self.obstacle = None;
-                self.bootstrap.enrol(shared, &mut self.store);
-            }
+            // An operator who clears the store, to restore a checkpoint, brings every node back here.
+            let used = self.custody.used(replica);
+            self.forgotten = replica.map().map(|map| map.cluster).or(self.forgotten);
+            replica.wipe(shared, used)?;
+            self.end_proposal();
+            self.detector = None;
+            self.obstacle = None;
+            self.bootstrap.enrol(shared, &mut self.store, used);
             return Ok(());
         };
         let (map, old) = (&opened.map, replica.map().cloned());
@@ -353,14 +421,13 @@ impl Reconfiguration {
             announce(outbox, &opened, witnesses.map(|member| member.address));
         }
         self.opened(shared, replica, outbox, Arc::clone(&opened))?;
-        if self.proposal.as_ref().is_some_and(|proposal| proposal.epoch < proposed) {
+        if has_lost_proposal {
             self.end_proposal();
         }
         let is_current = replica
             .map()
             .is_some_and(|map| (map.cluster, map.epoch) == (opened.map.cluster, opened.map.epoch));
         if let Some((epoch, given_up)) = intent
-            && (proposed, coordinator) == (epoch, shared.me.id)
             && is_current
         {
             // A witness may have to finish one read, make another, and then swap.
@@ -380,7 +447,7 @@ impl Reconfiguration {
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
         self.is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
         self.bootstrap.answer_roll_call(shared, &mut self.store);
-        if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) {
+        if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) || self.custody.trouble.is_some() {
             self.store.poll(shared, POLL_INTERVAL);
         }
         if has_left(&shared.me, map) {
@@ -427,6 +494,7 @@ impl Reconfiguration {
                 floors,
                 obstacle: self.obstacle.clone(),
                 stall,
+                store_trouble: self.custody.trouble.clone(),
             };
             detector.probe(shared, outbox, probe, self.is_monitor);
         }
@@ -440,8 +508,7 @@ impl Reconfiguration {
         let Some(detector) = &self.detector else { return };
         let (view, now) = (View::new(shared.clock.now, detector, replica.floor), shared.now);
         let (map, choice) = (view.map(), view.choose());
-        let has_newer_map = |status: &Status| status.map.is_some_and(|(_, epoch)| epoch > map.epoch);
-        let is_behind = detector.nodes.iter().flat_map(|observed| &observed.status).any(has_newer_map);
+        let is_behind = view.shows_later_map();
         // A member that has no map may have found the store cleared.
         let may_be_cleared =
             detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
@@ -504,7 +571,8 @@ impl Reconfiguration {
         let hearing =
             rival.map_or(Duration::ZERO, |rival| 2 * rival.response_time + self.store.response_time);
         rival.and_then(|rival| rival.status.as_ref()).is_some_and(|status| status.is_proposing)
-            || shared.now < self.store.proposal_seen_at + hearing + TURN * (1 << failed.min(DOUBLINGS_MAX))
+            || shared.now
+                < self.store.proposal_seen_at + hearing + TURN * (1 << (failed % LEAP).min(DOUBLINGS_MAX))
     }
 
     fn propose(
@@ -519,21 +587,40 @@ impl Reconfiguration {
         if self.proposal.is_some() || !self.store.can_swap(shared.now) {
             return;
         }
-        let name = |map: &Arc<Map>| (map.cluster, map.epoch);
-        if self.store.known.map().map(name) != replica.map().map(name) {
-            self.store.next_poll = Time::ZERO;
+        if self.store.known.map() != replica.map() {
+            if self.custody.trouble.is_none() {
+                self.store.next_poll = Time::ZERO;
+            }
             return self.store.poll(shared, POLL_INTERVAL);
         }
-        let epoch = self.store.known.proposed.next();
+        if !self.may_rely_on_store(shared, replica) {
+            return self.store.poll(shared, POLL_INTERVAL);
+        }
+        let mut base = Configuration { proposed_machines, ..self.store.known.clone() };
+        if self.suspects_store(shared, replica) {
+            // If others have gone on after all, the two histories at least share no epoch.
+            base = base.trusted(shared.random.u32(..));
+        }
+        self.take_epoch(shared, base, reason, set_aside, given_up);
+    }
+
+    /// Asks the store for the next epoch after those of `base`, and after any that a node has been sealed for.
+    fn take_epoch(
+        &mut self,
+        shared: &mut Shared,
+        base: Configuration,
+        reason: &str,
+        set_aside: Vec<SocketAddr>,
+        given_up: Vec<NodeId>,
+    ) {
+        if !self.store.can_swap(shared.now) {
+            return;
+        }
+        let statuses = self.detector.iter().flat_map(|it| &it.nodes).flat_map(|it| &it.status);
+        let epoch = statuses.map(|status| status.sealed).fold(base.proposed, Epoch::max).next();
         tracing::info!(%epoch, reason, ?set_aside, "proposing an epoch");
         self.intent = Some((epoch, given_up));
-        let configuration = Configuration {
-            proposed: epoch,
-            coordinator: shared.me.id,
-            proposed_machines,
-            ..self.store.known.clone()
-        };
-        self.store.swap(shared, configuration);
+        self.store.swap(shared, Configuration { proposed: epoch, coordinator: shared.me.id, ..base });
     }
 
     fn pursue_proposal(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
@@ -584,6 +671,11 @@ impl Reconfiguration {
         {
             self.end_proposal();
             return Response::Rejected(Rejection::TooLarge(reason));
+        }
+        if let Some(trouble) =
+            self.store.known.trouble().filter(|_| given_up.is_some() && self.store.known.is_in_doubt)
+        {
+            return Response::Rejected(Rejection::TooLarge(trouble));
         }
         let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
             return refuse(MAP_IS_CHANGING);

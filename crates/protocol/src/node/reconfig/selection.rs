@@ -64,6 +64,11 @@ impl<'a> View<'a> {
         self.standing(node).is_some_and(|standing| standing.trailing.is_none())
     }
 
+    /// Whether a node answers, and has this map.
+    pub fn is_heard(&self, node: usize) -> bool {
+        self.statuses[node].is_some() && self.detector.nodes[node].verdict < Verdict::Silent
+    }
+
     /// Whether a node can be forgotten. That another process has its address is enough, unless C9 turns on it.
     pub fn has_ended(&self, node: usize) -> bool {
         let observed = &self.detector.nodes[node];
@@ -285,9 +290,11 @@ impl<'a> View<'a> {
         }
     }
 
-    /// The most that any member has used of its budget for the log.
+    /// The most that any member has used of its budget for the log. One that has fallen silent cannot say that it
+    /// has room again, and needs none: either it trails, or no cut closes.
     pub fn log_percent(&self) -> u64 {
-        self.statuses.iter().flatten().map(|status| status.log_percent).max().unwrap_or(0)
+        let heard = (0..self.statuses.len()).filter(|&node| self.is_heard(node));
+        heard.filter_map(|node| self.statuses[node]).map(|status| status.log_percent).max().unwrap_or(0)
     }
 
     /// Whether the next map should say that a member's log is full of images.

@@ -36,7 +36,7 @@ impl Stall {
             format!("the active members {silent:?} do not respond, and no map has set them aside")
         } else if view.is_half_changed() {
             "a change of map has begun, and not ended".into()
-        } else if is_sequencer && view.statuses.iter().flatten().any(|status| status.log_percent >= 100) {
+        } else if is_sequencer && view.log_percent() >= 100 {
             "a member's log is full".into()
         } else if !map.unsealed.is_empty()
             && (map.witnesses().len() == COPIES

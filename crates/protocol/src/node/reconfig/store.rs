@@ -5,7 +5,7 @@
 use crate::Time;
 use crate::map::{Configuration, Map};
 use crate::node::context::{Effect, Shared};
-use crate::timing::{POLL_INTERVAL, TURN};
+use crate::timing::{POLL_INTERVAL, PUTTING_BACK_TIME, TURN};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ pub struct ConfigStore {
     /// What it last held, and since when it has shown that proposal.
     pub known: Configuration,
     pub proposal_seen_at: Time,
+    known_at: Time,
     /// Its response, if that has come and has not been acted on.
     fresh: Option<Option<Configuration>>,
     /// When the request was made that is under way, or whose response has not been acted on.
@@ -26,6 +27,12 @@ pub struct ConfigStore {
     next_swap: Time,
     /// If the last request was a read: how often the sequencer had asked for one by then.
     read_for: Option<u64>,
+    /// When the first of the requests was made that have failed since the last response.
+    failing_since: Option<Time>,
+    /// Since when none has failed.
+    answering_since: Option<Time>,
+    /// For how long it was last out of reach, if no map has opened since.
+    pub outage: Option<Duration>,
 }
 
 impl ConfigStore {
@@ -39,15 +46,27 @@ impl ConfigStore {
         let (response, asked_at) = (self.fresh.take()?, self.asked_at.take());
         let Some(configuration) = response else {
             self.next_swap = now + TURN;
+            (self.failing_since, self.answering_since) = (self.failing_since.or(asked_at), None);
             return Some(false);
         };
+        self.answering_since.get_or_insert(now);
+        self.outage = self.failing_since.take().map(|since| now - since).max(self.outage);
         self.response_time = now - asked_at.unwrap_or(now);
         self.next_poll += self.response_time;
         if configuration.proposed != self.known.proposed {
             self.proposal_seen_at = now;
         }
-        self.known = configuration;
+        (self.known, self.known_at) = (configuration, now);
         Some(true)
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.asked_at.is_some()
+    }
+
+    /// Whether any cluster that reaches it has had the time to put its map back, and `known` would show that.
+    pub fn has_settled(&self) -> bool {
+        self.answering_since.is_some_and(|since| self.known_at >= since + PUTTING_BACK_TIME)
     }
 
     /// Reads it, unless that was done less than the last `interval` ago.
@@ -72,10 +91,13 @@ impl ConfigStore {
     }
 
     /// Tells the sequencer if the read that has just been answered found this node's `map` to be the last.
+    /// One that may not be is no map.
     pub fn vouch_for(&mut self, shared: &mut Shared, map: Option<&Arc<Map>>) {
         let name = |map: &Arc<Map>| (map.cluster, map.epoch);
         match self.read_for.take() {
-            Some(asked) if self.known.map().map(name) == map.map(name) => shared.vouchers.given = asked,
+            Some(asked) if map.is_some() && self.known.map().map(name) == map.map(name) => {
+                shared.vouchers.given = asked
+            }
             // It may have lost the map, and then it is no use to ask again at once.
             Some(_) if shared.vouchers.are_awaited() => self.next_swap = shared.now + TURN,
             _ => {}

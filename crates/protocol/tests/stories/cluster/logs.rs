@@ -1,6 +1,7 @@
 //! The log: where it comes from, and its size in one response and on one node.
 
 use super::*;
+use farline_protocol::wire::message::{self, Status};
 
 #[test]
 fn a_holder_that_does_not_respond_keeps_no_follower_from_its_log() {
@@ -74,4 +75,32 @@ fn half_a_log_has_the_laggard_replaced_and_a_full_one_makes_updates_wait() {
     rig.run_until_calm();
     assert_eq!((rig.map().members.len(), rig.count_on(4, table)), (3, Some(commits)));
     assert_eq!(rig.activity(1).log_bytes, 0);
+}
+
+/// Nobody hears it say that it has room again, and it is lost already, so no new map comes to outdate its report.
+#[test]
+fn a_full_log_on_a_member_that_has_fallen_silent_keeps_no_update_waiting() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    hold_copies_from(&mut rig, table, 0);
+    rig.freeze(3);
+    rig.run_until(7000, |rig| rig.cause(3) == Some(Cause::Lost));
+    rig.thaw(3);
+    rig.host(3).lag_ms = 300;
+    for _ in 0..2000 {
+        rig.run(1);
+        for message in rig.wire.iter_mut().filter(|message| message.from == 3) {
+            if let Body::Response(Ok(words)) = &mut message.body
+                && let Ok(Response::Status(status)) = message::decode(words)
+            {
+                *words = message::encode(&Response::Status(Status { log_percent: 100, ..status }));
+            }
+        }
+    }
+    rig.freeze(3);
+    rig.begin_adding(table, 0..4);
+    rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+    rig.await_commit();
+    rig.run(1000);
+    assert_eq!(rig.activity(1).stall, None);
 }

@@ -145,7 +145,7 @@ impl Rig {
 
     fn begin_with(first: Map, settings: Settings, is_alive: impl Fn(u16) -> bool) -> Rig {
         let map = Arc::new(first);
-        let opened = Some(Arc::new(Opened { map: Arc::clone(&map), endings: Vec::new() }));
+        let opened = Some(Arc::new(Opened::first(Arc::clone(&map))));
         let mut rig = Rig {
             now_ms: 0,
             hosts: BTreeMap::new(),
@@ -422,6 +422,12 @@ impl Drop for Rig {
 }
 
 impl Host {
+    /// Gives up the request that is waiting for the configuration store.
+    pub fn fail_store_request(&mut self) {
+        self.store_request.take().expect("one is waiting");
+        self.node.config_store_holds(None);
+    }
+
     /// The map that it is waiting for the configuration store to record.
     pub fn drawn_map(&self) -> Option<&Arc<Map>> {
         self.store_request.as_ref()?.as_ref()?.map().filter(|&map| Some(map) != self.last_read.map())

@@ -38,6 +38,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         floors,
         obstacle: None,
         stall: None,
+        store_trouble: None,
     });
     [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
     rig.thaw(3);

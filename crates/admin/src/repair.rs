@@ -1,0 +1,84 @@
+//! Puts right a configuration store that went back or was emptied, where the members cannot safely do so themselves.
+//!
+//! They have written their map to the store by then, so the operator's word is one swap, and needs no node.
+
+use crate::restore::{read_configuration, swap};
+use farline::rpc::draw_random;
+use farline::{Error, Result};
+use farline_config::{ClusterName, ConfigStore};
+use farline_protocol::map::{Configuration, Opened};
+use farline_protocol::model::ids::Epoch;
+use serde::Serialize;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+/// What an operator knows, and the members cannot find out.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Repair {
+    /// If two sets of nodes claim the store: a node of the set whose records count. The others lose nothing until
+    /// they are restarted, and then join.
+    pub keep: Option<SocketAddr>,
+    /// States that the members which do not answer have ended. Should that be untrue, and should they have gone on under a
+    /// later map, the updates that they have taken since are lost.
+    pub confirm_ended: bool,
+}
+
+/// How the configuration store stands.
+#[derive(Clone, Debug, Serialize)]
+pub struct StoreState {
+    /// The members of its map.
+    pub members: Vec<SocketAddr>,
+    /// What the nodes have recorded there as wrong with it, if anything.
+    pub store_trouble: Option<String>,
+}
+
+/// Does what `repair` says, if the store needs that, and returns how it stands then. The default changes nothing.
+/// No node gives up a record for it.
+pub fn repair(cluster: &str, repair: Repair) -> Result<StoreState> {
+    let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
+    let repaired = repair_in(&mut name.config_store(), repair)?;
+    Ok(StoreState { members: repaired.addresses(), store_trouble: repaired.trouble() })
+}
+
+fn repair_in(store: &mut ConfigStore, repair: Repair) -> Result<Configuration> {
+    loop {
+        let (version, found) = read_configuration(store)?;
+        let mut repaired = repair.keep.map_or(Ok(found.clone()), |node| keeping(&found, node))?;
+        if repair.confirm_ended && repaired.is_in_doubt {
+            repaired = repaired.trusted(draw_random() as u32);
+        }
+        let in_doubt = |error: Error| Error::Unknown { reason: error.to_string(), update: None };
+        if repaired == found || swap(store, version, &repaired).map_err(in_doubt)? {
+            return Ok(repaired);
+        }
+    }
+}
+
+fn keeping(found: &Configuration, node: SocketAddr) -> Result<Configuration> {
+    let has_node = |opened: &&Arc<Opened>| opened.map.members.iter().any(|member| member.address == node);
+    let is_active =
+        |opened: &Arc<Opened>| opened.map.active().any(|it| opened.map.members[it.index()].address == node);
+    let named = Vec::from_iter(found.opened.iter().chain(&found.displaced).filter(has_node));
+    // Two histories of one cluster list the same members, but each has its own active.
+    let kept = match named[..] {
+        [only] => only,
+        [first, second] if is_active(first) != is_active(second) => {
+            if is_active(first) {
+                first
+            } else {
+                second
+            }
+        }
+        [] => return Err(Error::Invalid(format!("no map in the configuration store has a node at {node}"))),
+        _ => {
+            return Err(Error::Invalid(format!(
+                "both maps have a node at {node}: name another, or see their logs"
+            )));
+        }
+    };
+    Ok(if found.opened.as_ref() == Some(kept) {
+        Configuration { displaced: None, ..found.clone() }
+    } else {
+        found.put_back(kept, Epoch(0))
+    })
+}

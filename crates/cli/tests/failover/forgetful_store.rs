@@ -1,0 +1,190 @@
+//! A real etcd is brought back from its snapshot or emptied, and so is a cluster's directory. A machine is copied.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::process::{Child, Command, Stdio};
+
+use farline_transport::Disorder;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::common::{Sandbox, cluster, connect, json, map, signal, stop, succeed, wait_until};
+use crate::etcd_server::{EtcdServer, free_endpoint};
+use crate::rig::{
+    Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_trails, wait_until_whole,
+};
+
+/// Nodes in an etcd of their own, with one record that holds 7.
+struct Lab {
+    etcd: EtcdServer,
+    name: String,
+    sandbox: Sandbox,
+    nodes: Vec<Child>,
+}
+
+impl Lab {
+    fn start(count: usize) -> Lab {
+        let etcd = EtcdServer::start();
+        let mut lab =
+            Lab { name: etcd.cluster("lab").to_string(), etcd, sandbox: Sandbox::new(), nodes: Vec::new() };
+        succeed(&mut lab.farline("secret"));
+        lab.add_nodes(count);
+        succeed(&mut lab.farline("table create t --records 1 x:u64"));
+        succeed(&mut lab.farline("update t 0.x=7"));
+        lab
+    }
+
+    /// They would found a cluster by themselves.
+    fn add_nodes(&mut self, count: usize) {
+        for _ in 0..count {
+            let (machine, metrics) = (self.nodes.len(), free_endpoint());
+            let arguments =
+                format!("node --agent-threads 1 --nodes {count} --machine m{machine} --metrics {metrics}");
+            self.nodes.push(self.farline(&arguments).stderr(Stdio::null()).spawn().unwrap());
+        }
+    }
+
+    fn farline(&self, arguments: &str) -> Command {
+        let mut command = self.sandbox.command();
+        command.args(arguments.split_whitespace()).env("FARLINE_CLUSTER", &self.name);
+        command
+    }
+
+    /// Returns a snapshot of etcd, which two changes of map have outdated.
+    fn outdated_snapshot(&self) -> Vec<u8> {
+        let (snapshot, pid) = (self.etcd.snapshot(), self.nodes[0].id());
+        stop(pid);
+        wait_until_trails(&self.name, pid);
+        signal(pid, Signal::CONT);
+        wait_until_whole(&self.name, self.nodes.len());
+        snapshot
+    }
+
+    /// Waits until `status` names this remedy, and so does each member that answers.
+    fn await_trouble(&self, remedy: &str) {
+        wait_until("all say what is wrong", || {
+            let output = self.farline("status --json").output().unwrap();
+            let status: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            let mut metrics =
+                status["nodes"].as_array().into_iter().flatten().flat_map(|it| it["metrics"].as_str());
+            status["store_trouble"].as_str().is_some_and(|it| it.contains(remedy))
+                && metrics.all(|address| health(address).contains(remedy))
+        });
+    }
+
+    fn assert_has_the_record(&self) {
+        assert!(succeed(&mut self.farline("get t 0")).contains("x=7"));
+        wait_until("nothing is wrong", || json(&mut self.farline("status"))["store_trouble"].is_null());
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+    }
+}
+
+fn health(address: &str) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /health HTTP/1.1\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[test]
+fn etcd_goes_back_under_load_just_as_the_sequencer_crashes() {
+    let (_turn, mut lab) = (share_processors(), Lab::start(5));
+    let snapshot = lab.outdated_snapshot();
+    let load = start_load(lab.farline(""), 8);
+    let before = map(&lab.name);
+    lab.etcd.restore(&snapshot);
+    kill(&pids(&before)[..1]);
+    finish_load(load);
+    assert!(wait_until_whole(&lab.name, 4).epoch > before.epoch);
+    lab.assert_has_the_record();
+}
+
+#[test]
+fn new_nodes_join_the_cluster_that_an_emptied_etcd_has_forgotten() {
+    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let cluster = map(&lab.name).cluster;
+    lab.etcd.empty();
+    lab.add_nodes(3);
+    wait_until("it has a map again", || {
+        json(&mut lab.farline("repair"))["members"] != Value::Array(Vec::new())
+    });
+    lab.assert_has_the_record();
+    assert_eq!(wait_until_whole(&lab.name, 6).cluster, cluster);
+}
+
+#[test]
+fn one_command_keeps_the_records_where_a_missing_member_could_have_gone_on_alone() {
+    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let snapshot = lab.outdated_snapshot();
+    lab.etcd.silence();
+    kill(&[lab.nodes[2].id()]);
+    lab.etcd.restore(&snapshot);
+    lab.await_trouble("farline repair --confirm-ended");
+    succeed(&mut lab.farline("repair --confirm-ended"));
+    lab.assert_has_the_record();
+}
+
+#[test]
+fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
+    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let first = map(&lab.name);
+    pids(&first).into_iter().for_each(stop);
+    lab.etcd.empty();
+    lab.add_nodes(3);
+    wait_until("the second serves", || {
+        lab.farline("table create other --records 1 x:u64").output().unwrap().status.success()
+    });
+    pids(&first).into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    lab.await_trouble("farline repair --keep");
+    kill(&pids(&map(&lab.name)));
+    succeed(&mut lab.farline(&format!("repair --keep {}", first.members[0].address)));
+    lab.assert_has_the_record();
+}
+
+#[test]
+fn a_directory_whose_store_was_removed_gets_it_back() {
+    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let (name, mut client) = (cluster.name().to_string(), connect(&cluster));
+    let (numbers, before) = (Numbers::create(&mut client), map(&name));
+    fs::rename(format!("{name}/register"), format!("{name}/removed")).unwrap();
+    kill(&pids(&before)[..1]);
+    numbers.add_one(&mut client).unwrap();
+    assert_eq!(numbers.read(&mut client).unwrap(), 2);
+    fs::remove_dir_all(format!("{name}/removed")).unwrap();
+}
+
+/// A file stands for the VMClock device, in a mount namespace.
+#[test]
+fn a_node_ends_when_its_machine_is_copied_and_a_new_one_there_is_no_successor() {
+    let (_turn, lab) = (share_processors(), Lab::start(3));
+    let (path, marks) = (lab.sandbox.path("vmclock"), lab.sandbox.path("marks"));
+    let device = File::create(&path).unwrap();
+    fs::create_dir(&marks).unwrap();
+    for (offset, bytes) in [(0, &b"VCLK"[..]), (25, &[1]), (4095, &[0])] {
+        device.write_all_at(bytes, offset).unwrap();
+    }
+    let networks = [1, 2].map(|generation| {
+        let script = r#"mount -t tmpfs dev /dev && ln -s "$0" /dev/vmclock0 && ln -s "$1" /dev/shm && shift && exec "$@""#;
+        let (mut command, node) = (Command::new("unshare"), lab.farline("node --agent-threads 1 --machine copied"));
+        command.args(["-rm", "setpriv", "--pdeathsig", "KILL", "sh", "-c", script]).args([&path, &marks]);
+        command.arg(node.get_program()).args(node.get_args());
+        command.envs(node.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let mut node = command.stderr(File::create(lab.sandbox.path("log")).unwrap()).spawn().unwrap();
+        let member = || map(&lab.name).members.into_iter().find(|member| member.pid == node.id());
+        wait_until("it has joined", || member().is_some());
+        let network = member().unwrap().network;
+        device.write_all_at(&[generation], 104).unwrap();
+        wait_until("it has ended", || node.try_wait().unwrap().is_some());
+        assert!(fs::read_to_string(lab.sandbox.path("log")).unwrap().contains("loaded from a snapshot"));
+        network
+    });
+    assert!(networks[0] != networks[1] && !networks.contains(&0));
+    lab.assert_has_the_record();
+}

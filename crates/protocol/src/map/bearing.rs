@@ -1,0 +1,116 @@
+//! C10: what the configuration store's value means for a node's own map, and the values that put the store right.
+
+use super::arrangement::Map;
+use super::configuration::{Configuration, Opened};
+use super::lineage::{GivenUp, with};
+use crate::model::ids::Epoch;
+use farline_verbs::rules::Rule;
+use std::sync::Arc;
+
+/// A leap is a multiple of this many epochs. Nobody proposes so many without any other node hearing of one.
+pub(crate) const LEAP: u32 = 1024;
+
+impl Opened {
+    /// Whether its map is `other`, or has followed that.
+    pub(crate) fn descends_from(&self, other: &Map) -> bool {
+        *self.map == *other
+            || (self.map.cluster == other.cluster
+                && self.map.epoch > other.epoch
+                && self.lineage.includes(other))
+    }
+
+    fn has_replaced(&self, cluster: u64) -> bool {
+        self.lineage.given_up.iter().any(|it| it.cluster == cluster && !it.as_unused)
+    }
+}
+
+/// What the configuration store's value means for a node that has a map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Bearing {
+    /// It has that map, or one that has followed it.
+    Follows,
+    /// The node's cluster has been given up on purpose.
+    GivesUp,
+    /// It has gone back or been emptied, and holds nothing that is worth keeping.
+    Lacks,
+    /// It belongs to other nodes, which may hold records too.
+    Rivals,
+}
+
+impl Configuration {
+    pub(crate) fn bearing_on(&self, own: &Opened, has_had_tables: bool) -> Bearing {
+        let given_up = self
+            .given_up
+            .iter()
+            .rfind(|it| it.cluster == own.map.cluster && !(it.as_unused && has_had_tables));
+        let is_known = |it: &GivenUp| it.cluster == own.map.cluster || own.lineage.given_up.contains(it);
+        match (&self.opened, given_up) {
+            (Some(stored), _) if stored.descends_from(&own.map) => Bearing::Follows,
+            (Some(stored), _) if own.descends_from(&stored.map) => Bearing::Lacks,
+            (Some(stored), _) if stored.map.cluster == own.map.cluster => Bearing::Rivals,
+            (Some(stored), _) if own.has_replaced(stored.map.cluster) => Bearing::Lacks,
+            (_, Some(it)) if own.map.epoch <= it.through => Bearing::GivesUp,
+            (_, Some(_)) => Bearing::Rivals,
+            (Some(_), None) if self.is_unused => Bearing::Lacks,
+            (None, None) if self.given_up.last().is_none_or(is_known) => Bearing::Lacks,
+            (_, None) => Bearing::Rivals,
+        }
+    }
+
+    /// Whether a witness with the map `own` has to act on this value, although its cluster is healthy.
+    pub fn calls_for(&self, own: &Opened) -> bool {
+        self.bearing_on(own, true) != Bearing::Follows || self.is_in_doubt || self.displaced.is_some()
+    }
+
+    /// The clusters that have been given up, with that of its map.
+    pub(super) fn giving_up(&self, as_unused: bool) -> Vec<GivenUp> {
+        match self.map() {
+            Some(map) => {
+                with(&self.given_up, GivenUp { cluster: map.cluster, through: self.proposed, as_unused })
+            }
+            None => self.given_up.clone(),
+        }
+    }
+
+    /// The same with the map `own` in its place, and in doubt. No epoch up to `used` will be proposed.
+    pub fn put_back(&self, own: &Arc<Opened>, used: Epoch) -> Configuration {
+        let is_own_cluster = self.map().is_some_and(|map| map.cluster == own.map.cluster);
+        // The nodes of a cluster that has never served hold nothing, and should join this one.
+        let mut given_up = if self.is_unused { self.giving_up(true) } else { self.given_up.clone() };
+        given_up.retain(|it| it.cluster != own.map.cluster && !own.lineage.given_up.contains(it));
+        Configuration {
+            proposed: self.proposed.max(used).max(own.map.epoch),
+            opened: Some(Arc::clone(own)),
+            is_for_restore: self.is_for_restore && is_own_cluster,
+            is_in_doubt: Rule::C10.holds(),
+            given_up: [&own.lineage.given_up[..], &given_up].concat(),
+            ..Configuration::default()
+        }
+    }
+
+    /// The same with its map taken for the last. Its epochs leap past any that the store may have forgotten, by a
+    /// `random` amount, since it may have forgotten an earlier leap too.
+    pub fn trusted(&self, random: u32) -> Configuration {
+        let proposed = Epoch(self.proposed.0 + LEAP * (1 + random % 32));
+        Configuration { proposed, is_in_doubt: false, ..self.clone() }
+    }
+
+    /// What an operator should know of it, if anything is wrong.
+    pub fn trouble(&self) -> Option<String> {
+        if let Some(displaced) = &self.displaced {
+            let nodes = Vec::from_iter(displaced.map.members.iter().map(|member| member.address));
+            return Some(format!(
+                "the configuration store went back or was emptied, and now names the nodes {:?} in place of \
+                 {nodes:?}, whose records differ; the latter can survive no failure until `farline repair --keep` \
+                 says whose records count",
+                self.addresses()
+            ));
+        }
+        self.is_in_doubt.then(|| {
+            "the configuration store went back or was emptied, and the map that was put back may not be the last; \
+             no map can follow until the missing members answer, or `farline repair --confirm-ended` says that they \
+             have ended"
+                .into()
+        })
+    }
+}

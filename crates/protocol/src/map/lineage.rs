@@ -1,0 +1,58 @@
+//! C10: what a map descends from, so that a node can tell a store that has moved on from one that has gone back.
+//!
+//! Epochs alone cannot. A store that was restored or emptied counts some of them again, and may come to hold a map of
+//! another cluster, or of another history of this one.
+
+use super::arrangement::Map;
+use crate::model::ids::Epoch;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+/// So many maps are remembered, and so many clusters. An earlier map is taken for an ancestor by its epoch alone.
+const ANCESTORS_MAX: usize = 32;
+
+/// A cluster that has been given up on purpose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GivenUp {
+    /// Its number.
+    pub cluster: u64,
+    /// The last epoch that had been proposed. Whoever gave it up knew of no later map.
+    pub through: Epoch,
+    /// Whether that was no operator, but a node which took it to have no tables. An old value may have said so wrongly.
+    pub as_unused: bool,
+}
+
+/// What came before a map, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The clusters that were given up before this one was founded.
+    pub(super) given_up: Vec<GivenUp>,
+    /// The epoch and the digest of each map.
+    maps: Vec<(Epoch, u32)>,
+}
+
+fn name(map: &Map) -> (Epoch, u32) {
+    (map.epoch, XxHash3_64::oneshot(&postcard::to_stdvec(map).expect("a map is plain data")) as u32)
+}
+
+/// The `earlier` ones that there is room for, and the `last`.
+pub(super) fn with<T: Copy>(earlier: &[T], last: T) -> Vec<T> {
+    earlier[earlier.len().saturating_sub(ANCESTORS_MAX - 1)..].iter().copied().chain([last]).collect()
+}
+
+impl Lineage {
+    /// That of a first map.
+    pub(super) fn after(given_up: &[GivenUp]) -> Lineage {
+        Lineage { given_up: given_up.to_vec(), maps: Vec::new() }
+    }
+
+    /// That of the map which follows `map`.
+    pub(super) fn and(&self, map: &Map) -> Lineage {
+        Lineage { given_up: self.given_up.clone(), maps: with(&self.maps, name(map)) }
+    }
+
+    /// Whether an earlier map of the same cluster is among these.
+    pub(super) fn includes(&self, map: &Map) -> bool {
+        self.maps.first().is_none_or(|oldest| map.epoch < oldest.0) || self.maps.contains(&name(map))
+    }
+}
