@@ -6,8 +6,8 @@
 
 use crate::Secret;
 use crate::handshake::Purpose;
-use crate::link::{Link, SILENCE_LIMIT};
-use crate::scouts::BRIDGED_INTERVAL;
+use crate::link::Link;
+use crate::paths::timing::{BRIDGED_INTERVAL, SILENCE_LIMIT};
 use crate::waker::wait_for;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

@@ -44,7 +44,7 @@ fn samples() -> Vec<u8> {
     let secret = Secret::from_bytes([7; 32]).with_tls(true).with_protocol(3);
     let purposes = [Purpose::Serve, Purpose::Relay].map(|purpose| Hello::new(purpose, &secret).0[2]);
     let mut bytes = [purposes, [HELLO_WORDS as u64, PROOF_WORDS as u64]].as_bytes().to_vec();
-    bytes.extend([Purpose::Ferry as u64, Purpose::CallBack as u64, DESTINATION_WORDS as u64].as_bytes());
+    bytes.extend([Purpose::Ferry as u64, Purpose::Reverse as u64, DESTINATION_WORDS as u64].as_bytes());
     bytes.extend(Manifest::encode([([127, 0, 0, 1], 5).into()].into_iter()).as_bytes());
     bytes.extend(secret.sample_proof().as_bytes());
 

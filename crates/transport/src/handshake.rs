@@ -148,7 +148,7 @@ pub enum Purpose {
     /// To keep the connection, for a link of its node that finds no other way.
     Ferry = 3,
     /// To keep the connection, for a bridge to the caller.
-    CallBack = 4,
+    Reverse = 4,
 }
 
 /// The first words on a link.
@@ -187,7 +187,7 @@ impl Hello {
 
     /// Whether the link is to have TLS at an agent with this secret. An offer or a call back only carries another link.
     pub fn needs_tls(&self, secret: &Secret) -> bool {
-        secret.uses_tls && !matches!(self.purpose(), Purpose::Ferry | Purpose::CallBack)
+        secret.uses_tls && !matches!(self.purpose(), Purpose::Ferry | Purpose::Reverse)
     }
 
     /// Neither end ever falls back to the other's choice.
@@ -208,7 +208,7 @@ impl Hello {
 
     pub fn purpose(&self) -> Purpose {
         let is_named = |&purpose: &Purpose| purpose as u8 == self.0[2] as u8;
-        [Purpose::Relay, Purpose::Ferry, Purpose::CallBack]
+        [Purpose::Relay, Purpose::Ferry, Purpose::Reverse]
             .into_iter()
             .find(is_named)
             .unwrap_or(Purpose::Serve)

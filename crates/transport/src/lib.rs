@@ -3,14 +3,12 @@
 //! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
 //! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
 //! *link* of its own, or shares one with the other endpoints of its machine through a *relay*. A link that is down
-//! goes round by a *bridge* on another machine, or between two nodes by a client's [`Ferry`].
+//! goes round by a *bridge* on another machine, or between two nodes by a client's [`Ferry`]. [`paths`] decides which.
 
 mod agent;
-mod call_backs;
 mod checksum;
 mod connection;
 mod controls;
-mod crawl_detector;
 mod denials;
 mod disorder;
 mod endpoint;
@@ -22,11 +20,11 @@ mod handshake;
 mod link;
 mod machine;
 mod packing;
+mod path_finder;
+pub mod paths;
 mod relay;
 mod reserve;
-mod scouts;
-mod slow_ways;
-pub mod stall_detector;
+mod reverse_connections;
 mod tls;
 mod trial;
 mod waker;
@@ -35,12 +33,13 @@ pub use agent::{Agent, AgentCounters, AgentOptions, Rpc};
 pub use controls::Controls;
 pub use denials::Denials;
 pub use disorder::Disorder;
-pub use endpoint::{Endpoint, FORMER_RELAY_SILENCE_LIMIT, RELAY_RETRY_AFTER, RelayHealth};
+pub use endpoint::{Endpoint, FORMER_RELAY_SILENCE_LIMIT, RELAY_RETRY_AFTER};
 pub use farline_verbs::VERSION;
 pub use ferry::Ferry;
 pub use handshake::Secret;
-pub use link::{SILENCE_LIMIT, WATCH_INTERVAL, set_source_address};
+pub use link::set_source_address;
 pub use machine::machine_back_off;
+pub use paths::timing::{BRIDGED_INTERVAL, DIRECT_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
+pub use paths::{Neighbours, RelayHealth, stall_detector};
 pub use relay::{ALIVE_INTERVAL, pacing};
-pub use scouts::{BRIDGED_INTERVAL, DIRECT_INTERVAL, Neighbours};
 pub use waker::Waker;

@@ -1,12 +1,13 @@
 //! The calling end of a link: it connects, shakes hands and notices silence and stalls, and never blocks.
 
 use crate::connection::{Connection, Outbound, unless_blocked};
-use crate::crawl_detector::CrawlDetector;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, PROOF_WORDS, Purpose, Reply};
 use crate::machine::{Call, CallPacer};
-use crate::stall_detector::{StallDetector, Step};
+use crate::paths::crawl_detector::CrawlDetector;
+use crate::paths::stall_detector::{StallDetector, Step};
+use crate::paths::timing::SILENCE_LIMIT;
+use crate::paths::{Path, Trial};
 use crate::tls::Tls;
-use crate::trial::Trial;
 use crate::waker::{Readiness, wait_for};
 use crate::{Secret, frame};
 use farline_verbs::Fault;
@@ -21,10 +22,6 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
-/// A link that owes a response and says nothing for this long is broken.
-pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
-/// How often the owner of a link that owes a response should look at it.
-pub const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps one busy link from holding up the others.
 const READS_PER_TURN_MAX: usize = 16;
 
@@ -160,12 +157,8 @@ impl Link {
         self.address
     }
 
-    pub fn bridge(&self) -> Option<SocketAddr> {
-        self.bridge
-    }
-
-    pub fn is_ferried(&self) -> bool {
-        self.is_ferried
+    pub fn path(&self) -> Path {
+        self.bridge.map_or(if self.is_ferried { Path::Ferry } else { Path::Direct }, Path::Bridge)
     }
 
     pub fn into_stream(self) -> TcpStream {
@@ -323,7 +316,7 @@ impl Link {
     }
 
     /// The same on a connection that `take` may have, if its own call has had no answer yet.
-    pub fn take_call_back(&mut self, take: impl FnOnce(&Secret) -> Option<TcpStream>) {
+    pub fn take_reverse_connection(&mut self, take: impl FnOnce(&Secret) -> Option<TcpStream>) {
         if self.handshake.is_some()
             && !self.is_ferried
             && let Some(stream) = take(&self.secret)
@@ -424,7 +417,7 @@ impl Link {
                 let tls = Tls::for_endpoint(&self.secret, called, proof.as_bytes());
                 self.connection.tls = Some(Box::new(tls));
             }
-            if self.bridge.is_none() && !self.is_ferried {
+            if self.path() == Path::Direct {
                 self.pacer.succeed(Call::Direct(self.address), handshake.started.elapsed());
             }
             self.handshake = None;
@@ -495,7 +488,7 @@ impl Link {
         })
     }
 
-    /// For how long it had been [crawling](crate::crawl_detector) at `looked`.
+    /// For how long it had been [crawling](crate::paths::crawl_detector) at `looked`.
     pub fn crawling_for(&self, looked: Instant) -> Duration {
         self.crawl_detector.crawling_for(looked)
     }
@@ -582,6 +575,7 @@ pub fn broken(address: SocketAddr, why: impl Display) -> Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::WATCH_INTERVAL;
     use crate::{Agent, AgentOptions, Disorder, Waker};
     use farline_verbs::Memory;
 

@@ -29,5 +29,8 @@ pub use outbox::{BODY_WORDS_MAX, Fault, Outbox, Peer, Tag, WorkRequest};
 pub use peers::Destination;
 pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 
+/// How long the fabric's timers keep a queue on a path that is down, stalls or crawls, while another works.
+pub const PATH_CHANGE_MAX: std::time::Duration = std::time::Duration::from_millis(1600);
+
 /// The version of the verbs, and of the handshake and the frames in which the transport carries them.
 pub const VERSION: u64 = 13;

@@ -1,11 +1,11 @@
 //! Accepts connections, and passes on only those that prove that they know the secret, and finish TLS if that is on.
 
 use super::Shared;
-use crate::call_backs::CallBacks;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::reserve::{Reserve, give_up_spare_for};
+use crate::reverse_connections::ReverseConnections;
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
@@ -36,7 +36,7 @@ pub struct Acceptor {
     /// No earlier than the listener took its address.
     started: Instant,
     unauthenticated: VecDeque<Unauthenticated>,
-    call_backs: CallBacks,
+    reverse_connections: ReverseConnections,
     reserve: Reserve,
     denials: Denials,
 }
@@ -65,7 +65,7 @@ impl Acceptor {
         let (started, reserve) = (Instant::now(), Reserve::of_this_process());
         reserve.stock_spares();
         Ok(Acceptor {
-            call_backs: CallBacks::new(shared.options.secret.clone(), advertised),
+            reverse_connections: ReverseConnections::new(shared.options.secret.clone(), advertised),
             listener,
             shared,
             advertised,
@@ -82,21 +82,22 @@ impl Acceptor {
                 [self.shared.acceptor_mailbox.waker.interest(), PollFd::new(&self.listener, PollFlags::IN)];
             let unauthenticated =
                 self.unauthenticated.iter().map(|unauthenticated| unauthenticated.connection.interest());
-            let due = self.call_backs.next_due().map(|due| due.saturating_duration_since(Instant::now()));
-            let all = own.into_iter().chain(unauthenticated).chain(self.call_backs.interests());
+            let due =
+                self.reverse_connections.next_due().map(|due| due.saturating_duration_since(Instant::now()));
+            let all = own.into_iter().chain(unauthenticated).chain(self.reverse_connections.interests());
             let mut found = wait_for(all, due.unwrap_or(Duration::MAX).min(EXPIRY_INTERVAL));
             let mut next = || found.next().unwrap_or_default();
             let (has_mail, someone_knocks) = (next().readable, next().readable);
             for unauthenticated in std::mem::take(&mut self.unauthenticated) {
                 self.turn(unauthenticated, next().readable);
             }
-            for (stream, member) in self.call_backs.turn(&mut next) {
+            for (stream, member) in self.reverse_connections.turn(&mut next) {
                 // If that fails, the bridge finds its link broken.
                 let _ = self.take_in(stream, member);
             }
             if has_mail {
                 let Some(letters) = self.shared.acceptor_mailbox.take() else { return };
-                letters.last().inspect(|members| self.call_backs.set_members(members));
+                letters.last().inspect(|members| self.reverse_connections.set_members(members));
             }
             if !someone_knocks {
                 self.reserve.stock_spares();
@@ -155,8 +156,8 @@ impl Acceptor {
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Ferry => self.shared.offers.add(connection.stream, manifest.expect("it has been read")),
-            Purpose::CallBack => {
-                self.shared.call_backs.add(connection.stream);
+            Purpose::Reverse => {
+                self.shared.reverse_connections.add(connection.stream);
                 self.shared.relay_mailbox.waker.wake();
             }
             Purpose::Serve => {

@@ -17,13 +17,14 @@ mod server;
 pub use counters::AgentCounters;
 pub use rpc::Rpc;
 
-use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::ferry::Offers;
 use crate::machine::CallPacer;
+use crate::path_finder::PathFinder;
+use crate::paths::Neighbours;
 use crate::relay::Relay;
 use crate::relay::knocks::Findings;
-use crate::scouts::{Neighbours, Scouts};
+use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
 use acceptor::Acceptor;
@@ -67,10 +68,11 @@ struct Shared {
     rpcs: Mutex<Rpcs>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
-    neighbours: Arc<Mutex<Neighbours>>,
+    /// Those that the relay has yet to take over.
+    neighbours: Mutex<Option<Neighbours>>,
     offers: Offers,
     findings: Arc<Mutex<Findings>>,
-    call_backs: Waiting,
+    reverse_connections: Waiting,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
     /// Each letter has all the members that are to be called back.
@@ -95,10 +97,10 @@ impl Agent {
             lineages: Lineages::default(),
             rpcs: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
-            neighbours: Arc::default(),
+            neighbours: Mutex::default(),
             offers: Offers::default(),
             findings: Arc::default(),
-            call_backs: Waiting::default(),
+            reverse_connections: Waiting::default(),
             counters: Mutex::default(),
             acceptor_mailbox: Mailbox::new()?,
         });
@@ -113,10 +115,13 @@ impl Agent {
         agent.spawn("agent-accept".into(), move || acceptor.run())?;
         let own_address = shared.options.advertised.unwrap_or(agent.address);
         agent.spawn("agent-relay".into(), move || {
-            let mut scouts = Scouts::new(shared.options.secret.clone(), shared.neighbours.clone());
-            (scouts.local_agent, scouts.pacer) = (Some(own_address), CallPacer::for_relay());
-            Relay::new(scouts, shared.findings.clone(), shared.call_backs.clone())
-                .run(&shared.relay_mailbox, &shared.counters);
+            let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
+            finder.table.local_agent = Some(own_address);
+            Relay::new(finder, shared.findings.clone(), shared.reverse_connections.clone()).run(
+                &shared.relay_mailbox,
+                &shared.neighbours,
+                &shared.counters,
+            );
         })?;
         Ok(agent)
     }
@@ -133,7 +138,7 @@ impl Agent {
 
     /// Lets its relay reach one of these over another, when the uplink to it is down.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
-        *lock(&self.shared.neighbours) = neighbours;
+        *lock(&self.shared.neighbours) = Some(neighbours);
     }
 
     /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.

@@ -1,15 +1,14 @@
 //! The endpoint: carries out an [`Outbox`] over links, on the caller's thread.
 
 mod queue;
-mod relay_health;
-
-pub use relay_health::RelayHealth;
 
 use crate::handshake::{Purpose, random_words};
-use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
-use crate::machine::Call;
-use crate::scouts::{Neighbours, Scouts};
-use crate::waker::{Readiness, lock, wait_for};
+use crate::link::{Link, broken};
+use crate::machine::{Call, CallPacer};
+use crate::path_finder::PathFinder;
+use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
+use crate::paths::{Neighbours, RelayHealth};
+use crate::waker::{Readiness, wait_for};
 use crate::{Agent, Secret, Waker, frame};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
@@ -43,7 +42,7 @@ impl<F: FnMut(Tag, Result<&[u64], Fault>)> Deliver for F {}
 /// is unflushed, the next ones fail instead, so that a flush never vouches for a WRITE that was lost.
 #[derive(Debug)]
 pub struct Endpoint {
-    scouts: Scouts,
+    finder: PathFinder,
     waker: Option<Waker>,
     remotes: Vec<Remote>,
     /// The relay to use. The link may still be to an earlier one, until all that went that way is answered.
@@ -84,8 +83,9 @@ struct Remote {
 impl Endpoint {
     /// An endpoint with no links yet.
     pub fn new(secret: Secret) -> Endpoint {
+        let pacer = CallPacer::for_endpoint(&secret);
         Endpoint {
-            scouts: Scouts::new(secret, Default::default()),
+            finder: PathFinder::new(secret, pacer),
             waker: None,
             remotes: Vec::new(),
             relay_address: None,
@@ -107,17 +107,17 @@ impl Endpoint {
 
     /// Lets it reach one of these over another, when its link to that one is down.
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
-        *lock(&self.scouts.neighbours) = neighbours;
+        self.finder.table.neighbours = neighbours;
     }
 
     /// Lets it reach them over this agent on its own machine, if none of them will do.
     pub fn set_local_agent(&mut self, agent: Option<SocketAddr>) {
-        self.scouts.local_agent = agent;
+        self.finder.table.local_agent = agent;
     }
 
     /// Lets it reach those over the [ferries](crate::Ferry) that call at `agent`, too.
     pub fn take_ferries_at(&mut self, agent: &Agent) {
-        self.scouts.offers = agent.offers();
+        self.finder.offers = agent.offers();
     }
 
     /// Sends requests through the agent at `relay`, to share its links. RPCs still go direct, and so
@@ -244,9 +244,9 @@ impl Endpoint {
         let rest = if self.is_relay_borrowed { BORROW_AGAIN_AFTER } else { RELAY_RETRY_AFTER };
         if let (Some(address), None) = (self.relay_address, &self.relay_link)
             // Requests go direct meanwhile, so this link is never held.
-            && self.relay_failed.is_none_or(|failed| now >= failed + rest && self.scouts.pacer.take_turn(Call::Direct(address)))
+            && self.relay_failed.is_none_or(|failed| now >= failed + rest && self.finder.pacer.take_turn(Call::Direct(address)))
         {
-            self.relay_link = self.scouts.open(address, Purpose::Relay, false).ok();
+            self.relay_link = self.finder.open(address, Purpose::Relay, false).ok();
             self.relay_failed = self.relay_link.is_none().then_some(now);
         }
         let is_usable = self.relay_link.is_some() && !self.relay_health.is_halting();
@@ -276,7 +276,7 @@ impl Endpoint {
         }
         let link = match (route, &mut self.relay_link) {
             (Route::Relayed, Some(relay_link)) => relay_link,
-            _ => match open_once(link, was_called, queue.address, &mut self.scouts) {
+            _ => match open_once(link, was_called, queue.address, &mut self.finder) {
                 Ok(link) => link,
                 Err(fault) => return queue.untold = Some(fault),
             },
@@ -295,9 +295,9 @@ impl Endpoint {
         }
         let Remote { queue, link, was_called, rpcs, .. } = &mut self.remotes[usize::from(header.peer)];
         self.rpcs_made += 1;
-        let link = open_once(link, was_called, queue.address, &mut self.scouts)?;
+        let link = open_once(link, was_called, queue.address, &mut self.finder)?;
         // Nodes judge each other by these, and must not keep a member that no worker can send much to.
-        if header.key == Header::PRIORITY && self.scouts.secret().is_for_node {
+        if header.key == Header::PRIORITY && self.finder.secret.is_for_node {
             link.prove_now_and_then();
         }
         link.outbound().push(Header { tag: self.rpcs_made, ..header }, body);
@@ -327,12 +327,12 @@ impl Endpoint {
     /// Waits once, and gives every link its turn. Says whether the waker was woken.
     fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
         let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
-        let all = self.scouts.interests().chain(links.filter_map(Link::interest_unless_held));
+        let all = self.finder.interests().chain(links.filter_map(Link::interest_unless_held));
         let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();
-        self.scouts.turn(&mut next, looked);
+        self.finder.turn(&mut next, looked);
         for remote in &mut self.remotes {
-            remote.turn(&mut next, looked, &mut self.scouts, deliver);
+            remote.turn(&mut next, looked, &mut self.finder, deliver);
         }
         if self.relay_link.is_some() {
             self.turn_relay(next(), looked, deliver);
@@ -362,7 +362,7 @@ impl Endpoint {
         });
         let turned = turned.and_then(|()| {
             let is_timed = has_said_alive && self.is_relay_borrowed;
-            if is_timed { time_borrowed_relay(&mut self.remotes, &self.scouts, looked) } else { Ok(()) }
+            if is_timed { time_borrowed_relay(&mut self.remotes, &self.finder, looked) } else { Ok(()) }
         });
         let relayed = self.remotes.iter_mut().map(|remote| &mut remote.queue).filter(is_relayed);
         let mut relayed: smallvec::SmallVec<[_; 64]> = relayed.collect();
@@ -380,9 +380,9 @@ impl Endpoint {
         let is_unused = relay_health.is_halting();
         let watched = turned.and_then(|()| {
             if is_unused { link.detect_stalls(looked) } else { link.watch(limit, owes_response, looked) }?;
-            self.scouts.watch(link, true, looked)?;
+            self.finder.watch(link, true, looked)?;
             // Only a relay on this machine is worth any patience, since it saves that machine its many links.
-            if !is_wanted && self.scouts.trails(link.address()) {
+            if !is_wanted && self.finder.table.trails(link.address()) {
                 return Err(broken(link.address(), "its node has been set aside"));
             }
             relay_health.look(link.quiet_for(looked), looked, || {
@@ -397,7 +397,7 @@ impl Endpoint {
             // Whatever the relay's reason, it says nothing about the peers behind it.
             let fault = Fault::Broken(format!("the relay failed ({fault})"));
             relayed.iter_mut().for_each(|queue| queue.fail(&fault, deliver));
-            self.relay_link = self.relay_link.take().and_then(|link| self.scouts.successor(link));
+            self.relay_link = self.relay_link.take().and_then(|link| self.finder.successor(link));
             self.relay_failed = self.relay_link.is_none().then(Instant::now);
             if self.relay_trial.take().is_some() {
                 self.relay_address = None;
@@ -411,7 +411,7 @@ impl Remote {
         &mut self,
         next: impl FnOnce() -> Readiness,
         looked: Instant,
-        scouts: &mut Scouts,
+        finder: &mut PathFinder,
         deliver: &mut impl Deliver,
     ) {
         let Remote { queue, link: Some(link), rpcs, .. } = self else { return };
@@ -430,26 +430,26 @@ impl Remote {
         let owes_response = !rpcs.is_empty() || link.awaits_requests;
         let watched = turned.and_then(|()| link.watch(SILENCE_LIMIT, owes_response, looked));
         // A request that fails is sent again, but some RPCs cannot be.
-        if let Err(fault) = watched.and_then(|()| scouts.watch(link, rpcs.is_empty(), looked)) {
+        if let Err(fault) = watched.and_then(|()| finder.watch(link, rpcs.is_empty(), looked)) {
             if is_direct {
                 queue.fail(&fault, deliver);
                 self.is_beyond_relay = false;
             }
             rpcs.drain().for_each(|(_, tag)| deliver(tag, Err(fault.clone())));
-            self.link = self.link.take().and_then(|link| scouts.successor(link));
+            self.link = self.link.take().and_then(|link| finder.successor(link));
         }
     }
 }
 
 /// Fails if a relay that has just said that it is alive has long brought nothing from some peers, which are then beyond it.
 /// Its word comes in order with its responses, so a pause of the relay, or of this process, is not held against its links.
-fn time_borrowed_relay(remotes: &mut [Remote], scouts: &Scouts, looked: Instant) -> Result<(), Fault> {
+fn time_borrowed_relay(remotes: &mut [Remote], finder: &PathFinder, looked: Instant) -> Result<(), Fault> {
     let mut outcome = Ok(());
     for Remote { queue, is_beyond_relay, .. } in remotes {
         let is_awaited = queue.route == Some(Route::Relayed) && !queue.owed.is_empty();
         if is_awaited
             && looked >= *queue.unanswered_since.get_or_insert(looked) + BORROWED_RELAY_PATIENCE
-            && !scouts.trails(queue.address)
+            && !finder.table.trails(queue.address)
         {
             *is_beyond_relay = true;
             outcome = Err(broken(queue.address, "the borrowed relay brings nothing from there"));
@@ -462,10 +462,10 @@ fn open_once<'a>(
     link: &'a mut Option<Link>,
     was_called: &mut bool,
     address: SocketAddr,
-    scouts: &mut Scouts,
+    finder: &mut PathFinder,
 ) -> Result<&'a mut Link, Fault> {
     match link {
         Some(link) => Ok(link),
-        None => Ok(link.insert(scouts.open(address, Purpose::Serve, std::mem::replace(was_called, true))?)),
+        None => Ok(link.insert(finder.open(address, Purpose::Serve, std::mem::replace(was_called, true))?)),
     }
 }

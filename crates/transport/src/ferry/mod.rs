@@ -1,7 +1,7 @@
 //! A ferry: a client carries the links between nodes that reach each other neither directly nor over a bridge.
 //!
 //! Nobody can call a client, so it calls each agent with an *offer*: a connection on which it has proved itself and said whom
-//! it reaches. A node whose scouts find no way takes one, and names the agent that it seeks. The ferry calls that, and from
+//! it reaches. A node whose probes find no way takes one, and names the agent that it seeks. The ferry calls that, and from
 //! then on only passes bytes both ways. The node shakes hands with that agent as on any link, TLS included. So to both
 //! of them the ferry is a stretch of network, and when it ends, a link has broken.
 
@@ -11,8 +11,9 @@ pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers, encode_destination}
 
 use crate::connection::{read_some, unless_blocked};
 use crate::handshake::Purpose;
-use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, connect};
-use crate::trial::Trial;
+use crate::link::{Link, connect};
+use crate::paths::Trial;
+use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
 use offers::OFFER_LIFETIME;

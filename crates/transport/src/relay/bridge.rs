@@ -5,11 +5,11 @@
 //! checksums and TLS.
 
 use super::UNSENT_BYTES_MAX;
-use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::reserve::Reserve;
+use crate::reverse_connections::Waiting;
 use crate::waker::Readiness;
 use crate::{Secret, frame};
 use farline_verbs::Fault;
@@ -26,14 +26,14 @@ pub fn open_onward(
     body: &[u64],
     secret: &Secret,
     reserve: Reserve,
-    call_backs: &Waiting,
+    reverse_connections: &Waiting,
 ) -> Result<Link, Fault> {
     let purpose = if header.key == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve };
     let mut secret = secret.clone();
     // A client must not get the descriptors that the agent keeps for nodes by coming over a bridge.
     secret.is_for_node &= header.tag != 0;
     let address = frame::decode_address(header, body)?;
-    let onward = match call_backs.take(address) {
+    let onward = match reverse_connections.take(address) {
         Some(stream) => Link::open_ferried(stream, address, &secret, purpose),
         None => Link::open(address, &secret, purpose)?,
     };
@@ -57,10 +57,12 @@ impl Bridge {
     }
 
     /// A caller does not ask the same bridge again for seconds, so one that is waiting must not miss a later call.
-    pub fn take_call_back(&mut self, call_backs: &Waiting, reserve: Reserve) {
+    pub fn take_reverse_connection(&mut self, reverse_connections: &Waiting, reserve: Reserve) {
         let address = self.destination();
-        self.onward.take_call_back(|secret| {
-            call_backs.take(address).filter(|stream| reserve.admit(stream, secret.is_for_node).is_ok())
+        self.onward.take_reverse_connection(|secret| {
+            reverse_connections
+                .take(address)
+                .filter(|stream| reserve.admit(stream, secret.is_for_node).is_ok())
         });
     }
 
@@ -110,8 +112,8 @@ impl Bridge {
 mod tests {
     use super::*;
     use crate::handshake::Hello;
-    use crate::link::WATCH_INTERVAL;
-    use crate::trial::Trial;
+    use crate::paths::Trial;
+    use crate::paths::timing::WATCH_INTERVAL;
     use crate::waker::wait_for;
     use crate::{Agent, AgentOptions, Disorder, Waker};
     use farline_verbs::Memory;

@@ -8,8 +8,9 @@
 //! members in turn, as *controls*. It blames a member only for the time in which some control has been answered.
 
 use crate::handshake::Purpose;
-use crate::link::{Link, SILENCE_LIMIT};
-use crate::scouts::{BRIDGED_INTERVAL, Scouts};
+use crate::link::Link;
+use crate::path_finder::PathFinder;
+use crate::paths::timing::{BRIDGED_INTERVAL, SILENCE_LIMIT};
 use crate::waker::{Readiness, lock};
 use rustix::event::PollFd;
 use std::net::SocketAddr;
@@ -82,21 +83,21 @@ impl Knocks {
 
     /// Acts on what a wait found for each of the [`interests`](Self::interests). It goes on with a member that trails,
     /// which would otherwise come back while it is still shut.
-    pub fn turn(&mut self, mut next: impl FnMut() -> Readiness, looked: Instant, scouts: &Scouts) {
+    pub fn turn(&mut self, mut next: impl FnMut() -> Readiness, looked: Instant, finder: &PathFinder) {
         if self.is_idle() {
             return;
         }
         let control = take_answered(&mut self.controls, &mut next, looked);
         self.doors.retain_mut(|door| {
             let is_answered = take_answered(&mut door.knocks, &mut next, looked).is_some();
-            let is_wanted = !is_answered && scouts.is_neighbour(door.address);
+            let is_wanted = !is_answered && finder.table.is_neighbour(door.address);
             if is_wanted {
                 door.note_control(control, looked);
-                door.knock_if_due(looked, scouts);
+                door.knock_if_due(looked, finder);
             }
             is_wanted
         });
-        self.control_if_due(looked, scouts);
+        self.control_if_due(looked, finder);
         let unanswering = || self.doors.iter().filter(|door| looked >= door.since + UNANSWERING_AFTER);
         *lock(&self.findings) = Findings {
             unanswering: unanswering().map(|door| door.address).collect(),
@@ -105,7 +106,7 @@ impl Knocks {
     }
 
     /// It goes round the members, since any of them may be shut or dead too.
-    fn control_if_due(&mut self, looked: Instant, scouts: &Scouts) {
+    fn control_if_due(&mut self, looked: Instant, finder: &PathFinder) {
         let Some(oldest) = self.doors.first() else { return self.controls.clear() };
         let last_sent = self.last_control.map_or(oldest.since, |(_, sent)| sent.max(oldest.since));
         if looked < last_sent + BRIDGED_INTERVAL {
@@ -115,11 +116,11 @@ impl Knocks {
             self.doors.iter().all(|door| door.address != *address)
                 && self.controls.iter().all(|knock| knock.link.address() != *address)
         };
-        let free = Vec::from_iter(lock(&scouts.neighbours).iter().map(|it| it.0).filter(is_free));
+        let free = Vec::from_iter(finder.table.neighbours.iter().map(|it| it.0).filter(is_free));
         let after_last = free.iter().filter(|&&it| self.last_control.is_some_and(|(last, _)| it > last));
         if let Some(&address) = after_last.min().or(free.iter().min()) {
             self.last_control = Some((address, looked));
-            self.controls.extend(Knock::send(address, looked, scouts));
+            self.controls.extend(Knock::send(address, looked, finder));
         }
     }
 }
@@ -139,17 +140,17 @@ impl Door {
 
     /// One lost packet must not make a member shut, so knocks overlap. But a paused member finds those that its kernel
     /// has taken when it wakes, and needs no crowd of them.
-    fn knock_if_due(&mut self, looked: Instant, scouts: &Scouts) {
+    fn knock_if_due(&mut self, looked: Instant, finder: &PathFinder) {
         if looked >= self.next_knock && !self.knocks.iter().any(|knock| knock.link.is_connected()) {
             self.next_knock = looked + BRIDGED_INTERVAL;
-            self.knocks.extend(Knock::send(self.address, looked, scouts));
+            self.knocks.extend(Knock::send(self.address, looked, finder));
         }
     }
 }
 
 impl Knock {
-    fn send(address: SocketAddr, now: Instant, scouts: &Scouts) -> Option<Knock> {
-        let mut link = Link::open(address, scouts.secret(), Purpose::Serve).ok()?;
+    fn send(address: SocketAddr, now: Instant, finder: &PathFinder) -> Option<Knock> {
+        let mut link = Link::open(address, &finder.secret, Purpose::Serve).ok()?;
         link.send();
         Some(Knock { link, sent: now })
     }

@@ -13,14 +13,16 @@ pub mod knocks;
 pub mod pacing;
 
 use crate::AgentCounters;
-use crate::call_backs::Waiting;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
-use crate::link::{Link, SILENCE_LIMIT, WATCH_INTERVAL, broken};
+use crate::link::{Link, broken};
 use crate::machine::DIRECT_GAP;
+use crate::path_finder::PathFinder;
+use crate::paths::Neighbours;
+use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
 use crate::reserve::Reserve;
-use crate::scouts::Scouts;
+use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, Readiness, lock, wait_for};
 use bridge::Bridge;
 use farline_verbs::Fault;
@@ -66,8 +68,8 @@ struct Client {
 }
 
 struct Uplinks {
-    scouts: Scouts,
-    call_backs: Waiting,
+    finder: PathFinder,
+    reverse_connections: Waiting,
     open: HashMap<SocketAddr, Uplink>,
     /// Uplinks that have failed, whose clients are yet to be told.
     failed: Vec<(SocketAddr, Fault)>,
@@ -86,11 +88,11 @@ struct Uplink {
 }
 
 impl Relay {
-    pub fn new(scouts: Scouts, findings: Arc<Mutex<Findings>>, call_backs: Waiting) -> Relay {
+    pub fn new(finder: PathFinder, findings: Arc<Mutex<Findings>>, reverse_connections: Waiting) -> Relay {
         Relay {
             clients: HashMap::default(),
             clients_adopted: 0,
-            uplinks: Uplinks { scouts, call_backs, open: HashMap::default(), failed: Vec::new() },
+            uplinks: Uplinks { finder, reverse_connections, open: HashMap::default(), failed: Vec::new() },
             bridges: Vec::new(),
             knocks: Knocks::new(findings),
             reserve: Reserve::of_this_process(),
@@ -100,8 +102,13 @@ impl Relay {
         }
     }
 
-    /// Serves the clients that come through `mailbox` until it is closed.
-    pub fn run(mut self, mailbox: &Mailbox<Connection>, totals: &Mutex<AgentCounters>) {
+    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours`.
+    pub fn run(
+        mut self,
+        mailbox: &Mailbox<Connection>,
+        neighbours: &Mutex<Option<Neighbours>>,
+        totals: &Mutex<AgentCounters>,
+    ) {
         let mut timeout = Duration::MAX;
         loop {
             let looked = Instant::now();
@@ -109,12 +116,15 @@ impl Relay {
             let clients = self.clients.values().map(|client| client.connection.interest());
             // The maps stay as they are until they have been gone through again, so the order is the same.
             let bridges = self.bridges.iter().flat_map(Bridge::interests);
-            let searches = self.uplinks.scouts.interests().chain(self.knocks.interests());
+            let searches = self.uplinks.finder.interests().chain(self.knocks.interests());
             let all = searches.chain(bridges).chain(uplinks).chain(clients);
             let mut found = wait_for(all.chain([mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
-            self.uplinks.scouts.turn(&mut next, looked);
-            self.knocks.turn(&mut next, looked, &self.uplinks.scouts);
+            if let Some(neighbours) = lock(neighbours).take() {
+                self.uplinks.finder.table.neighbours = neighbours;
+            }
+            self.uplinks.finder.turn(&mut next, looked);
+            self.knocks.turn(&mut next, looked, &self.uplinks.finder);
             self.bridges.retain_mut(|bridge| {
                 let turned = bridge.turn([next(), next()]);
                 goes_on(&mut bridge.caller, turned, &mut self.counters)
@@ -123,7 +133,7 @@ impl Relay {
             for (&address, uplink) in &mut self.uplinks.open {
                 let turned = uplink.turn(uplink.link.readiness(&mut next), looked, &mut self.clients);
                 if let Err(fault) =
-                    turned.and_then(|()| self.uplinks.scouts.watch(&uplink.link, true, looked))
+                    turned.and_then(|()| self.uplinks.finder.watch(&uplink.link, true, looked))
                 {
                     self.uplinks.failed.push((address, fault));
                 }
@@ -141,9 +151,9 @@ impl Relay {
                 let Some(connections) = mailbox.take() else { return };
                 connections.into_iter().for_each(|connection| self.adopt(connection));
             }
-            self.bridges
-                .iter_mut()
-                .for_each(|bridge| bridge.take_call_back(&self.uplinks.call_backs, self.reserve));
+            self.bridges.iter_mut().for_each(|bridge| {
+                bridge.take_reverse_connection(&self.uplinks.reverse_connections, self.reserve)
+            });
             timeout = self.send_requests().min(self.send_responses());
             if has_mail {
                 // A client's first frames may have been read together with the end of TLS's handshake.
@@ -180,7 +190,7 @@ impl Relay {
                 for (asker, _) in askers.into_values() {
                     self.clients.entry(asker).and_modify(|client| client.outstanding -= 1);
                 }
-                let successor = self.uplinks.scouts.successor(link);
+                let successor = self.uplinks.finder.successor(link);
                 self.uplinks.open.extend(successor.map(|link| (address, Uplink::new(link))));
             }
             for client in self.clients.values_mut() {
@@ -196,8 +206,9 @@ impl Relay {
     fn send_requests(&mut self) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.uplink_pacer.delay(now), 0);
-        let is_idle =
-            self.uplinks.open.is_empty() && !self.uplinks.scouts.is_searching() && self.knocks.is_idle();
+        let is_idle = self.uplinks.open.is_empty()
+            && !self.uplinks.finder.table.is_searching()
+            && self.knocks.is_idle();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.uplinks.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
@@ -293,8 +304,10 @@ impl Client {
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
                 }
                 (frame::BRIDGE, _) => {
-                    let (secret, call_backs) = (uplinks.scouts.secret(), &uplinks.call_backs);
-                    self.onward = Some(bridge::open_onward(header, body, secret, reserve, call_backs)?);
+                    let (secret, reverse_connections) =
+                        (&uplinks.finder.secret, &uplinks.reverse_connections);
+                    self.onward =
+                        Some(bridge::open_onward(header, body, secret, reserve, reverse_connections)?);
                     break;
                 }
                 (frame::PING, _) => self.connection.outbound.push_pong(),
@@ -317,7 +330,7 @@ impl Uplinks {
             Entry::Occupied(entry) => Some(entry.into_mut()),
             Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
             Entry::Vacant(entry) => {
-                let opened = self.scouts.open(address, Purpose::Serve, true);
+                let opened = self.finder.open(address, Purpose::Serve, true);
                 let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
                 Some(entry.insert(Uplink::new(link)))
             }
@@ -408,7 +421,7 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
         let (mut relay, address) = (
-            Relay::new(Scouts::new(secret, Default::default()), Arc::default(), Waiting::default()),
+            Relay::new(PathFinder::new(secret, Default::default()), Arc::default(), Waiting::default()),
             agent.address(),
         );
         assert!(leaves(&mut relay, address, 1));

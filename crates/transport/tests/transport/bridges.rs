@@ -116,7 +116,7 @@ fn a_bridge_that_trails_is_left_for_an_active_one_though_it_answers() {
 }
 
 #[test]
-fn no_scout_is_sent_to_a_member_that_trails() {
+fn no_path_probe_is_sent_to_a_member_that_trails() {
     let nodes = [(); 2].map(|()| Gated::start(&secret()));
     let mut client = client(&secret(), &nodes);
     client.endpoint.set_neighbours(vec![(nodes[0].address, false), (nodes[1].address, true)]);

@@ -76,7 +76,7 @@ fn count_calls(listener: &TcpListener, mut take: impl FnMut(TcpStream), work: im
 }
 
 #[test]
-fn clients_in_several_processes_call_and_scout_for_a_dead_agent_as_one() {
+fn clients_in_several_processes_call_and_probe_for_a_dead_agent_as_one() {
     if let Ok(orders) = env::var(ORDERS_VARIABLE) {
         let [byte, target, bridge] = Vec::from_iter(orders.split(' '))[..] else { panic!("{orders}") };
         let (secret, target) = (Secret::from_bytes([byte.parse().unwrap(); 32]), target.parse().unwrap());

@@ -12,6 +12,7 @@ mod handshake;
 mod holding;
 mod links;
 mod ordering;
+mod paths;
 mod proxy;
 mod rejection;
 mod relay;

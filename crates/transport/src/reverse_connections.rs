@@ -1,4 +1,4 @@
-//! Lets a bridge reach an agent that takes no new links, where the cluster cannot do without its node.
+//! Reverse connections, which let a bridge reach an agent that takes no new links, where the cluster cannot do without its node.
 //!
 //! That agent *calls back* the members whose [knocks](crate::relay::knocks) it has missed. It proves itself, says its
 //! address, and waits. A bridge takes such a connection in place of opening one. From there on all is as if the bridge had
@@ -8,7 +8,8 @@ use crate::Secret;
 use crate::ferry::{DESTINATION_WORDS, encode_destination};
 use crate::frame;
 use crate::handshake::Purpose;
-use crate::link::{Link, SILENCE_LIMIT};
+use crate::link::Link;
+use crate::paths::timing::SILENCE_LIMIT;
 use crate::waker::{Readiness, lock, wait_for};
 use rustix::event::{PollFd, PollFlags};
 use std::collections::VecDeque;
@@ -51,7 +52,7 @@ impl Waiting {
 }
 
 /// The calls that an agent makes.
-pub struct CallBacks {
+pub struct ReverseConnections {
     secret: Secret,
     own_address: SocketAddr,
     calls: Vec<(SocketAddr, Call)>,
@@ -65,10 +66,10 @@ enum Call {
     Waiting(TcpStream),
 }
 
-impl CallBacks {
-    pub fn new(secret: Secret, own_address: SocketAddr) -> CallBacks {
+impl ReverseConnections {
+    pub fn new(secret: Secret, own_address: SocketAddr) -> ReverseConnections {
         // The link that comes by it has TLS of its own.
-        CallBacks { secret: secret.with_tls(false), own_address, calls: Vec::new() }
+        ReverseConnections { secret: secret.with_tls(false), own_address, calls: Vec::new() }
     }
 
     pub fn set_members(&mut self, members: &[SocketAddr]) {
@@ -121,7 +122,7 @@ impl CallBacks {
 
 impl Call {
     fn begin(member: SocketAddr, secret: &Secret, now: Instant) -> Option<Call> {
-        let mut link = Link::open(member, secret, Purpose::CallBack).ok()?;
+        let mut link = Link::open(member, secret, Purpose::Reverse).ok()?;
         link.send();
         Some(Call::Ringing(Box::new(link), now + SILENCE_LIMIT))
     }

@@ -6,17 +6,10 @@
 //! answers the standby is not to blame, so the standby takes the link's place. One that answers neither may only be
 //! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
 
+use super::timing::{PING_AFTER, STANDBY_AGAIN_AFTER};
 use std::time::Duration;
 
-/// How long a link is quiet before it is pinged.
-pub(crate) const PING_AFTER: Duration = Duration::from_millis(300);
-/// And before a standby is opened.
-pub const STANDBY_AFTER: Duration = Duration::from_millis(500);
-const STANDBY_AGAIN_AFTER: Duration = Duration::from_millis(200);
-/// TCP gets over two losses in a row within this, which costs less than repeating all that a link owes.
-pub const REPLACE_AFTER: Duration = Duration::from_secs(1);
-/// An agent that wakes finds both links waiting, and may turn to the standby first.
-pub const HEAD_START: Duration = Duration::from_millis(200);
+pub use super::timing::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
 
 /// What the owner of a link is to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +34,7 @@ enum Stage {
     Listening,
     /// A standby is to be opened then.
     Pinged(Duration),
-    Scouting,
+    Probing,
     /// The standby was answered then.
     Outrun(Duration),
 }
@@ -59,12 +52,12 @@ impl StallDetector {
 
     /// Whether a standby has been asked for, and has not been lost.
     pub fn has_standby(&self) -> bool {
-        matches!(self.stage, Stage::Scouting | Stage::Outrun(_))
+        matches!(self.stage, Stage::Probing | Stage::Outrun(_))
     }
 
     /// The standby has been answered.
     pub fn hear_standby(&mut self, now: Duration) {
-        if let Stage::Scouting = self.stage {
+        if let Stage::Probing = self.stage {
             self.stage = Stage::Outrun(now);
         }
     }
@@ -82,7 +75,7 @@ impl StallDetector {
             Stage::Listening if quiet >= PING_AFTER => {
                 (Step::Ping, Stage::Pinged(self.quiet_since + STANDBY_AFTER))
             }
-            Stage::Pinged(moment) if looked >= moment => (Step::Standby, Stage::Scouting),
+            Stage::Pinged(moment) if looked >= moment => (Step::Standby, Stage::Probing),
             Stage::Outrun(answered) if quiet >= REPLACE_AFTER && looked >= answered + HEAD_START => {
                 (Step::Replace, self.stage)
             }

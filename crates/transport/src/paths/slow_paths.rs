@@ -1,29 +1,25 @@
-//! When a link that [crawls](crate::crawl_detector) may be left, and how often a faster way is tried for.
+//! When a link that [crawls](super::crawl_detector) may be left, and how often a faster path is tried for.
 //!
-//! The link may be slow for a reason that every way shares, such as an overload. A search then adds to the load,
-//! and a change of way loses what was under way. So both become rarer each time.
+//! The link may be slow for a reason that every path shares, such as an overload. A search then adds to the load,
+//! and a change of path loses what was under path. So both become rarer each time.
 
-use crate::scouts::BRIDGED_INTERVAL;
-use crate::stall_detector::{PING_AFTER, REPLACE_AFTER};
+use super::timing::{BRIDGED_INTERVAL, FIRST_PATIENCE, SPRINT_GAP_MAX};
 use foldhash::HashMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// With the time before its ping, a link may crawl for as long as it may be quiet.
-const FIRST_PATIENCE: Duration = REPLACE_AFTER.saturating_sub(PING_AFTER);
 /// A patience that has not run out in so many times its length starts afresh.
 const PATIENCES_REMEMBERED: u32 = 16;
-const SPRINT_GAP_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
-pub struct SlowWays {
+pub struct SlowPaths {
     /// When a link to each of these was last left for crawling, and how long the next may crawl.
     left: HashMap<SocketAddr, (Instant, Duration)>,
-    /// When the last scout set out for a faster way to anywhere, and how long the next must wait.
+    /// When the last probe set out for a faster path to anywhere, and how long the next must wait.
     last_sprint: Option<(Instant, Duration)>,
 }
 
-impl SlowWays {
+impl SlowPaths {
     /// How long a link to `address` may crawl. It doubles, so that in the end any frame has time to get through.
     pub fn patience(&self, address: SocketAddr, now: Instant) -> Duration {
         let lately =
@@ -44,7 +40,7 @@ impl SlowWays {
         self.left.retain(|address, _| is_known(address));
     }
 
-    /// Says whether a scout may set out for a faster way now, and if so counts it.
+    /// Says whether a probe may set out for a faster path now, and if so counts it.
     pub fn takes_sprint(&mut self, now: Instant) -> bool {
         let gap = match self.last_sprint {
             Some((at, gap)) if now < at + gap => return false,
@@ -62,14 +58,14 @@ mod tests {
 
     #[test]
     fn searches_that_find_nothing_and_changes_that_do_not_help_become_rare() {
-        let (mut ways, start, address) = (SlowWays::default(), Instant::now(), ([127, 0, 0, 1], 1).into());
+        let (mut paths, start, address) = (SlowPaths::default(), Instant::now(), ([127, 0, 0, 1], 1).into());
         let at = |milliseconds| start + Duration::from_millis(milliseconds);
-        let sprints: Vec<_> = (0..12_000).filter(|&now_ms| ways.takes_sprint(at(now_ms))).collect();
+        let sprints: Vec<_> = (0..12_000).filter(|&now_ms| paths.takes_sprint(at(now_ms))).collect();
         assert_eq!(sprints, [0, 250, 750, 1750, 3750, 7750, 11_750]);
 
         let patiences = [0, 2000, 6000, 600_000].map(|now_ms| {
-            let patience = ways.patience(address, at(now_ms));
-            ways.leave(address, at(now_ms));
+            let patience = paths.patience(address, at(now_ms));
+            paths.leave(address, at(now_ms));
             patience.as_millis()
         });
         assert_eq!(patiences, [700, 1400, 2800, 700]);

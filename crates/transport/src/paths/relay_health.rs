@@ -3,7 +3,7 @@
 //! Such a relay is never silent for long enough to fail, but every trip through it waits for its next turn, both
 //! ways. Responses may be late for the peers' sake, so the relay is judged by pings, which it answers itself.
 
-use crate::link::WATCH_INTERVAL;
+use super::timing::WATCH_INTERVAL;
 use std::time::{Duration, Instant};
 
 /// A relay that has been quiet for this long is pinged, and has as long again to answer.

@@ -3,7 +3,7 @@
 //! Responses may be late for the node's sake, so the way is judged by a ping. That waits behind the link's own data,
 //! which is no fault for as long as much of that moves.
 
-use crate::stall_detector::PING_AFTER;
+use super::timing::PING_AFTER;
 use std::time::{Duration, Instant};
 
 /// A link that moves this much is given a fresh start. A way is *fast* if it carries more in far less time.

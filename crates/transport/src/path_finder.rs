@@ -1,0 +1,109 @@
+//! Opens links, and runs a [table of paths](crate::paths) for them on real sockets and a real clock.
+
+use crate::Secret;
+use crate::ferry::Offers;
+use crate::handshake::Purpose;
+use crate::link::{Link, broken};
+use crate::machine::{Call, CallPacer};
+use crate::paths::{LinkState, Network, Path, PathTable, Progress, Trial};
+use crate::waker::Readiness;
+use farline_verbs::Fault;
+use rustix::event::PollFd;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+#[derive(Debug)]
+pub struct PathFinder {
+    pub secret: Secret,
+    pub pacer: CallPacer,
+    pub offers: Offers,
+    pub table: PathTable<Link, Purpose>,
+}
+
+impl PathFinder {
+    pub fn new(secret: Secret, pacer: CallPacer) -> PathFinder {
+        PathFinder { secret, pacer, offers: Offers::default(), table: PathTable::new(fastrand::u64(..)) }
+    }
+
+    /// A link to `address`: a probe that has been answered, or else a new and direct one. If that `is_retry`, it may be held.
+    pub fn open(&mut self, address: SocketAddr, purpose: Purpose, is_retry: bool) -> Result<Link, Fault> {
+        let opened = self.table.take(address, purpose).map(Ok).unwrap_or_else(|| {
+            let is_due = !is_retry || self.pacer.take_turn(Call::Direct(address));
+            let open = if is_due { Link::open } else { Link::hold };
+            open(address, &self.secret, purpose).map(|link| link.paced_by(&self.pacer))
+        });
+        opened.inspect_err(|_| self.table.note_failed_call(address, purpose, Instant::now()))
+    }
+
+    /// Fails if a probe is to take the place of `link`, which has just been watched. One that works over a bridge
+    /// gives way to a direct one only if it `may_be_broken` for that.
+    pub fn watch(&mut self, link: &Link, may_be_broken: bool, looked: Instant) -> Result<(), Fault> {
+        let state = LinkState {
+            peer: link.address(),
+            purpose: link.purpose(),
+            path: link.path(),
+            quiet: link.quiet_for(looked),
+            crawling: link.crawling_for(looked),
+            is_held: link.is_held(),
+            may_be_broken,
+        };
+        self.table.watch(state, looked).map_or(Ok(()), |why| Err(broken(state.peer, why)))
+    }
+
+    /// The link to go on with after `link` has failed, if one has been answered.
+    pub fn successor(&mut self, link: Link) -> Option<Link> {
+        let (address, purpose) = (link.address(), link.purpose());
+        if !link.is_established() {
+            self.table.note_failed_call(address, purpose, Instant::now());
+        }
+        link.into_successor().or_else(|| self.table.take(address, purpose))
+    }
+
+    pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
+        self.table.probes().map(Link::interest)
+    }
+
+    /// Acts on what a wait found for each of the [`interests`](Self::interests), and sends the probes that are due.
+    pub fn turn(&mut self, next: impl FnMut() -> Readiness, looked: Instant) {
+        let PathFinder { secret, pacer, offers, table } = self;
+        if table.is_searching() {
+            table.turn(&mut Sockets { secret, pacer, offers, next }, looked, Instant::now());
+        }
+    }
+}
+
+struct Sockets<'a, Next> {
+    secret: &'a Secret,
+    pacer: &'a CallPacer,
+    offers: &'a Offers,
+    next: Next,
+}
+
+impl<Next: FnMut() -> Readiness> Network for Sockets<'_, Next> {
+    type Probe = Link;
+    type Purpose = Purpose;
+
+    fn take_turn(&mut self, peer: SocketAddr, is_direct: bool) -> bool {
+        self.pacer.take_turn(if is_direct { Call::Direct(peer) } else { Call::Bridged(peer) })
+    }
+
+    fn bridge_has_answered(&mut self, peer: SocketAddr, took: Duration) {
+        self.pacer.succeed(Call::Bridged(peer), took);
+    }
+
+    fn send(&mut self, peer: SocketAddr, purpose: Purpose, path: Path) -> Option<Link> {
+        let link = match path {
+            Path::Direct => Link::open(peer, self.secret, purpose).ok()?,
+            Path::Bridge(bridge) => Link::open_over(bridge, peer, self.secret, purpose).ok()?,
+            Path::Ferry => Link::open_ferried(self.offers.take(peer)?, peer, self.secret, purpose),
+        };
+        let mut link = link.paced_by(self.pacer);
+        link.begin_trial();
+        Some(link)
+    }
+
+    fn advance(&mut self, link: &mut Link, trial: Trial) -> Progress {
+        let has_failed = link.turn_on_trial(trial, (self.next)()).is_err();
+        Progress { has_failed, is_established: link.is_established(), has_echoed: link.has_echoed() }
+    }
+}

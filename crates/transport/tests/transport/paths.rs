@@ -1,0 +1,149 @@
+//! The table of paths, on a made-up network and clock.
+
+use farline_transport::paths::timing::{DIRECT_INTERVAL, WATCH_INTERVAL};
+use farline_transport::paths::{LinkState, Network, Path, PathTable, Progress, Trial};
+use farline_verbs::PATH_CHANGE_MAX;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+const PEER: SocketAddr = member(0);
+
+const fn member(number: u16) -> SocketAddr {
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), number)
+}
+
+const fn over(number: u16) -> Path {
+    Path::Bridge(member(number))
+}
+
+/// A probe is answered at once if its path works, and otherwise never.
+#[derive(Default)]
+struct MadeUp {
+    working: Vec<Path>,
+    is_backing_off: bool,
+    sent: Vec<Path>,
+}
+
+impl Network for MadeUp {
+    type Probe = Path;
+    type Purpose = ();
+
+    fn take_turn(&mut self, _: SocketAddr, _: bool) -> bool {
+        !self.is_backing_off
+    }
+
+    fn bridge_has_answered(&mut self, _: SocketAddr, _: Duration) {}
+
+    fn send(&mut self, _: SocketAddr, (): (), path: Path) -> Option<Path> {
+        (path != Path::Ferry || self.working.contains(&path))
+            .then_some(path)
+            .inspect(|&path| self.sent.push(path))
+    }
+
+    fn advance(&mut self, path: &mut Path, _: Trial) -> Progress {
+        let works = self.working.contains(path);
+        Progress { has_failed: false, is_established: works, has_echoed: works }
+    }
+}
+
+/// The members from 0 on, each with whether it is active.
+fn table(seed: u64, active: &[bool]) -> PathTable<Path, ()> {
+    let mut table = PathTable::new(seed);
+    table.neighbours = (0..).map(member).zip(active.iter().copied()).collect();
+    table
+}
+
+fn working(paths: &[Path]) -> MadeUp {
+    MadeUp { working: paths.to_vec(), ..MadeUp::default() }
+}
+
+fn well(path: Path) -> LinkState<()> {
+    let (quiet, crawling) = Default::default();
+    LinkState { peer: PEER, purpose: (), path, quiet, crawling, is_held: false, may_be_broken: true }
+}
+
+fn down(quiet: Duration) -> LinkState<()> {
+    LinkState { quiet, ..well(Path::Direct) }
+}
+
+/// Watches a link for up to 10 s, and returns the path that takes its place, and when.
+fn change(
+    table: &mut PathTable<Path, ()>,
+    network: &mut MadeUp,
+    link: impl Fn(Duration) -> LinkState<()>,
+) -> Option<(Path, Duration)> {
+    let start = Instant::now();
+    (0..100).map(|look| look * WATCH_INTERVAL).find_map(|elapsed| {
+        table.turn(network, start + elapsed, start + elapsed);
+        table.watch(link(elapsed), start + elapsed).map(|_| (table.take(PEER, ()).unwrap(), elapsed))
+    })
+}
+
+#[test]
+fn a_path_that_is_down_is_left_in_the_promised_time_though_one_bridge_is_down_too() {
+    for seed in 0..20 {
+        let (path, took) = change(&mut table(seed, &[true; 3]), &mut working(&[over(2)]), down).unwrap();
+        assert!(path == over(2) && took <= PATH_CHANGE_MAX, "{path:?} after {took:?}");
+    }
+}
+
+#[test]
+fn every_bridge_has_its_turn_and_the_local_agent_comes_last() {
+    let (mut table, mut network) = (table(1, &[true, true, false, true]), working(&[over(9)]));
+    table.local_agent = Some(member(9));
+    assert_eq!(change(&mut table, &mut network, down).unwrap().0, over(9));
+    assert!(
+        network.sent.len() == 4 && (1..4).all(|it| network.sent.contains(&over(it))),
+        "{:?}",
+        network.sent
+    );
+}
+
+#[test]
+fn a_ferry_serves_in_the_promised_time_where_no_bridge_does() {
+    let (path, took) = change(&mut table(1, &[true; 3]), &mut working(&[Path::Ferry]), down).unwrap();
+    assert!(path == Path::Ferry && took <= PATH_CHANGE_MAX, "{path:?} after {took:?}");
+}
+
+#[test]
+fn nothing_is_sent_for_a_link_that_is_well_or_a_peer_that_trails_or_out_of_turn() {
+    let mut network = working(&[over(1)]);
+    assert_eq!(change(&mut table(1, &[true; 2]), &mut network, |_| well(Path::Direct)), None);
+    assert_eq!(change(&mut table(1, &[false, true]), &mut network, down), None);
+    network.is_backing_off = true;
+    assert_eq!(change(&mut table(1, &[true; 2]), &mut network, down), None);
+    assert_eq!(network.sent, []);
+}
+
+#[test]
+fn a_link_goes_direct_again_once_it_may_be_broken() {
+    let link = |elapsed| LinkState { may_be_broken: elapsed >= 3 * DIRECT_INTERVAL, ..well(over(1)) };
+    let changed = change(&mut table(1, &[true; 2]), &mut working(&[Path::Direct]), link);
+    assert_eq!(changed, Some((Path::Direct, 3 * DIRECT_INTERVAL)));
+}
+
+#[test]
+fn a_bridge_that_trails_is_left_only_for_an_active_one() {
+    let mut network = working(&[over(1), over(2), over(3)]);
+    let changed = change(&mut table(1, &[true, false, false, true]), &mut network, |_| well(over(1)));
+    assert_eq!(changed.unwrap().0, over(3));
+}
+
+#[test]
+fn a_held_link_keeps_up_the_search_that_a_failed_call_began() {
+    let (mut table, held) = (table(1, &[true; 2]), |_| LinkState { is_held: true, ..well(Path::Direct) });
+    assert_eq!(change(&mut table, &mut working(&[over(1)]), held), None);
+    table.note_failed_call(PEER, (), Instant::now());
+    assert_eq!(change(&mut table, &mut working(&[over(1)]), held).unwrap().0, over(1));
+}
+
+#[test]
+fn the_folder_has_no_socket_and_reads_no_clock() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/paths")).unwrap() {
+        let source = std::fs::read_to_string(file.unwrap().path()).unwrap();
+        let code = source.split("#[cfg(test)]").next().unwrap();
+        for forbidden in ["use crate::", "::now", ".elapsed()", "Tcp", "rustix", "thread", "fastrand::u"] {
+            assert!(!code.contains(forbidden), "`{forbidden}` is in:\n{code}");
+        }
+    }
+}
