@@ -11,6 +11,8 @@ mod endings;
 mod misreadings;
 #[path = "louvain/publishing.rs"]
 mod publishing;
+#[path = "louvain/writers.rs"]
+mod writers;
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
@@ -290,8 +292,6 @@ fn a_file_that_could_be_misread_is_refused() {
         (format!("6 6 7\n{BOWTIE}"), "line 1", "--header"),
         (format!("6 6 8\n{WEIGHTED}"), "line 1", "--header"),
         (format!("gene partner\n{NAMED}"), "line 1", "--no-header"),
-        (format!("from to\n{BOWTIE}from to\n{BOWTIE}"), "line 1", "--no-header"),
-        (format!("id source target\n{WEIGHTED}"), "line 1", "--columns"),
         (format!("from to time\n{WEIGHTED}"), "line 1", "--columns"),
         (format!("{WEIGHTED}1 2"), "line 9", "cut short"),
         ("1 2 0,5\n2 3 1,5\n".into(), "line 1", "--separator"),
@@ -305,7 +305,6 @@ fn a_file_that_could_be_misread_is_refused() {
         ("% bip unweighted\n1 1\n1 2\n".into(), "line 1", "bipartite"),
         ("% bip multiweighted\n1 1 1\n1 2 1\n".into(), "line 1", "bipartite"),
         ("1 2\n3\0\u{1} 4\n".into(), "line 2", "not text"),
-        ("1 2\r3\r".into(), "line 1", "carriage return"),
         (matrix("coordinate pattern general", "6 6 8", BOWTIE), "line 3", "8 entries"),
         (matrix("coordinate pattern general", "6 6 6", BOWTIE), "line 3", "6 entries"),
         (matrix("coordinate pattern general", "6 7 7", BOWTIE), "line 3", "square"),
@@ -316,7 +315,7 @@ fn a_file_that_could_be_misread_is_refused() {
         (matrix("coordinate real general", "2 2 1", "1 2 -1\n"), "line 4", "zero or more"),
         (matrix("coordinate real skew-symmetric", "2 2 1", "2 1 1\n"), "line 1", "skew-symmetric"),
         (matrix("coordinate complex general", "2 2 1", "1 2 1 1\n"), "line 1", "complex"),
-        (matrix("array real general", "2 2", "0\n1\n1\n0\n"), "line 1", "array"),
+        (matrix("array real general", "2 2", "0\n1\n1\n"), "line 3", "4 entries"),
     ];
     let judge = |(file, line, reason): &(String, &str, &str)| {
         scene.write("graph", file);

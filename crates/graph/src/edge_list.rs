@@ -3,11 +3,13 @@
 //! Edges have no direction, and a repeated edge adds its weight.
 
 use anyhow::{Context, Result, ensure};
+use farline_files::whole_number;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::crew::Crew;
+use crate::input::counts::{self, Promise};
 use crate::share::Edge;
 
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
@@ -21,6 +23,8 @@ pub type Name = SmallVec<[u8; 16]>;
 pub struct EdgeList {
     numbers: HashMap<Name, u32>,
     pub edges: Vec<(u32, u32, f64)>,
+    /// What the files say of their own length.
+    pub promises: Vec<Promise>,
 }
 
 /// One part's edges, in the numbers of the whole graph.
@@ -43,6 +47,15 @@ impl EdgeList {
         self.numbers.contains_key(name)
     }
 
+    pub fn find(&self, name: &[u8]) -> Option<u32> {
+        self.numbers.get(name).copied()
+    }
+
+    /// If so in every part, `2`, `2.0` and `2e+00` are one vertex: pandas, R and NumPy write ids as their columns' types have it.
+    pub fn are_names_whole_numbers(&self) -> bool {
+        self.names().all(|name| is_integer(name) || float_as_integer(name).is_some())
+    }
+
     pub fn names(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.numbers.keys().map(Name::as_slice)
     }
@@ -50,9 +63,15 @@ impl EdgeList {
     /// A name's hash picks the part that numbers it, so no part holds all the names.
     pub fn agree(self, parts: &mut Crew) -> Result<Numbered> {
         let scale = self.agree_on_scale(parts)?;
+        let shares =
+            parts.gather((self.promises.clone(), self.edges.len() as u64, self.are_names_whole_numbers()))?;
+        let promises = Vec::from_iter(shares.iter().flat_map(|share| share.0.clone()));
+        counts::refuse_shortfall(&promises, shares.iter().map(|share| share.1).sum())?;
+        let are_numbers = shares.iter().all(|share| share.2);
         let (mut asked, mut askers) = (vec![Vec::new(); parts.size], vec![Vec::new(); parts.size]);
         let mut global = vec![0; self.numbers.len()];
         for (name, local) in self.numbers {
+            let name = are_numbers.then(|| float_as_integer(&name)).flatten().unwrap_or(name);
             let home = home(&name, parts.size);
             asked[home].push(name);
             askers[home].push(local);
@@ -105,6 +124,18 @@ fn number_new(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
     let next = u32::try_from(numbers.len()).context("the graph has too many vertices")?;
     numbers.insert(Name::from_slice(name), next);
     Ok(next)
+}
+
+/// With a leading zero it is a code, and not the same as the number.
+fn is_integer(name: &[u8]) -> bool {
+    let digits = name.strip_prefix(b"-").unwrap_or(name);
+    digits.iter().all(u8::is_ascii_digit) && !matches!(digits, [] | [b'0', _, ..])
+}
+
+/// With neither a point nor a sign in its exponent, as in `12e3`, it is more likely hexadecimal.
+fn float_as_integer(name: &[u8]) -> Option<Name> {
+    let is_float = name.iter().any(|byte| b".+".contains(byte));
+    is_float.then(|| whole_number(name))?.map(|digits| Name::from_slice(digits.as_bytes()))
 }
 
 /// The part that numbers a vertex. Parts may be different builds, so the hash is one with a specified output.

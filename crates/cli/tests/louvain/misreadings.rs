@@ -18,14 +18,12 @@ fn where_names_may_hold_blanks_a_comment_cannot_be_told_from_the_rest_of_one() {
 #[test]
 fn a_tab_that_could_mark_an_empty_field_is_refused() {
     let scene = Scene::new();
-    for (options, file) in [
-        ("", "1\t2\t0.5\n2\t\t0.25\n"),
-        ("", "1\t2\t0.5\n\t2\t0.25\n"),
-        (" --columns 1,3", "ann\tx\tbob\t5\nbob\t \tcat\t6\t7\n"),
-    ] {
+    for (options, file) in [("", "1\t2\t0.5\n2\t\t0.25\n"), ("", "1\t2\t0.5\n\t2\t0.25\n")] {
         scene.write("graph", file);
         fail(scene.start(&format!("louvain graph --workers 1{options}")), "graph, line 2: a tab may be");
     }
+    scene.write("graph", "ann\tx\tbob\t5\nbob\t \tcat\t6\t7\n");
+    fail(scene.start("louvain graph --columns 1,3"), "graph, line 2: this row has 5 fields");
     assert_read_as(&scene, "--separator space", &NAMED.replace(' ', "\t\t"), NAMED, 0, "spaces or tabs");
 }
 
@@ -89,18 +87,42 @@ fn a_share_with_only_a_header_adds_no_edge() {
 }
 
 #[test]
-fn a_file_that_is_cut_within_its_last_line_is_not_taken_for_whole() {
+fn a_last_line_needs_no_ending_if_it_has_all_its_fields() {
     let scene = Scene::new();
-    scene.write("graph", &matrix("coordinate real general", "3 3 2", "1 2 1.0e-03\n2 3 1.0"));
-    fail(scene.start("louvain graph --workers 1"), "graph, line 5: the line has no ending");
-    for (file, line) in
-        [(&NAMED[..NAMED.len() - 2], 7), ("1 12\n2 1", 2), ("1 2 0.25\n2 3 0.", 2), ("1 2\n2 3 4\n3 1 ", 3)]
+    scene.write("graph", &matrix("coordinate real general", "3 3 2", "1 2 1.0e-03\n2 3"));
+    fail(scene.start("louvain graph --workers 1"), "graph, line 5: the banner promises");
+    for (file, reason) in
+        [("1 2\n2", "line 2: expected two"), ("1 2 1\n2 3 4\n3 1 ", "line 3: the line has no ending")]
     {
         scene.write("graph", file);
-        fail(
-            scene.start("louvain graph --workers 1"),
-            &format!("graph, line {line}: the line has no ending"),
-        );
+        fail(scene.start("louvain graph --workers 1"), reason);
     }
-    assert_read_as(&scene, "", BOWTIE.trim_end(), BOWTIE, 0, "warning: line 7 has no ending");
+    for graph in [BOWTIE, NAMED, "1 12\n2 1\n", "1 2 0.25\n2 3 1\n"] {
+        assert_read_as(&scene, "", graph.trim_end(), graph, 0, "has no ending");
+    }
+    let file = matrix("coordinate pattern general", "6 6 7", BOWTIE.trim_end());
+    assert_read_as(&scene, "", &file, BOWTIE, 0, "read 7 edges");
+}
+
+#[test]
+fn a_list_with_fewer_edges_than_it_counts_is_refused_but_its_shares_are_counted_together() {
+    let scene = Scene::new();
+    let (head, tail) = BOWTIE.split_at(12);
+    scene.write("tail", tail);
+    for count in ["# Nodes: 6 Edges: 7\n", "% sym unweighted\n% 7 6 6\n"] {
+        scene.write("head", &format!("{count}{head}"));
+        fail(scene.start("louvain head --workers 1"), "7 edges are promised, but 3 follow");
+        let (modularity, output) = scene.run_parts(&["head --workers 1", "tail --workers 1"]);
+        assert_modularity(BOWTIE, &output, modularity);
+    }
+}
+
+#[test]
+fn a_whole_number_is_one_vertex_however_the_parts_spell_it() {
+    let scene = Scene::new();
+    scene.write("head", "1.0 2\n2.0 3\n3.0 1\n3.0 4\n");
+    scene.write("tail", "4 5e+00\n5 6.00\n6 4\n");
+    let (modularity, output) = scene.run_parts(&["head --workers 1", "tail --workers 1"]);
+    assert_eq!(output.lines().count(), 6, "{output}");
+    assert_modularity(BOWTIE, &output, modularity);
 }

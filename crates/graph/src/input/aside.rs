@@ -43,9 +43,10 @@ impl<'a> ReadAside<'a> {
 impl Read for ReadAside<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.piece.position() == self.piece.get_ref().len() as u64 {
+            (self.check)().map_err(io::Error::other)?;
             match self.pieces.recv_timeout(CHECK_INTERVAL) {
                 Ok(piece) => self.piece = Cursor::new(piece?),
-                Err(RecvTimeoutError::Timeout) => (self.check)().map_err(io::Error::other)?,
+                Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => break,
             }
         }

@@ -1,77 +1,71 @@
-//! Tells from the other rows whether an edge list's first is an edge or a header. One that could be
-//! either, or that seems to count the others, is refused: the user knows, and can say.
+//! Tells from the rest of the graph whether a list's first row is an edge, where its first lines did not show.
+//! One that could be a header, or that seems to count the others, is refused: the user knows, and can say.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
+use farline_files::{Row, Separator, is_number, parse_word};
 
-use super::fields::Fields;
+use super::dialect::Dialect;
 use super::rows::Rows;
-use super::{foreign, parse_word, quote};
+use super::{foreign, header};
 
-/// What headers call their columns, in lower case and without punctuation. `node1` is as likely a vertex.
-const END_NAMES: &str = "source target src dst dest destination from to u v id node vertex sourceid targetid \
-                         fromid toid fromnode tonode fromnodeid tonodeid nodea nodeb";
-const WEIGHT_NAMES: &str = "weight weights w value count score strength";
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Role {
-    Edge,
-    Header,
+/// A row that is held back.
+pub struct FirstRow {
+    pub place: String,
+    pub row: Row,
+    pub dialect: Dialect,
+    pub weight: Option<f64>,
+    /// How often it occurs. Files that were joined repeat their header.
+    pub count: usize,
 }
 
-pub fn judge(first: Fields, rest: &Rows, is_share: bool) -> Result<Role> {
-    let doubt = |reason: &str| {
-        format!(
-            "{} {reason}; skip it with --header, or take it for an edge with --no-header",
-            quote(first.text)
-        )
-    };
-    let is_number = |word: &[u8]| parse_word::<f64>(word).is_some();
-    let names = rest.ends(first)?;
-    let ends = names.each_ref().map(|name| &name[..]);
-    let weight = rest.columns().weight.and_then(|column| first.get(column)).filter(|word| !word.is_empty());
-    let has_number = ends.into_iter().chain(weight).any(is_number);
-    let are_column_names = !has_number && are_column_names(ends);
+pub fn doubt(reason: &str) -> String {
+    format!("this line {reason}; skip it with --header, or take it for an edge with --no-header")
+}
 
-    let Some((fewest, most)) = rest.widths else {
-        // An export writes its header even in a share that has no rows.
-        ensure!(
-            has_number || are_column_names || !is_share,
-            doubt("is the share's only row, and may be a header")
-        );
-        return Ok(if are_column_names { Role::Header } else { Role::Edge });
-    };
-    if let Some(numbers) = first.iter().map(parse_word).collect::<Option<Vec<u64>>>() {
-        ensure!(
-            !is_metis_header(&numbers, rest),
-            "this looks like METIS, which is not read; {}, or if it is one, use --header or --no-header",
-            foreign::CONVERT
-        );
-        ensure!(!are_counts(&numbers, rest), doubt("seems to count the vertices and edges"));
+impl FirstRow {
+    pub fn ends(&self) -> [&[u8]; 2] {
+        self.dialect.columns.ends.map(|column| self.row.get(column))
     }
-    ensure!(fewest < most || first.len() == most, doubt("is not as wide as the other rows"));
 
-    if has_number {
-        return Ok(Role::Edge);
-    }
-    if ends.iter().any(|end| rest.list.has(end)) {
-        ensure!(!are_column_names, doubt("looks like a header, but later rows use its words as vertices"));
-        return Ok(Role::Edge);
-    }
-    match weight {
-        Some(name) if !rest.has_chosen_columns() && !is_among(name, WEIGHT_NAMES) => bail!(
-            "the third column is called {}, and may not be a weight; say which columns to read with \
-             --columns, such as 1,2 or 1,2,3",
-            quote(name)
-        ),
-        None if !are_column_names && !rest.list.names().all(is_number) => {
-            bail!(doubt("may be a header, since neither word is a vertex anywhere else"))
+    /// Refuses it unless it is an edge.
+    pub fn judge(&self, rest: &Rows, is_share: bool) -> Result<()> {
+        let has_number = self.weight.is_some() || self.ends().into_iter().any(is_number);
+        let Some((fewest, most)) = rest.widths else {
+            // An export writes its header even in a share that has no rows.
+            ensure!(has_number || !is_share, doubt("is the share's only row, and may be a header"));
+            return Ok(());
+        };
+        if let Some(numbers) = self.row.filled().map(parse_word).collect::<Option<Vec<u64>>>() {
+            ensure!(
+                !is_metis_header(&numbers, rest),
+                "this looks like METIS, which is not read; {}, or if it is one, use --header or --no-header",
+                foreign::CONVERT
+            );
+            ensure!(!are_counts(&numbers, rest), doubt("seems to count the vertices and edges"));
         }
-        _ => Ok(Role::Header),
+        ensure!(fewest < most || self.row.width() == most, doubt("is not as wide as the other rows"));
+        ensure!(
+            !self.may_be_from_pandas() || self.is_like_an_edge_of(rest),
+            doubt("may be the header that pandas writes for columns with no names")
+        );
+        ensure!(
+            has_number || self.ends().iter().any(|end| rest.list.has(end)),
+            doubt("may be a header, since neither word is a vertex anywhere else")
+        );
+        Ok(())
     }
-}
 
-pub fn are_column_names(ends: [&[u8]; 2]) -> bool {
-    ends.iter().all(|end| is_among(end, END_NAMES))
+    /// Whether it is `0,1` or `0,1,2`. Very many lists that are separated by blanks begin so, and few are from pandas.
+    pub fn may_be_from_pandas(&self) -> bool {
+        self.dialect.separator == Separator::Comma && header::has_numbers_for_titles(&self.row)
+    }
+
+    /// Whether both its ends are vertices, which no other row joins, and other weights are spelled as its own is.
+    fn is_like_an_edge_of(&self, rest: &Rows) -> bool {
+        let [Some(from), Some(to)] = self.ends().map(|end| rest.list.find(end)) else { return false };
+        rest.list.edges.iter().all(|edge| (edge.0, edge.1) != (from, to))
+            && (self.weight.is_none() || rest.has_integer_weight)
+    }
 }
 
 /// There a row lists one vertex's neighbours, so that each edge is in two fields.
@@ -100,9 +94,4 @@ fn are_counts(numbers: &[u64], rest: &Rows) -> bool {
         }
         _ => false,
     }
-}
-
-fn is_among(word: &[u8], names: &str) -> bool {
-    let letters: Vec<u8> = word.iter().copied().filter(u8::is_ascii_alphanumeric).collect();
-    names.split(' ').any(|name| name.as_bytes().eq_ignore_ascii_case(&letters))
 }

@@ -1,23 +1,9 @@
 //! Recognises files in other formats, to refuse them by name. Some would otherwise pass for edge lists.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use farline_files::Line;
 
 pub const CONVERT: &str = "convert it to an edge list or to Matrix Market";
-
-/// Judges a file by its first bytes.
-pub fn refuse_binary(start: &[u8]) -> Result<()> {
-    let packing = match start {
-        [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-            bail!("it is in UTF-16; convert it with iconv -f UTF-16 -t UTF-8")
-        }
-        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => "bzip2",
-        [0xfd, b'7', b'z', b'X', b'Z', ..] => "xz",
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => "zstd",
-        [b'P', b'K', 3, 4, ..] => "zip",
-        _ => return Ok(()),
-    };
-    bail!("it is packed with {packing}, and only gzip is read; unpack it first")
-}
 
 /// Judges a file by a line at its top, or by one that is no edge.
 pub fn refuse_text(line: &[u8]) -> Result<()> {
@@ -28,6 +14,7 @@ pub fn refuse_text(line: &[u8]) -> Result<()> {
         ["graph" | "digraph" | "strict", .., "{"] => "DOT",
         ["<?xml" | "<graphml" | "<gexf", ..] => "XML",
         ["p", "edge" | "col" | "sp" | "tw" | "max" | "min", _, _] => "DIMACS",
+        ["#", "gmt", _, _, _, _, _] => "an adjacency list from NetworkX",
         ["%", "bip", _]
         | ["%", "bip", "unweighted" | "positive" | "posweighted" | "signed" | "weighted", ..] => bail!(
             "this is a bipartite graph from KONECT, whose two sides use the same numbers; \
@@ -36,4 +23,21 @@ pub fn refuse_text(line: &[u8]) -> Result<()> {
         _ => return Ok(()),
     };
     bail!("this looks like {format}, which is not read; {CONVERT}")
+}
+
+/// In LGL, each `# vertex` is followed by its neighbours, which with their weights would pass for edges.
+pub fn refuse_lgl(lines: &[Line]) -> Result<()> {
+    let words =
+        |line: &Line| Vec::from_iter(String::from_utf8_lossy(line.text).split(' ').map(str::to_owned));
+    let (heads, rows): (Vec<_>, Vec<_>) = lines.iter().map(words).partition(|words| words[0] == "#");
+    let is_lgl = lines[0].text.starts_with(b"# ")
+        && heads.len() > 1
+        && heads.iter().all(|head| head.len() == 2)
+        && rows.iter().all(|row| row.len() <= 2)
+        && heads.iter().any(|head| rows.iter().any(|row| row[0] == head[1]));
+    ensure!(
+        !is_lgl,
+        "this looks like LGL, which is not read; {CONVERT}, or if it is one, remove its comments"
+    );
+    Ok(())
 }

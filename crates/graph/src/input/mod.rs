@@ -4,38 +4,46 @@
 //!
 //! | file | role |
 //! | --- | --- |
-//! | `gzip` | the members of a gzipped file |
-//! | `lines` | from bytes, perhaps gzipped, to numbered lines |
-//! | `fields` | from a line to its fields |
-//! | `comments` | the comments that may be rows |
-//! | `rows` | an edge list |
-//! | `first_row` | whether an edge list begins with an edge, a header or counts |
-//! | `matrix_market` | a sparse matrix |
+//! | `dialect` | how a list is laid out, from its first lines |
+//! | `separator`, `header`, `row_names` | the three questions of that |
+//! | `parser`, `remarks` | from a row to an edge, given the dialect |
+//! | `list`, `rows` | one file's lines, and the edges of all files |
+//! | `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
+//! | `matrix_market` | a matrix |
 //! | `foreign` | the formats that are recognised only to be refused |
+//! | `aside` | reading on another thread |
 
 mod aside;
 mod comments;
-mod fields;
+pub mod counts;
+mod dialect;
 mod first_row;
 mod foreign;
-mod gzip;
-mod lines;
+mod header;
+mod list;
 mod matrix_market;
+mod oddities;
+mod parser;
+mod remarks;
+mod row_names;
 mod rows;
+mod separator;
+#[cfg(test)]
+mod tests;
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
+pub use farline_files::Separator;
+use farline_files::{Lines, parse_word, quote};
 use indicatif::ProgressBar;
-
-pub use fields::Separator;
 
 use super::edge_list::EdgeList;
 use crate::Check;
 use aside::ReadAside;
-use lines::Lines;
+use rows::Rows;
 
 /// What the user has said about an edge list. The rest is found out from the file.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +63,14 @@ pub struct Columns {
     weight: Option<usize>,
 }
 
+impl Columns {
+    /// The fewest fields that a row can have.
+    #[inline]
+    fn width(self) -> usize {
+        1 + self.ends[0].max(self.ends[1]).max(self.weight.unwrap_or(0))
+    }
+}
+
 impl FromStr for Columns {
     type Err = anyhow::Error;
 
@@ -70,7 +86,8 @@ impl FromStr for Columns {
     }
 }
 
-/// Returns the edges, and notes on how the file was read. `is_share` says that other parts have more of the graph.
+/// Returns the edges of a file or a folder of parts, and notes on how they were read. `is_share` says that other parts
+/// of the run have more of the graph.
 pub fn read(
     path: &Path,
     layout: Layout,
@@ -78,154 +95,57 @@ pub fn read(
     bar: &ProgressBar,
     check: Check,
 ) -> Result<(EdgeList, Vec<String>)> {
-    bar.set_length(path.metadata().with_context(|| format!("cannot open {}", path.display()))?.len());
-    let input = BufReader::with_capacity(1 << 16, bar.wrap_read(ReadAside::start(path, check)?));
-    // A wait that was given up says nothing about the file.
-    parse(input, path, layout, is_share, check).or_else(|error| check().and(Err(error)))
+    let files = farline_files::parts(path)?;
+    let size = |file: &Path| {
+        file.metadata().with_context(|| format!("cannot open {}", file.display())).map(|it| it.len())
+    };
+    bar.set_length(files.iter().map(|file| size(file)).sum::<Result<u64>>()?);
+    let mut rows = Rows::default();
+    for file in &files {
+        let input = BufReader::with_capacity(1 << 16, bar.wrap_read(ReadAside::start(file, check)?));
+        // A wait that was given up says nothing about the file.
+        parse(input, file, layout, &mut rows).or_else(|error| check().and(Err(error)))?;
+    }
+    rows.finish(path, layout, is_share)
 }
 
-fn parse(
-    input: impl BufRead,
-    path: &Path,
-    layout: Layout,
-    is_share: bool,
-    check: Check,
-) -> Result<(EdgeList, Vec<String>)> {
-    let mut lines = Lines::new(input, path, layout, check)?;
+fn parse(input: impl BufRead, path: &Path, layout: Layout, rows: &mut Rows) -> Result<()> {
+    let (mut lines, mut comments) = (Lines::new(input, path)?, Vec::new());
     while lines.advance()? {
-        if matrix_market::is_banner(lines.text()) {
+        if lines.line().number == 1 {
+            foreign::refuse_lgl(&lines.ahead()?).with_context(|| lines.place())?;
+        }
+        let line = lines.line();
+        if matrix_market::is_banner(line.text) {
             let is_default = matches!(layout, Layout { header: None, separator: None, columns: None });
             ensure!(
                 is_default,
                 "{} is a Matrix Market file, which takes no --header, --no-header, --separator or --columns",
                 path.display()
             );
-            return matrix_market::read(&mut lines);
+            return matrix_market::read(&mut lines, rows);
         }
         // With --header, the user has said what to do with the first row.
-        if lines.is_comment() || layout.header != Some(true) {
-            foreign::refuse_text(lines.text()).with_context(|| lines.place())?;
+        if remarks::is_comment(line.text) || layout.header != Some(true) {
+            foreign::refuse_text(line.text).with_context(|| lines.place())?;
         }
-        if !lines.is_comment() {
-            return rows::read(&mut lines, layout, is_share);
+        if !remarks::is_comment(line.text) {
+            return list::read(&mut lines, &comments, layout, rows);
         }
-        lines.note_comment();
+        comments.push((line.number, line.text.to_vec()));
     }
-    lines.refuse_comments_like_rows(&EdgeList::default())?;
-    Ok((EdgeList::default(), vec!["warning: it has no edges, so it may be cut short".into()]))
+    list::read_only_comments(&lines, &comments, layout, rows);
+    Ok(())
 }
 
-fn parse_word<T: FromStr>(word: &[u8]) -> Option<T> {
-    str::from_utf8(word).ok()?.parse().ok()
-}
-
+#[inline]
 fn parse_weight(word: &[u8]) -> Result<f64> {
     parse_word::<f64>(word)
         .filter(|weight| weight.is_finite() && *weight >= 0.0)
         .with_context(|| format!("expected a weight of zero or more, but found {}", quote(word)))
 }
 
-fn quote(text: &[u8]) -> String {
-    format!("{:?}", String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::Write;
-
-    use flate2::GzBuilder;
-    use flate2::write::GzEncoder;
-
-    use super::*;
-
-    const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob\n";
-
-    fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
-        super::parse(bytes, Path::new("graph.txt"), Layout::default(), false, &|| Ok(()))
-    }
-
-    #[test]
-    fn plain_and_gzipped_lists_are_read_alike() {
-        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
-        encoder.write_all(TEXT).unwrap();
-        let zipped = encoder.finish().unwrap();
-        for bytes in [TEXT, &zipped] {
-            // The first row is added last.
-            assert_eq!(parse(bytes).unwrap().0.edges, [(0, 1, 2.5), (1, 1, 1.0), (2, 0, 1.0)]);
-        }
-        for length in 2..zipped.len() {
-            assert!(parse(&zipped[..length]).is_err(), "a file cut to {length} bytes was accepted");
-        }
-    }
-
-    fn member(builder: GzBuilder, text: &[u8]) -> Vec<u8> {
-        let mut encoder = builder.write(Vec::new(), flate2::Compression::fast());
-        encoder.write_all(text).unwrap();
-        encoder.finish().unwrap()
-    }
-
-    fn parse_share(bytes: &[u8], name: &str) -> Result<(EdgeList, Vec<String>)> {
-        super::parse(bytes, Path::new(name), Layout::default(), true, &|| Ok(()))
-    }
-
-    #[test]
-    fn an_empty_file_is_refused_if_its_name_says_gzip_and_is_noted_otherwise() {
-        for name in ["1.gz", "1.txt.GZ", "1.bgz"] {
-            assert!(format!("{:#}", parse_share(b"", name).unwrap_err()).contains("cut short"));
-        }
-        for (bytes, name) in [(Vec::new(), "1.txt"), (member(GzBuilder::new(), b""), "1.gz")] {
-            assert!(parse_share(&bytes, name).unwrap().1.concat().contains("warning: it has no edges"));
-        }
-    }
-
-    #[test]
-    fn of_several_gzip_members_only_a_cut_between_two_that_are_not_of_bgzip_passes() {
-        let texts = [&b"1 2\n2 3\n"[..], b"3 4\n", b""];
-        let joined = texts.map(|text| member(GzBuilder::new(), text));
-        let blocks = texts.map(|text| member(GzBuilder::new().extra(*b"BC\x02\0\0\0"), text));
-        let ends = |members: &[Vec<u8>]| Vec::from_iter((1..=3).map(|count| members[..count].concat().len()));
-        for (members, whole) in [(&joined, &ends(&joined)[..]), (&blocks, &ends(&blocks)[2..])] {
-            let bytes = members.concat();
-            let passes = |&length: &usize| parse_share(&bytes[..length], "1.gz").is_ok();
-            assert_eq!(Vec::from_iter((0..=bytes.len()).filter(passes)), whole);
-            assert_eq!(parse_share(&bytes, "1.gz").unwrap().0.edges.len(), 3);
-        }
-    }
-
-    #[test]
-    fn two_quotes_in_a_quoted_name_are_one() {
-        let (list, _) = parse(b"x,\"a\"\"b\"\na\"b,a\"\"b\n\"\"\"\"\"\",\"a\"\"b\"\n").unwrap();
-        let mut names = Vec::from_iter(list.names().map(|name| str::from_utf8(name).unwrap()));
-        names.sort();
-        assert_eq!(names, [r#""""#, r#"a""b"#, r#"a"b"#, "x"]);
-    }
-
-    #[test]
-    fn a_malformed_line_is_named() {
-        let too_long = format!("a {}", "b".repeat(lines::LINE_BYTES_MAX as usize));
-        for line in ["a", "a b c", "a b -1", "a b nan", "a b inf", "a b 1 2", "a \"b", "\"a\"b c", &too_long]
-        {
-            let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
-            assert_eq!(error.to_string(), "graph.txt, line 3");
-        }
-    }
-
-    #[test]
-    fn what_is_assumed_is_noted() {
-        for (text, note) in [
-            ("1 2 5\n2 3\n3 4 5\n", "no weight, as on line 2"),
-            ("1 2\n2.0 3\n", "\"2.0\" and \"2\" are taken for different vertices"),
-            ("1 2\n2 NA\n", "\"NA\" is not"),
-        ] {
-            let (_, notes) = parse(text.as_bytes()).unwrap();
-            assert!(notes.concat().contains(note), "{notes:?}");
-        }
-    }
-
-    #[test]
-    fn other_encodings_are_named() {
-        for (bytes, name) in [(&b"\xff\xfe1\0 \x002\0"[..], "UTF-16"), (b"\xfd7zXZ\0", "xz")] {
-            assert!(format!("{:#}", parse(bytes).unwrap_err()).contains(name));
-        }
-    }
+/// The note on a last line that has all its fields.
+fn unended(lines: &Lines) -> String {
+    format!("warning: {} has no ending, so the file may be cut short", lines.place())
 }

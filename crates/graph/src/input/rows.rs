@@ -1,171 +1,86 @@
-//! Reads an edge list: rows of two vertices and perhaps a weight.
+//! The edges of all the files that a part reads, and the doubts that must wait for the last of them.
 
-use std::borrow::Cow;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
-use super::fields::{Fields, Splitter};
-use super::first_row::{self, Role};
-use super::lines::Lines;
-use super::{Columns, Layout, foreign, parse_weight, parse_word, quote};
+use super::Layout;
+use super::comments::Comments;
+use super::first_row::{self, FirstRow};
+use super::oddities::{self, WideRow};
+use super::parser::Edge;
 use crate::edge_list::EdgeList;
 
-pub const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
 /// Most of the time goes in waiting for memory while names are looked up. With no parsing between
 /// the look-ups, those waits overlap.
 const BATCH_ROWS: usize = 256;
+/// With more rows than this that have a weight, they are not the joints of files.
+const WIDE_ROWS_MAX: usize = 4096;
 
-/// The rows that have been taken for edges.
 #[derive(Default)]
 pub struct Rows {
     pub list: EdgeList,
-    chosen: Option<Columns>,
+    pub notes: Vec<String>,
+    /// How the first edge list was laid out.
+    pub description: Option<String>,
+    pub weight_column: Option<usize>,
+    pub first_rows: Vec<FirstRow>,
+    /// The place of each header that was recognised, and its words in the columns of the ends.
+    pub headers: Vec<(String, [Vec<u8>; 2])>,
+    pub comments: Vec<(PathBuf, Comments)>,
     /// The fewest and the most fields in a row.
     pub widths: Option<(usize, usize)>,
-    /// The greatest [`extent`] of a row.
-    fullest: (usize, usize),
     /// In all rows together.
     pub field_count: u64,
-    /// How many rows have no weight, and the line of the first.
-    unweighted: (usize, u64),
+    /// Whether one is written with digits alone.
+    pub has_integer_weight: bool,
+    pub weighted: usize,
+    /// The place of the first row with no weight.
+    pub first_unweighted: Option<String>,
+    wide: Vec<WideRow>,
     /// Edges that are not yet in `list`: where their names end in `batch_names`, and their weights.
     batch: Vec<([usize; 2], f64)>,
     batch_names: Vec<u8>,
 }
 
-/// `lines` is at the first row, which waits until the others have shown what it is.
-pub fn read(lines: &mut Lines, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
-    let mut rows = Rows { chosen: layout.columns, unweighted: (0, u64::MAX), ..Rows::default() };
-    let (first_text, first_line, first_place) = (lines.text().to_vec(), lines.number, lines.place());
-    let at_first = || first_place.clone();
-    let mut splitter = Splitter::new(layout.separator);
-    if layout.header != Some(true) {
-        let first = splitter.split(&first_text).with_context(at_first)?;
-        rows.ends(first).with_context(at_first)?;
-    }
-
-    let mut unended = (!lines.has_ending()).then(|| (first_line, first_text.clone()));
-    while lines.advance_to_row()? {
-        if let Err(error) = splitter.split(lines.text()).and_then(|fields| rows.add(fields, lines.number)) {
-            return Err(foreign::refuse_text(lines.text()).err().unwrap_or(error).context(lines.place()));
-        }
-        unended = (!lines.has_ending()).then(|| (lines.number, lines.text().to_vec()));
-    }
-    rows.number_batch()?;
-
-    let role = match layout.header {
-        Some(true) => Role::Header,
-        Some(false) => Role::Edge,
-        None => first_row::judge(splitter.split(&first_text)?, &rows, is_share).with_context(at_first)?,
-    };
-    if role == Role::Edge {
-        rows.add(splitter.split(&first_text)?, first_line).with_context(at_first)?;
-        rows.number_batch()?;
-    }
-    if let Some((line, text)) = unended.as_ref().filter(|(line, _)| *line != first_line) {
-        ensure!(
-            !rows.may_be_cut(splitter.split(text)?),
-            "{}: the line has no ending, and is less full than others, so the file seems cut short; \
-             if it is whole, end that line",
-            lines.place_of(*line)
-        );
-    }
-    lines.refuse_comments_like_rows(&rows.list)?;
-    let (unweighted, unweighted_line) = rows.unweighted;
-    let weighted = rows.list.edges.len() - unweighted;
-
-    let weights = match rows.columns().weight {
-        Some(column) if weighted > 0 => format!("weights in column {}", column + 1),
-        _ => "no weights".to_owned(),
-    };
-    let mut notes = vec![format!(
-        "read as an edge list, separated by {}, with {weights}; line {first_line}, {}, is {}",
-        splitter.separators(),
-        quote(&first_text),
-        if role == Role::Edge { "the first edge" } else { "skipped as a header" },
-    )];
-    if weighted > 0 && unweighted > 0 {
-        notes.push(format!(
-            "warning: edges with no weight, as on line {unweighted_line}, are given 1 ({unweighted} of them)"
-        ));
-    }
-    notes.extend(
-        unended.map(|(line, _)| format!("warning: line {line} has no ending, so the file may be cut short")),
-    );
-    notes.extend(lines.comments.first_without_blank.map(|line| {
-        format!("warning: line {line} and any like it are skipped as comments; a name that begins with # or % needs quotes")
-    }));
-    notes.extend(odd_names(&rows.list));
-    Ok((rows.list, notes))
-}
-
 impl Rows {
-    pub fn columns(&self) -> Columns {
-        self.chosen.unwrap_or(USUAL_COLUMNS)
-    }
-
-    pub fn has_chosen_columns(&self) -> bool {
-        self.chosen.is_some()
-    }
-
+    /// `place` is asked only for the few rows that a message may name.
     #[inline(always)]
-    pub fn ends<'a>(&self, fields: Fields<'a>) -> Result<[Cow<'a, [u8]>; 2]> {
-        ensure!(
-            self.chosen.is_some() || fields.len() <= 3,
-            "expected two vertices and perhaps a weight, but found {}; pick columns with --columns, allow \
-             spaces in names with --separator, or skip a first line with --header. Adjacency lists, as in \
-             METIS, are not read",
-            quote(fields.text)
-        );
-        let [from, to] = self.columns().ends;
-        match [fields.get(from), fields.get(to)] {
-            [Some([]), _] | [_, Some([])] => bail!("a vertex's name is empty in {}", quote(fields.text)),
-            [Some(_), Some(_)] => {
-                fields.refuse_comment(from)?;
-                fields.refuse_comment(to)?;
-                Ok([fields.name(from), fields.name(to)])
-            }
-            _ => bail!("expected two vertices, but found {}", quote(fields.text)),
-        }
-    }
-
-    #[inline(always)]
-    fn add(&mut self, fields: Fields, line: u64) -> Result<()> {
-        let ([from, to], width) = (self.ends(fields)?, fields.len());
+    pub fn add(&mut self, edge: &Edge, place: impl Fn() -> String) -> Result<()> {
+        let width = edge.row.width();
         let (fewest, most) = self.widths.unwrap_or((width, width));
-        // A separator inside a field would shift the columns.
-        ensure!(
-            self.chosen.is_none() || width == most,
-            "this row has {width} fields and others have {most}, so --columns may not find the same ones"
-        );
         self.widths = Some((fewest.min(width), most.max(width)));
-        self.fullest = self.fullest.max(extent(fields));
         self.field_count += width as u64;
-        let weight = match self.columns().weight.map(|column| fields.get(column)) {
-            Some(None) if self.chosen.is_some() => {
-                bail!("the weight's column is not in {}", quote(fields.text))
+        if edge.weight.is_some() && !edge.has_attributes {
+            self.has_integer_weight =
+                self.has_integer_weight || edge.row.get(2).iter().all(u8::is_ascii_digit);
+            if self.weighted < WIDE_ROWS_MAX {
+                self.wide.push(WideRow {
+                    place: place(),
+                    middle: edge.ends[1].to_vec(),
+                    last: edge.row.get(2).to_vec(),
+                });
             }
-            None | Some(None | Some([])) => {
-                self.unweighted = (self.unweighted.0 + 1, self.unweighted.1.min(line));
-                1.0
-            }
-            Some(Some(word)) => {
-                parse_weight(word).map_err(|error| anyhow!("{error}; --columns can leave weights out"))?
-            }
-        };
-        let middle = self.batch_names.len() + from.len();
-        self.batch_names.extend_from_slice(&from);
-        self.batch_names.extend_from_slice(&to);
-        self.batch.push(([middle, self.batch_names.len()], weight));
-        if self.batch.len() == BATCH_ROWS { self.number_batch() } else { Ok(()) }
+        }
+        self.push(edge.ends, edge.weight, place)
     }
 
-    /// Whether a row that has no ending could be the beginning of one like the others.
-    fn may_be_cut(&self, fields: Fields) -> bool {
-        match fields.ends_in_a_field() {
-            true => extent(fields) < self.fullest,
-            false => fields.len() < self.fullest.0,
+    #[inline(always)]
+    fn push(
+        &mut self,
+        [from, to]: [&[u8]; 2],
+        weight: Option<f64>,
+        place: impl Fn() -> String,
+    ) -> Result<()> {
+        match weight {
+            Some(_) => self.weighted += 1,
+            None => _ = self.first_unweighted.get_or_insert_with(place),
         }
+        let middle = self.batch_names.len() + from.len();
+        self.batch_names.extend_from_slice(from);
+        self.batch_names.extend_from_slice(to);
+        self.batch.push(([middle, self.batch_names.len()], weight.unwrap_or(1.0)));
+        if self.batch.len() == BATCH_ROWS { self.number_batch() } else { Ok(()) }
     }
 
     fn number_batch(&mut self) -> Result<()> {
@@ -179,30 +94,84 @@ impl Rows {
         self.batch_names.clear();
         Ok(())
     }
-}
 
-/// How many fields a row has, and how long its last is. A cut lessens one or the other.
-#[inline(always)]
-fn extent(fields: Fields) -> (usize, usize) {
-    (fields.len(), fields.get(fields.len() - 1).map_or(0, <[u8]>::len))
-}
-
-/// Names are compared as text, which may surprise the owner of a graph of numbers.
-fn odd_names(list: &EdgeList) -> Vec<String> {
-    let (mut word, mut word_count, mut twins) = (None, 0, None);
-    let is_plain = |name: &[u8]| name.iter().all(u8::is_ascii_digit) && (name[0] != b'0' || name.len() == 1);
-    for name in list.names().filter(|name| !is_plain(name)) {
-        let Some(value) = parse_word::<f64>(name).filter(|value| value.is_finite()) else {
-            (word, word_count) = (Some(name), word_count + 1);
-            continue;
-        };
-        let plain = value.to_string();
-        if plain.as_bytes() != name && list.has(plain.as_bytes()) {
-            twins = Some(format!("warning: {} and {plain:?} are taken for different vertices", quote(name)));
+    /// Settles the doubts, and returns the edges with the notes for the user.
+    pub fn finish(mut self, path: &Path, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
+        self.number_batch()?;
+        self.admit_first_rows(is_share)?;
+        for (place, titles) in &self.headers {
+            ensure!(
+                !titles.iter().any(|title| self.list.has(title)),
+                "{place}: {}",
+                first_row::doubt("looks like a header, but other rows use its words as vertices")
+            );
         }
+        for (file, comments) in &self.comments {
+            if let Some(line) = comments.like_a_row_of(&self.list) {
+                bail!(
+                    "{}, line {line}: this may be a comment or an edge; put a blank after a comment's mark, or double \
+                     quotes around a name that begins with # or %",
+                    file.display()
+                );
+            }
+        }
+        if self.weighted <= WIDE_ROWS_MAX && self.widths == Some((2, 3)) {
+            oddities::refuse_joined_lines(&self.wide, &self.list)?;
+        }
+        if layout.header != Some(false) {
+            oddities::refuse_stray_header(&self.list).with_context(|| path.display().to_string())?;
+        }
+        let notes = self.describe();
+        Ok((self.list, notes))
     }
-    let stray = word.filter(|_| 2 * word_count < list.names().len()).map(|word| {
-        format!("warning: most vertices are numbers, but {} is not ({word_count} like it)", quote(word))
-    });
-    twins.into_iter().chain(stray).collect()
+
+    fn admit_first_rows(&mut self, is_share: bool) -> Result<()> {
+        let first_rows = std::mem::take(&mut self.first_rows);
+        for first in &first_rows {
+            first.judge(self, is_share || first_rows.len() > 1).with_context(|| first.place.clone())?;
+        }
+        for first in &first_rows {
+            if first.may_be_from_pandas() {
+                let place = &first.place;
+                self.notes.push(format!(
+                    "warning: {place} is taken for an edge; if pandas wrote it as a header, give --header"
+                ));
+            }
+            (0..first.count)
+                .try_for_each(|_| self.push(first.ends(), first.weight, || first.place.clone()))?;
+        }
+        self.number_batch()
+    }
+
+    fn describe(&mut self) -> Vec<String> {
+        let (count, mut notes) = (self.list.edges.len(), std::mem::take(&mut self.notes));
+        let weights = match self.weight_column {
+            Some(column) if self.weighted > 0 => format!("weights in column {}", column + 1),
+            _ => "no weights".to_owned(),
+        };
+        let summary = match &self.description {
+            _ if count == 0 => "warning: it has no edges, so it may be cut short".to_owned(),
+            Some(description) => format!("read {count} edges, with {weights}, {description}"),
+            None => format!("read {count} edges"),
+        };
+        notes.insert(0, summary);
+        if let Some(place) = self.first_unweighted.as_ref().filter(|_| self.weighted > 0) {
+            let count = count - self.weighted;
+            notes
+                .push(format!("warning: edges with no weight, as at {place}, are given 1 ({count} of them)"));
+        }
+        // An undirected list may have each edge in both directions.
+        let exceeded = self
+            .list
+            .promises
+            .iter()
+            .filter(|it| it.found > it.count && it.found != it.count.saturating_mul(2));
+        notes.extend(
+            exceeded.map(|it| {
+                format!("warning: {} promises {} edges, but {} follow", it.place, it.count, it.found)
+            }),
+        );
+        notes.extend(oddities::odd_names(&self.list));
+        notes
+    }
 }

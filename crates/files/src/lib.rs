@@ -1,0 +1,27 @@
+//! What `farline load` and `farline louvain` have in common when they read a user's files.
+//!
+//! | file | role |
+//! | --- | --- |
+//! | `parts` | from a folder, such as Spark writes, to its files |
+//! | `gzip`, `lines` | from a file's bytes to numbered lines |
+//! | `fields` | from a line to its fields |
+//! | `numbers` | the ways in which programs spell a number |
+//! | `row_names` | the column that pandas and R put before the others |
+
+mod fields;
+mod gzip;
+mod lines;
+mod numbers;
+mod parts;
+mod row_names;
+
+pub use fields::{BadQuote, Row, Separator, Splitter};
+pub use lines::{LINE_BYTES_MAX, Line, Lines};
+pub use numbers::{DecimalMark, is_number, parse_word, whole_number};
+pub use parts::parts;
+pub use row_names::is_title_of_row_names;
+
+/// The beginning of some text, for a message.
+pub fn quote(text: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()))
+}

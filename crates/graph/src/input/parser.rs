@@ -1,0 +1,183 @@
+//! Turns one row of an edge list into an edge. It needs only the list's [`Dialect`], and remembers nothing.
+
+use anyhow::{Result, anyhow, bail, ensure};
+use farline_files::{Row, Separator, Splitter, is_number, quote};
+
+use super::dialect::Dialect;
+use super::{header, parse_weight, remarks, separator};
+
+/// The bytes for which a name needs a closer look.
+const IS_SUSPECT: [bool; 256] = {
+    let (mut table, mut byte) = ([false; 256], 0);
+    while byte < 256 {
+        table[byte] = matches!(byte as u8, 0..0x20 | b'#' | b'%' | b',' | b';');
+        byte += 1;
+    }
+    table
+};
+
+pub struct Edge<'a> {
+    pub ends: [&'a [u8]; 2],
+    pub weight: Option<f64>,
+    pub row: &'a Row,
+    pub has_attributes: bool,
+}
+
+pub struct Parser {
+    pub dialect: Dialect,
+    splitter: Splitter,
+    /// Lists that were joined may have tabs in some rows and spaces in others.
+    without_tabs: Option<Splitter>,
+}
+
+impl Parser {
+    pub fn new(dialect: Dialect) -> Self {
+        let may_lack_tabs =
+            dialect.separator == Separator::Tab && !dialect.is_separator_given && dialect.width.is_none();
+        let without_tabs = may_lack_tabs.then(|| Splitter::new(Separator::Space));
+        Self { dialect, splitter: Splitter::new(dialect.separator), without_tabs }
+    }
+
+    /// `None` for a row of empty fields.
+    #[inline(always)]
+    pub fn parse<'a>(&'a mut self, line: &[u8]) -> Result<Option<Edge<'a>>> {
+        let dialect = &self.dialect;
+        let (splitter, separator) = match &mut self.without_tabs {
+            Some(splitter) if !line.contains(&b'\t') => (splitter, Separator::Space),
+            _ => (&mut self.splitter, dialect.separator),
+        };
+        let (text, attributes) = match remarks::strip(line, separator) {
+            (_, Some(_)) if !dialect.may_have_attributes => (line, None),
+            stripped => stripped,
+        };
+        let row = splitter.split(text)?;
+        if row.filled_width() == 0 {
+            return Ok(None);
+        }
+        let are_blanks_assumed = separator == Separator::Space && !dialect.is_separator_given;
+        if are_blanks_assumed && text.contains(&b'\t') {
+            refuse_doubtful_tabs(text, row)?;
+        }
+        let fits = match (attributes, dialect.width) {
+            (Some(_), _) => row.width() == 2,
+            (None, Some(width)) => row.width() == width && width >= dialect.columns.width(),
+            (None, None) => row.width() >= 2 && row.filled_width() <= 3,
+        };
+        let [from, to] = dialect.columns.ends;
+        let ends = [row.get(from), row.get(to)];
+        if !fits || ends[0].is_empty() || ends[1].is_empty() {
+            return Err(explain_shape(dialect, row, attributes.is_some(), fits));
+        }
+        for (column, name) in [(from, ends[0]), (to, ends[1])] {
+            if name.iter().any(|&byte| IS_SUSPECT[usize::from(byte)]) {
+                check_name(name, row.is_quoted(column), are_blanks_assumed)?;
+            }
+        }
+        let word = match (dialect.columns.weight, attributes) {
+            (None, _) => None,
+            (Some(_), Some(attributes)) => remarks::weight(attributes)?,
+            (Some(column), None) => Some(row.get(column)).filter(|word| !word.is_empty()),
+        };
+        let weight = word.map(|word| {
+            let standard = dialect.decimal_mark.standardize(word)?;
+            parse_weight(&standard).map_err(|error| explain_weight(error, dialect, row, attributes.is_some()))
+        });
+        Ok(Some(Edge { ends, weight: weight.transpose()?, row, has_attributes: attributes.is_some() }))
+    }
+}
+
+/// A table that is separated by tabs shows an empty cell by one too many, and may have spaces in its names.
+fn refuse_doubtful_tabs(text: &[u8], row: &Row) -> Result<()> {
+    let cells = Vec::from_iter(text.trim_ascii_end().split(|&byte| byte == b'\t').map(<[u8]>::trim_ascii));
+    ensure!(
+        cells.iter().all(|cell| !cell.is_empty()),
+        "a tab may be padding or mark an empty field, in {}; say which with --separator space or --separator tab",
+        quote(text)
+    );
+    if row.width() > cells.len().max(3) && !row.filled().all(is_number) {
+        return separator::refuse(Separator::Tab, Separator::Space);
+    }
+    Ok(())
+}
+
+/// At the start of a line `#rust` would be a comment, so a graph that had such a vertex would lose edges unseen.
+fn check_name(name: &[u8], is_quoted: bool, are_blanks_assumed: bool) -> Result<()> {
+    for (at, &byte) in name.iter().enumerate() {
+        match byte {
+            b'\n' | b'\r' => {
+                bail!("the name {} holds a line break, which the output cannot show", quote(name))
+            }
+            0..0x20 if byte != b'\t' => bail!("this is not text: it holds the byte {byte:#04x}"),
+            _ if is_quoted => {}
+            b',' if are_blanks_assumed => return separator::refuse(Separator::Space, Separator::Comma),
+            b';' if are_blanks_assumed => return separator::refuse(Separator::Space, Separator::Semicolon),
+            _ => ensure!(
+                !remarks::is_comment_mark(byte) || (at > 0 && !name[at - 1].is_ascii_whitespace()),
+                "the name {} looks like a comment; put it in double quotes wherever it occurs, or a comment on a line of its own",
+                quote(name)
+            ),
+        }
+    }
+    Ok(())
+}
+
+#[cold]
+fn explain_shape(dialect: &Dialect, row: &Row, has_attributes: bool, fits: bool) -> anyhow::Error {
+    let fields = describe(dialect, row);
+    let is_cut_into_words = dialect.separator == Separator::Space && row.width() > 2;
+    match (dialect.width, row.width()) {
+        _ if header::has_usual_titles(row) => anyhow!(LATE_HEADER),
+        _ if fits && dialect.separator == Separator::Tab && !dialect.is_separator_given => anyhow!(
+            "a tab may be padding or mark an empty field, and a vertex's name cannot be empty ({fields}); only if the \
+             tabs are there to align the rows, give --separator space"
+        ),
+        _ if fits => anyhow!("a vertex's name is empty ({fields})"),
+        _ if has_attributes && is_cut_into_words => anyhow!(
+            "nothing shows where the first name ends ({fields}); have NetworkX write the list with delimiter='\\t'"
+        ),
+        (Some(width), found) if found != width && !has_attributes => anyhow!(
+            "this row has {found} fields and others have {width} ({fields}); a name that holds a separator needs double quotes"
+        ),
+        (Some(_), _) if !has_attributes => anyhow!("--columns names a column that is not there ({fields})"),
+        (_, 3..) if has_attributes => anyhow!("more than two vertices come before the attributes ({fields})"),
+        (_, 3..) => {
+            anyhow!("expected two vertices and perhaps a weight ({fields}); {}", advise(dialect, row))
+        }
+        _ => anyhow!("expected two vertices ({fields}); a line that is no edge must begin with `# `"),
+    }
+}
+
+const LATE_HEADER: &str = "this looks like a header, but other rows come before it; remove what is above it, or if files \
+                           were joined, give them all the same header";
+
+#[cold]
+fn explain_weight(error: anyhow::Error, dialect: &Dialect, row: &Row, has_attributes: bool) -> anyhow::Error {
+    let is_word = row.get(2).iter().any(u8::is_ascii_alphabetic);
+    match dialect.width {
+        _ if header::has_usual_titles(row) => anyhow!(LATE_HEADER),
+        None if is_word && !has_attributes && dialect.may_have_attributes => {
+            anyhow!("{error} ({}); {}", describe(dialect, row), advise(dialect, row))
+        }
+        _ => error,
+    }
+}
+
+fn describe(dialect: &Dialect, row: &Row) -> String {
+    format!("between {}, field {}", dialect.separator, header::list(row.filled()))
+}
+
+/// How to read a row that has more than an edge. It gives no numbers that may be those of other columns.
+fn advise(dialect: &Dialect, row: &Row) -> String {
+    let has_bare_words = (0..row.width()).any(|column| !row.is_quoted(column) && !is_number(row.get(column)));
+    let condition = match dialect.separator == Separator::Space && has_bare_words {
+        true => {
+            "a name that holds spaces needs double quotes, or tabs between the fields. If each word is a field of its own, "
+        }
+        false => "",
+    };
+    let index = if dialect.seems_numbered { ". Field 1 counts the rows, and may be no vertex" } else { "" };
+    format!(
+        "{condition}give the numbers of the two vertices' columns, and of a weight's, with --columns{index}. Adjacency \
+         lists and matrices are not read"
+    )
+}

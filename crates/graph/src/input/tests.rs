@@ -1,0 +1,200 @@
+//! Files that are small enough to be written here. Those of real programs are in the tests of the command.
+
+use std::io::Write;
+
+use flate2::GzBuilder;
+use flate2::write::GzEncoder;
+
+use super::*;
+
+const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob\n";
+
+fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
+    let mut rows = Rows::default();
+    super::parse(bytes, Path::new(name), layout, &mut rows)?;
+    rows.finish(Path::new(name), layout, is_share)
+}
+
+fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
+    read(bytes, "graph.txt", Layout::default(), false)
+}
+
+#[test]
+fn plain_and_gzipped_lists_are_read_alike() {
+    let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(TEXT).unwrap();
+    let zipped = encoder.finish().unwrap();
+    for bytes in [TEXT, &zipped] {
+        // The first row is added last.
+        assert_eq!(parse(bytes).unwrap().0.edges, [(0, 1, 2.5), (1, 1, 1.0), (2, 0, 1.0)]);
+    }
+    for length in 2..zipped.len() {
+        assert!(parse(&zipped[..length]).is_err(), "a file cut to {length} bytes was accepted");
+    }
+}
+
+fn member(builder: GzBuilder, text: &[u8]) -> Vec<u8> {
+    let mut encoder = builder.write(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn parse_share(bytes: &[u8], name: &str) -> Result<(EdgeList, Vec<String>)> {
+    read(bytes, name, Layout::default(), true)
+}
+
+#[test]
+fn an_empty_file_is_refused_if_its_name_says_gzip_and_is_noted_otherwise() {
+    for name in ["1.gz", "1.txt.GZ", "1.bgz"] {
+        assert!(format!("{:#}", parse_share(b"", name).unwrap_err()).contains("cut short"));
+    }
+    for (bytes, name) in [(Vec::new(), "1.txt"), (member(GzBuilder::new(), b""), "1.gz")] {
+        assert!(parse_share(&bytes, name).unwrap().1.concat().contains("warning: it has no edges"));
+    }
+}
+
+#[test]
+fn of_several_gzip_members_only_a_cut_between_two_that_are_not_of_bgzip_passes() {
+    let texts = [&b"1 2\n2 3\n"[..], b"3 4\n", b""];
+    let joined = texts.map(|text| member(GzBuilder::new(), text));
+    let blocks = texts.map(|text| member(GzBuilder::new().extra(*b"BC\x02\0\0\0"), text));
+    let ends = |members: &[Vec<u8>]| Vec::from_iter((1..=3).map(|count| members[..count].concat().len()));
+    for (members, whole) in [(&joined, &ends(&joined)[..]), (&blocks, &ends(&blocks)[2..])] {
+        let bytes = members.concat();
+        let passes = |&length: &usize| parse_share(&bytes[..length], "1.gz").is_ok();
+        assert_eq!(Vec::from_iter((0..=bytes.len()).filter(passes)), whole);
+        assert_eq!(parse_share(&bytes, "1.gz").unwrap().0.edges.len(), 3);
+    }
+}
+
+#[test]
+fn two_quotes_in_a_quoted_name_are_one() {
+    let (list, _) = parse(b"x,\"a\"\"b\"\na\"b,a\"\"b\n\"\"\"\"\"\",\"a\"\"b\"\n").unwrap();
+    let mut names = Vec::from_iter(list.names().map(|name| str::from_utf8(name).unwrap()));
+    names.sort();
+    assert_eq!(names, [r#""""#, r#"a""b"#, r#"a"b"#, "x"]);
+}
+
+#[test]
+fn a_malformed_line_is_named() {
+    let too_long = format!("a {}", "b".repeat(farline_files::LINE_BYTES_MAX));
+    for line in ["a", "a b c", "a b -1", "a b nan", "a b inf", "a b 1 2", "a \"b", "\"a\"b c", &too_long] {
+        let error = parse(format!("# fine\nx y\n{line}\n").as_bytes()).unwrap_err();
+        assert_eq!(error.to_string(), "graph.txt, line 3");
+    }
+}
+
+#[test]
+fn what_is_assumed_is_noted() {
+    for (text, note) in [
+        ("1 2 5\n2 3\n3 4 5\n", "no weight, as at graph.txt, line 2"),
+        ("1.5 2\n2.0 3\n", "\"2.0\" and \"2\" are taken for different vertices"),
+        ("ann bob\nAnn bob\n", "\"Ann\" and \"ann\" are taken for different vertices"),
+        ("Zo\u{e9} bob\nZoe\u{301} bob\n", "are taken for different vertices"),
+        ("1 2\n2 NA\n", "\"NA\" is not"),
+    ] {
+        let (_, notes) = parse(text.as_bytes()).unwrap();
+        assert!(notes.concat().contains(note), "{notes:?}");
+    }
+}
+
+#[test]
+fn other_formats_are_named() {
+    for (bytes, name) in [(&b"PAR1\x15\x04"[..], "Parquet"), (b"\xfd7zXZ\0", "xz")] {
+        assert!(format!("{:#}", parse(bytes).unwrap_err()).contains(name));
+    }
+}
+
+/// The edges of `text`, each as `from-to:weight`, in order of those words; or else the whole message.
+fn edges(text: &str, options: &str) -> Result<String, String> {
+    let mut layout = Layout::default();
+    for option in options.split_whitespace() {
+        match option {
+            "header" | "no-header" => layout.header = Some(option == "header"),
+            "space" => layout.separator = Some(Separator::Space),
+            columns => layout.columns = Some(columns.parse().unwrap()),
+        }
+    }
+    let whole = read(text.as_bytes(), "graph", layout, false).and_then(|(list, _)| {
+        counts::refuse_shortfall(&list.promises, list.edges.len() as u64).map(|()| list)
+    });
+    let list = whole.map_err(|error| format!("{error:#}"))?;
+    let name =
+        |number| String::from_utf8_lossy(list.names().find(|name| list.find(name) == Some(number)).unwrap());
+    let mut edges = Vec::from_iter(
+        list.edges.iter().map(|&(from, to, weight)| format!("{}-{}:{weight}", name(from), name(to))),
+    );
+    edges.sort();
+    Ok(edges.join(" "))
+}
+
+#[test]
+fn layouts_that_leave_no_doubt_are_read() {
+    const PLAIN: &str = "a-b:1 b-c:1 c-a:1";
+    const WEIGHTED: &str = "a-b:2 b-c:0.5 c-a:1";
+    const SPACED: &str = "a x-b y:1 b y-c:1 c-a x:1";
+    for (options, text, expected) in [
+        ("", "a b\rb c\rc a", PLAIN),
+        ("", "a\tb\nb\tc\nc a\n", PLAIN),
+        ("", "a|b\nb|c\nc|a\n", PLAIN),
+        ("", "a,b,\nb,c,\n,,\nc,a,\n,,\n", PLAIN),
+        ("", "sep=;\nSource;Target\na;b\nb;c\nc;a\n", PLAIN),
+        ("", "Friends,\n,\nfrom,to\na,b\nb,c\nc,a\n", PLAIN),
+        ("", "from,to\na,b\nfrom,to\nb,c\n\u{feff}from,to\nc,a\n", PLAIN),
+        ("header", "x y\na b\nx y\nb c\nc a\n", PLAIN),
+        ("", "id,source,target,note\n7,a,b,\"one\ntwo\"\n8,b,c,{}\n9,c,a,\n", PLAIN),
+        ("", "\"x\" \"y\"\n\"9\" \"a\" \"b\"\n\"4\" \"b\" \"c\"\n\"5\" \"c\" \"a\"\n", PLAIN),
+        ("", "weight,target,source\n2,b,a\n0.5,c,b\n1,a,c\n", WEIGHTED),
+        (
+            "",
+            "Source,Target,Type,Id,Weight\na,b,Undirected,0,2\nb,c,Undirected,1,0.5\nc,a,Undirected,2,1\n",
+            WEIGHTED,
+        ),
+        ("", "a;b;2,0\nb;c;0,5\nc;a;1,000\n", WEIGHTED),
+        ("", "a,b,2 # why\nb,c,0.5\nc,a,1\n", WEIGHTED),
+        (
+            "",
+            "a b {'weight': np.int64(2)}\nb c {'x': {'weight': 3}, 'weight': '0.5'}\nc a {'x': \"'weight': 4, #\"}\n",
+            WEIGHTED,
+        ),
+        ("1,2", "a b {'weight': 2}\nb c {}\nc a {}\n", PLAIN),
+        ("1,2", "a x\tb y\tfriend\nb y\tc\tfriend\nc\ta x\tfoe\n", SPACED),
+        ("", "a x,b y\nb y,c\nc,a x\n", SPACED),
+        ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
+        ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
+        ("", "# Nodes: 2 Edges: 1\n1 2\n2 1\n", "1-2:1 2-1:1"),
+    ] {
+        assert_eq!(edges(text, options).as_deref(), Ok(expected), "{text:?}");
+    }
+}
+
+#[test]
+fn a_real_doubt_is_named() {
+    for (options, text, reason) in [
+        ("", "a x,b\nb y,c\n", "either commas or spaces"),
+        ("", "a b 0,5\nb c 1,5\n", "either commas or spaces"),
+        ("", "a,b;c\nb,c;a\n", "either semicolons or commas"),
+        ("", "a x b y {}\nb y c z {}\n", "where the first name ends"),
+        ("1,2", "a x b y {}\nb y c z {}\n", "where the first name ends"),
+        ("", "a b {}\nb c {'weight': 2", "cut short"),
+        ("", "a;b;1,200\nb;c;2\n", "between thousands"),
+        ("", "from to\n9 1 2\n4 2 3\n", "may be row names"),
+        ("header", "x y\n1 11 12\n2 12 13\n", "may be row names"),
+        ("1,2", "\"from\" \"to\"\n\"1\" 11 12\n\"2\" 12 13\n", "column 1 holds row names"),
+        ("1,2", ",source,target\n0,11,12\n1,12,13\n", "column 1 holds row names"),
+        ("", "0,1,2\n1,2,3\n2,3,1\n3,3,4\n", "may be an index"),
+        ("", "0,1\n5,6\n6,7\n", "pandas"),
+        ("header", "id,user,friend\n7,1,2\n8,2,3\n", "do not show which columns"),
+        ("", "x,y\na,b\nx,y\nb,c\n", "may be a header"),
+        ("", "a,b\nb,c\nsource,target\nc,a\n", "looks like a header"),
+        ("", "1 2\n2 3\n3 14 5\n5 1\n1 4\n", "joined with no line ending"),
+        ("", "# Nodes: 3 Edges: 3\n1 2\n2 3\n", "line 1: 3 edges are promised, but 2 follow"),
+        ("", "% sym unweighted\n% 3 3 3\n1 2\n2 3\n", "line 2: 3 edges are promised"),
+        ("", "# Nodes: 3 Edges: 3\n", "3 edges are promised"),
+        ("", "# Nodes: 3 Edges: 2\n1 2\n# Nodes: 3 Edges: 1\n2 3\n", "line 1: 2 edges are promised"),
+        ("header", "3 3\n1 2\n2 3\n", "3 edges are promised"),
+    ] {
+        let message = edges(text, options).expect_err(text);
+        assert!(message.contains(reason), "{text:?}: {message}");
+    }
+}
