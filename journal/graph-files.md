@@ -22,7 +22,8 @@ Of 30 malformed or ambiguous files, 20 ran to exit status 0.
   option settles it. What was assumed is always printed. The price is that a doubtful first row is refused only after
   the whole file has been read, and that a list of names which begins with an isolated edge needs `--no-header`.
 
-The `csv` crate was not used: it takes one delimiter, known beforehand, and has no runs of blanks or trailing comments.
+The `csv` crate was not used at first: it takes one delimiter, known beforehand, and has no runs of blanks or trailing comments.
+[The second reader](#files-as-other-programs-write-them) does use its parser.
 
 The new checks first made reading about a fifth slower. Looking names up in batches, so that their cache misses
 overlap, and a shorter way to the next line won that back. These are seconds of CPU to read a file, as the median of nine

@@ -54,6 +54,10 @@ impl TableFile {
     pub fn format(&self) -> Result<Format> {
         self.format.map_or_else(|| Format::of(&self.file), Ok)
     }
+
+    pub fn input_format(&self) -> Result<Format> {
+        self.format.map_or_else(|| Format::of_input(&self.file), Ok)
+    }
 }
 
 /// For `up` and `node`.

@@ -12,16 +12,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use farline::{Error, InHand, Schema};
-use farline_workers::{interruption, println};
+use farline_workers::{eprintln, interruption, println};
 
 use crate::arguments::TableFile;
-use crate::files::Format;
+use crate::files::{Doubts, Format};
 use crate::progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
-#[command(after_help = "Row N is record N. The whole file is checked before any record changes.")]
+#[command(
+    after_help = "Row N is record N. FILE may be a folder of parts. The whole file is checked before any record changes."
+)]
 pub struct Arguments {
     #[command(flatten)]
     source: TableFile,
@@ -39,7 +41,7 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     }
     // Connecting may take a whole failover, and the check minutes. A stop in either is a pause of the load.
     let work = InHand::begin();
-    let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
+    let (format, TableFile { cluster, table, file, .. }) = (source.input_format()?, source);
     // Signals end the load with an error, and not the process, so that it can say how far it came.
     let interrupted = interruption::by_any_signal()?;
     let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;
@@ -49,12 +51,15 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
 
     let mut hashes = VecDeque::new();
     let mut check = || {
-        read_aside(format, &file, table.schema(), &interrupted, |records| {
+        let doubts = read_aside(format, &file, table.schema(), &interrupted, |records| {
             hashes.push_back(blake3::hash(records));
             bar.inc((records.len() / record_bytes) as u64);
             Ok(())
         })?;
         let rows = bar.position();
+        if first_id.unwrap_or(0).saturating_add(rows) < limit {
+            doubts.refuse()?;
+        }
         match first_id {
             None => ensure!(
                 rows == limit,
@@ -64,6 +69,9 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
                 first.checked_add(rows).is_some_and(|end| end <= limit),
                 "its {rows} rows do not fit from id {first} on: table {name:?} has {limit} records"
             ),
+        }
+        if let Some(place) = doubts.unended_line {
+            bar.suspend(|| eprintln!("warning: {place} has no ending, so its last value may be cut short"));
         }
         Ok(rows)
     };
@@ -87,7 +95,7 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
         Ok(())
     });
     let done = bar.position();
-    loaded.and_then(|()| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {
+    loaded.and_then(|_| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {
         let error = error.downcast().unwrap_or_else(|other| Error::Invalid(format!("{other:#}")));
         if done == 0 && !error.may_have_happened() {
             anyhow!(error).context(nothing_loaded())
@@ -107,7 +115,7 @@ fn read_aside(
     schema: &Schema,
     interrupted: &AtomicBool,
     mut sink: impl FnMut(&[u8]) -> Result<()>,
-) -> Result<()> {
+) -> Result<Doubts> {
     let (file, schema, (sender, pieces)) = (file.to_owned(), schema.clone(), mpsc::sync_channel(0));
     let read = move || format.read(&file, &schema, &mut |records| Ok(sender.send(records.to_vec())?));
     let reader = thread::Builder::new().name("reader".into()).spawn(read)?;

@@ -6,6 +6,7 @@ use farline_workers::println;
 
 use crate::arguments::TableFile;
 use crate::exit;
+use crate::files::Doubts;
 
 fn records<'a>(table: &Table, rows: &'a [u8]) -> impl Iterator<Item = (u64, &'a [u8])> + Clone + use<'a> {
     let record_bytes = table.record_bytes();
@@ -17,7 +18,7 @@ fn records<'a>(table: &Table, rows: &'a [u8]) -> impl Iterator<Item = (u64, &'a 
 
 /// As for any load, the whole file is checked first, and a piece is loaded only if it is as it was then.
 pub fn run(source: TableFile) -> Result<()> {
-    let (format, TableFile { cluster, table, file, .. }) = (source.format()?, source);
+    let (format, TableFile { cluster, table, file, .. }) = (source.input_format()?, source);
     let mut client = cluster.connect()?;
     let table = client.open_table(&table)?;
     let (schema, name, limit) = (table.schema().with_id(), table.name(), table.record_count());
@@ -36,6 +37,8 @@ pub fn run(source: TableFile) -> Result<()> {
     };
     format
         .read(&file, &schema, &mut check)
+        // An empty line moves no row here, but nothing counts the rows.
+        .and_then(|doubts| Doubts { empty_line: None, ..doubts }.refuse())
         .with_context(|| format!("nothing was loaded from {}", file.display()))?;
 
     exit::explain_any_signal("some of the records may have been loaded")?;
@@ -47,7 +50,7 @@ pub fn run(source: TableFile) -> Result<()> {
         Ok(())
     };
     let loaded = format.read(&file, &schema, &mut load);
-    loaded.and_then(|()| hashes.next().is_none().then_some(()).context("the file has shrunk")).map_err(
+    loaded.and_then(|_| hashes.next().is_none().then_some(()).context("the file has shrunk")).map_err(
         |error| {
             let error = error.downcast().unwrap_or_else(|other| Error::Invalid(format!("{other:#}")));
             anyhow!(error.into_partial()).context(format!("at least {done} records were loaded"))

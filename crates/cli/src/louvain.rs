@@ -15,7 +15,7 @@ use crate::cluster::ClusterArguments;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An edge list, with lines of `vertex vertex [weight]`, or a Matrix Market file; plain or
-    /// gzipped. Without one, a graph with planted communities is generated
+    /// gzipped, or a folder of parts. Without one, a graph with planted communities is generated
     graph: Option<PathBuf>,
     /// Write "vertex community" lines to this file, which a run that fails leaves as it was
     #[arg(long, value_name = "FILE")]
@@ -51,7 +51,7 @@ struct LayoutArguments {
     /// Only this separates fields, so that names may hold the others [default: found in the file]
     #[arg(long, requires = "graph")]
     separator: Option<Separator>,
-    /// Read only these columns, counted from 1
+    /// Read only these columns, counted from 1, row names included [default: by the header's titles]
     #[arg(long, requires = "graph", value_name = "FROM,TO[,WEIGHT]")]
     columns: Option<Columns>,
 }

@@ -1,5 +1,4 @@
-//! Parquet with flat columns and no nulls: plain, Snappy or Zstandard. It works column by column, which
-//! saves building Arrow.
+//! Parquet with flat columns and no nulls. It works column by column, which saves building Arrow.
 
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,7 +15,8 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
-use super::{Column, PIECE_BYTES, Sink};
+use super::row_names::RowNames;
+use super::{Column, PIECE_BYTES, Role, Sink};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -57,8 +57,10 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
     let found = reader.metadata().file_metadata().schema_descr().columns();
     let names: Vec<_> = found.iter().map(|column| column.path().string()).collect();
-    let columns = Column::named(schema, names.iter().map(String::as_str))?;
-    for (column, found) in columns.iter().zip(found) {
+    let (roles, mut row_names) =
+        (Role::all(schema, &names)?, Vec::from_iter(names.iter().map(|_| RowNames::default())));
+    for (role, found) in roles.iter().zip(found) {
+        let Role::Field(column) = role else { continue };
         let meaning = found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
         column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?;
     }
@@ -68,10 +70,14 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
         let group = reader.get_row_group(number)?;
         let rows = usize::try_from(group.metadata().num_rows())?;
         let mut sources =
-            (0..columns.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
+            (0..roles.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
         for first in (0..rows).step_by(step) {
             piece.resize(step.min(rows - first) * record_bytes, 0);
-            for (source, Column { name, kind, range }) in sources.iter_mut().zip(&columns) {
+            for ((source, role), row_names) in sources.iter_mut().zip(&roles).zip(&mut row_names) {
+                let Role::Field(Column { name, kind, range }) = role else {
+                    check_index(source, piece.len() / record_bytes, row_names)?;
+                    continue;
+                };
                 let cells = piece.chunks_mut(record_bytes).map(|record| &mut record[range.clone()]);
                 match source {
                     ColumnReader::Int32ColumnReader(source) => fill(source, *kind, first, cells),
@@ -87,6 +93,20 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn check_index(source: &mut ColumnReader, rows: usize, row_names: &mut RowNames) -> Result<()> {
+    let (mut narrow, mut wide) = (Vec::new(), Vec::new());
+    match source {
+        ColumnReader::Int32ColumnReader(source) => {
+            _ = source.read_records(rows, Some(&mut Vec::new()), None, &mut narrow)?
+        }
+        ColumnReader::Int64ColumnReader(source) => {
+            _ = source.read_records(rows, Some(&mut Vec::new()), None, &mut wide)?
+        }
+        _ => {}
+    }
+    narrow.into_iter().map(i64::from).chain(wide).try_for_each(|name| row_names.take(Some(name)))
 }
 
 fn fill<'a, T: DataType>(

@@ -141,10 +141,12 @@ fn a_truncated_or_mismatched_file_changes_nothing() {
         fail(&mut load("same --first-id 1"), "do not fit");
         fail(&mut load("fewer"), "it has a column \"b\"");
         fail(&mut load("more"), "it has no column \"c\"");
-        fail(&mut load("narrower"), if format == "csv" { "line 9001, column \"a\"" } else { "\"a\" is u32" });
+        fail(&mut load("narrower"), if format == "csv" { "line 9001: column \"a\"" } else { "\"a\" is u32" });
         let whole = fs::read(lab.sandbox.path(&format!("whole.{format}"))).unwrap();
         let last_line = whole[..whole.len() - 1].iter().rposition(|&byte| byte == b'\n').unwrap_or(0) + 1;
-        for length in [0, 9, whole.len() / 2, last_line, whole.len() - 1] {
+        // A last line that has lost only its ending is whole.
+        let last_cut = whole.len() - if format == "csv" { 2 } else { 1 };
+        for length in [0, 9, whole.len() / 2, last_line.saturating_sub(1), last_line, last_cut] {
             fs::write(lab.sandbox.path(&format!("cut.{format}")), &whole[..length]).unwrap();
             fail(&mut lab.command(&format!("load same cut.{format}")), "nothing was loaded from cut");
         }

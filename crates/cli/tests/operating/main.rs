@@ -17,3 +17,4 @@ mod status;
 mod top;
 mod trailing;
 mod values;
+mod writers;

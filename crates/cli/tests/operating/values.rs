@@ -31,7 +31,7 @@ fn a_number_that_a_float_cannot_hold_is_refused() {
     {
         fs::write(lab.sandbox.path("t.csv"), format!("x,y\n1,1\n{row}\n")).unwrap();
         let column = if row.starts_with("0,") { "y" } else { "x" };
-        fail(&mut lab.command("load t t.csv"), &format!("line 3, column \"{column}\""));
+        fail(&mut lab.command("load t t.csv"), &format!("line 3: column \"{column}\""));
     }
     fail(&mut lab.command("update t 0.x=1e39"), "would become inf");
     fail(&mut lab.command("update t --if 0.x<16777217 0.x=1"), "would become 16777216");
@@ -75,8 +75,8 @@ fn a_field_whose_quotes_are_amiss_is_refused() {
     let lab = Lab::new();
     lab.run("table create t --records 2 x:u8 y:u8");
     for (last, reason) in [
-        ("3,\"1\"2", "line 3 has text after"),
-        ("\"\"3,4", "line 3 has text after"),
+        ("3,\"1\"2", "line 3: it has text after"),
+        ("\"\"3,4", "line 3: it has text after"),
         ("3,\"4", "never closed"),
     ] {
         fs::write(lab.sandbox.path("t.csv"), format!("x,y\n1,2\n{last}\n")).unwrap();
