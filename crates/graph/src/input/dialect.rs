@@ -2,7 +2,7 @@
 //! of its rows can then be parsed with no knowledge of the others.
 
 use anyhow::{Result, ensure};
-use farline_files::{DecimalMark, Line, Row, Separator, is_number, is_title_of_row_names};
+use farline_files::{DecimalMark, Line, Row, Separator, Splitter, is_number, is_title_of_row_names};
 
 use super::separator::{self, Reading};
 use super::{Columns, Layout, header, remarks, row_names};
@@ -50,8 +50,8 @@ impl Dialect {
         }
     }
 
-    /// `lines` are the first that are no comments, and at least one.
-    pub fn decide(lines: &[Line], layout: Layout) -> Result<(Self, Opening)> {
+    /// `lines` are the first that are no comments, and at least one. `comment` is the line above them.
+    pub fn decide(comment: &[u8], lines: &[Line], layout: Layout) -> Result<(Self, Opening)> {
         let Reading { separator, rows } = match layout.separator {
             Some(separator) => Reading::new(lines, separator),
             None => separator::find(lines)?,
@@ -87,7 +87,7 @@ impl Dialect {
             None => {
                 let body = Vec::from_iter(rows.iter().filter(|row| row.filled_width() > 1));
                 if layout.columns.is_none() && !has_attributes {
-                    dialect.follow_bare_rows(&body)?;
+                    dialect.follow_bare_rows(comment, &body)?;
                 }
                 let is_edge = layout.header == Some(false) || has_attributes;
                 (body, if is_edge { Opening::Edge } else { Opening::Undecided })
@@ -105,7 +105,17 @@ impl Dialect {
         Ok((dialect, opening))
     }
 
-    fn follow_bare_rows(&mut self, rows: &[&Row]) -> Result<()> {
+    fn follow_bare_rows(&mut self, comment: &[u8], rows: &[&Row]) -> Result<()> {
+        // NumPy writes its header as a comment.
+        if let Ok(titles) = Splitter::new(self.separator).split(comment.get(1..).unwrap_or_default())
+            && header::has_usual_titles(titles)
+            && rows.first().is_some_and(|row| row.width() == titles.width())
+            && let Ok(columns) = header::columns(&Vec::from_iter(titles.filled()), rows)
+            && (columns.ends != USUAL_COLUMNS.ends || titles.width() > USUAL_COLUMNS.width())
+        {
+            (self.columns, self.width) = (columns, Some(titles.width()));
+            return Ok(());
+        }
         self.seems_numbered = rows.len() > 2 && row_names::counts_rows(rows);
         if row_names::begin_bare_rows(rows)? && rows[0].width() <= 4 {
             self.columns = Columns { ends: [1, 2], weight: (rows[0].width() == 4).then_some(3) };

@@ -55,16 +55,21 @@ impl FirstRow {
         Ok(())
     }
 
-    /// Whether it is `0,1` or `0,1,2`. Very many lists that are separated by blanks begin so, and few are from pandas.
+    /// Whether it is `0,1` or `0,1,2`. Very many lists that are separated by spaces begin so, and few are from pandas.
     pub fn may_be_from_pandas(&self) -> bool {
-        self.dialect.separator == Separator::Comma && header::has_numbers_for_titles(&self.row)
+        self.dialect.separator != Separator::Space && header::has_numbers_for_titles(&self.row)
     }
 
-    /// Whether both its ends are vertices, which no other row joins, and other weights are spelled as its own is.
+    /// Whether other rows have its vertices and spell weights as it does. Commas are pandas' own, so there it must
+    /// also be that ids begin at 0, and that this edge does not come again.
     fn is_like_an_edge_of(&self, rest: &Rows) -> bool {
-        let [Some(from), Some(to)] = self.ends().map(|end| rest.list.find(end)) else { return false };
-        rest.list.edges.iter().all(|edge| (edge.0, edge.1) != (from, to))
-            && (self.weight.is_none() || rest.has_integer_weight)
+        let ends = self.ends().map(|end| rest.list.find(end));
+        let is_repeated = || rest.list.edges.iter().any(|edge| [Some(edge.0), Some(edge.1)] == ends);
+        let fits = match self.dialect.separator {
+            Separator::Comma => ends[0].is_some() && !is_repeated(),
+            _ => ends != [None; 2],
+        };
+        fits && (self.weight.is_none() || rest.has_integer_weight)
     }
 }
 

@@ -29,15 +29,16 @@ struct List<'a> {
 pub fn read(lines: &mut Lines, preamble: &Preamble, layout: Layout, rows: &mut Rows) -> Result<()> {
     let mut ahead = lines.ahead()?;
     ahead.retain(|line| !remarks::is_comment(line.text));
-    let (dialect, opening) = match Dialect::decide(&ahead, layout) {
-        Ok(decision) => decision,
-        Err(error) => {
-            let foreign =
-                ahead.iter().find_map(|line| Some((line.number, foreign::refuse_text(line.text).err()?)));
-            let (number, error) = foreign.unwrap_or((ahead[0].number, error));
-            return Err(error.context(lines.place_of(number)));
-        }
-    };
+    let (dialect, opening) =
+        match Dialect::decide(preamble.last().map_or(&[], |(_, text)| text), &ahead, layout) {
+            Ok(decision) => decision,
+            Err(error) => {
+                let foreign =
+                    ahead.iter().find_map(|line| Some((line.number, foreign::refuse_text(line.text).err()?)));
+                let (number, error) = foreign.unwrap_or((ahead[0].number, error));
+                return Err(error.context(lines.place_of(number)));
+            }
+        };
     let mut list = List::new(rows, dialect);
     list.take_preamble(lines, preamble);
     let (repeated, mut held) = list.open(lines, opening, layout)?;

@@ -1,7 +1,7 @@
 //! What only a whole list shows to be amiss: the traces of files that were joined, and names that are nearly the same.
 
 use anyhow::{Result, bail};
-use farline_files::{parse_word, quote};
+use farline_files::{is_number, parse_word, quote, whole_number};
 use unicode_normalization::UnicodeNormalization;
 
 use super::header::{SOURCES, TARGETS};
@@ -31,24 +31,57 @@ pub fn refuse_joined_lines(wide: &[WideRow], list: &EdgeList) -> Result<()> {
     Ok(())
 }
 
-/// The header of one of several files that were joined is an edge between two vertices that have no other.
+/// The header of one of several files that were joined is an edge between two vertices that have no other. They
+/// have usual titles for names, or are the only words among numbers.
 pub fn refuse_stray_header(list: &EdgeList) -> Result<()> {
     let vertices = |titles: &'static str| {
         let titles = titles.split(' ').filter(|title| title.len() > 1);
         let spell =
             |title: &str| [title.to_owned(), title[..1].to_uppercase() + &title[1..], title.to_uppercase()];
-        Vec::from_iter(titles.flat_map(spell).filter_map(|title| Some((list.find(title.as_bytes())?, title))))
+        Vec::from_iter(titles.flat_map(spell).map(String::into_bytes).filter(|title| list.has(title)))
     };
-    for (source, source_title) in vertices(SOURCES) {
-        for (target, target_title) in vertices(TARGETS) {
-            let is_end = |vertex| vertex == source || vertex == target;
-            if list.edges.iter().all(|&(from, to, _)| is_end(from) == is_end(to)) {
-                bail!(
-                    "the row of {source_title:?} and {target_title:?} looks like a header, but is not the first; remove \
-                     it or what is above it, or take it for an edge with --no-header"
-                );
-            }
+    let (sources, targets) = (vertices(SOURCES), vertices(TARGETS));
+    let titles = sources.iter().flat_map(|source| targets.iter().map(move |target| [&source[..], target]));
+    for pair in titles.chain(<[&[u8]; 2]>::try_from(words_among_numbers(list)).ok()) {
+        let ends = pair.map(|name| list.find(name));
+        if list.edges.iter().all(|&(from, to, _)| ends.contains(&Some(from)) == ends.contains(&Some(to))) {
+            bail!(
+                "the row of {} and {} looks like a header, but is not the first; remove it or what is above it, or take \
+                 it for an edge with --no-header",
+                quote(pair[0]),
+                quote(pair[1])
+            );
         }
+    }
+    Ok(())
+}
+
+/// The names that are no numbers, if they are one or two, and fewer than the others.
+fn words_among_numbers(list: &EdgeList) -> Vec<&[u8]> {
+    let is_word = |name: &&[u8]| !name.iter().all(u8::is_ascii_digit) && !is_number(name);
+    let words = Vec::from_iter(list.names().filter(is_word).take(3));
+    if words.len() < 3 && 2 * words.len() < list.names().len() { words } else { Vec::new() }
+}
+
+/// Ids that are missing, or that a spreadsheet has rounded, would make one vertex of many.
+pub fn refuse_lost_ids(list: &EdgeList) -> Result<()> {
+    let is_missing = |name: &&[u8]| {
+        ["NA", "NaN", "null", "None", "<NA>", "\\N"].iter().any(|it| it.as_bytes().eq_ignore_ascii_case(name))
+    };
+    if let Some(name) = words_among_numbers(list).into_iter().find(is_missing) {
+        bail!(
+            "the vertices are numbers, so {} seems to stand for ids that are missing; remove those rows",
+            quote(name)
+        );
+    }
+    let is_rounded = |name: &&[u8]| {
+        matches!(name, [.., b'E', b'+', b'1'..=b'9', _]) && is_number(name) && whole_number(name).is_none()
+    };
+    if let Some(name) = list.names().find(is_rounded) {
+        bail!(
+            "the id {} seems to have been rounded by a spreadsheet; save the ids with all their digits",
+            quote(name)
+        );
     }
     Ok(())
 }

@@ -139,7 +139,9 @@ fn explain_shape(dialect: &Dialect, row: &Row, has_attributes: bool, fits: bool)
             "this row has {found} fields and others have {width} ({fields}); a name that holds a separator needs double quotes"
         ),
         (Some(_), _) if !has_attributes => anyhow!("--columns names a column that is not there ({fields})"),
-        (_, 3..) if has_attributes => anyhow!("more than two vertices come before the attributes ({fields})"),
+        (_, 3..) if has_attributes => anyhow!(
+            "a name may hold the separator ({fields}); have NetworkX write the list with delimiter='\\t'"
+        ),
         (_, 3..) => {
             anyhow!("expected two vertices and perhaps a weight ({fields}); {}", advise(dialect, row))
         }
@@ -152,7 +154,7 @@ const LATE_HEADER: &str = "this looks like a header, but other rows come before 
 
 #[cold]
 fn explain_weight(error: anyhow::Error, dialect: &Dialect, row: &Row, has_attributes: bool) -> anyhow::Error {
-    let is_word = row.get(2).iter().any(u8::is_ascii_alphabetic);
+    let is_word = !is_number(row.get(2));
     match dialect.width {
         _ if header::has_usual_titles(row) => anyhow!(LATE_HEADER),
         None if is_word && !has_attributes && dialect.may_have_attributes => {

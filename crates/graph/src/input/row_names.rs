@@ -46,10 +46,21 @@ pub fn lack_a_title(first: &Row, body: &[&Row], is_decided: bool) -> Result<bool
 
 /// For rows with no header: whether they surely begin with their numbers, which R puts in quotes.
 pub fn begin_bare_rows(rows: &[&Row]) -> Result<bool> {
-    if !counts_rows(rows) || !rows.iter().all(|row| row.filled_width() > 2) {
+    if !rows.iter().all(|row| row.filled_width() > 2) {
         return Ok(false);
     }
-    if rows.iter().all(|row| row.is_quoted(0) && is_number(row.get(1)) != row.is_quoted(1)) {
+    let is_from_r = rows.iter().all(|row| row.is_quoted(0) && is_number(row.get(1)) != row.is_quoted(1));
+    if !counts_rows(rows) {
+        let are_distinct =
+            integers(rows, 0).is_some_and(|ids| HashSet::<u64>::from_iter(ids).len() == rows.len());
+        if is_from_r && are_distinct && rows.first().is_some_and(|row| row.width() == 3) {
+            bail!(
+                "the first column has numbers in quotes, so it may be row names, as R writes them; {WAYS_OUT}"
+            );
+        }
+        return Ok(false);
+    }
+    if is_from_r {
         return Ok(true);
     }
     if let (3, Some(first), Some(second), Some(third)) =

@@ -118,6 +118,7 @@ impl Rows {
         if self.weighted <= WIDE_ROWS_MAX && self.widths == Some((2, 3)) {
             oddities::refuse_joined_lines(&self.wide, &self.list)?;
         }
+        oddities::refuse_lost_ids(&self.list).with_context(|| path.display().to_string())?;
         if layout.header != Some(false) {
             oddities::refuse_stray_header(&self.list).with_context(|| path.display().to_string())?;
         }

@@ -81,10 +81,12 @@ fn is_rival(blanks: &Reading, mark: Separator) -> bool {
         _ => row.filled().all(is_number),
     };
     blanks.body().iter().all(is_edge)
-        && blanks.rows[0].width() > 1
+        && (is_edge(&blanks.rows[0]) || blanks.rows[0].width() == blanks.body()[0].width())
         && !blanks.fields().any(|field| field.ends_with(&[mark.byte()]))
 }
 
 pub fn refuse<T>(one: Separator, other: Separator) -> Result<T> {
+    let [one, other] =
+        [one, other].map(|it| if it == Separator::Space { "spaces".into() } else { it.to_string() });
     bail!("either {one} or {other} may separate the fields; say which with --separator")
 }

@@ -91,7 +91,7 @@ fn what_is_assumed_is_noted() {
         ("1.5 2\n2.0 3\n", "\"2.0\" and \"2\" are taken for different vertices"),
         ("ann bob\nAnn bob\n", "\"Ann\" and \"ann\" are taken for different vertices"),
         ("Zo\u{e9} bob\nZoe\u{301} bob\n", "are taken for different vertices"),
-        ("1 2\n2 NA\n", "\"NA\" is not"),
+        ("1 2\n2 x\n", "\"x\" is not"),
     ] {
         let (_, notes) = parse(text.as_bytes()).unwrap();
         assert!(notes.concat().contains(note), "{notes:?}");
@@ -160,6 +160,8 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("1,2", "a b {'weight': 2}\nb c {}\nc a {}\n", PLAIN),
         ("1,2", "a x\tb y\tfriend\nb y\tc\tfriend\nc\ta x\tfoe\n", SPACED),
         ("", "a x,b y\nb y,c\nc,a x\n", SPACED),
+        ("", "# weight,source,target\n2,a,b\n0.5,b,c\n1,c,a\n", WEIGHTED),
+        ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
         ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
         ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
         ("", "# Nodes: 2 Edges: 1\n1 2\n2 1\n", "1-2:1 2-1:1"),
@@ -183,6 +185,11 @@ fn a_real_doubt_is_named() {
         ("1,2", "\"from\" \"to\"\n\"1\" 11 12\n\"2\" 12 13\n", "column 1 holds row names"),
         ("1,2", ",source,target\n0,11,12\n1,12,13\n", "column 1 holds row names"),
         ("", "0,1,2\n1,2,3\n2,3,1\n3,3,4\n", "may be an index"),
+        ("", "\"3\" 11 12\n\"7\" 12 13\n", "may be row names"),
+        ("header", "a,b\n1,2\n2,3\nuser,friend\n3,1\n", "looks like a header"),
+        ("", "1,2\n2,NA\n3,NA\n", "ids that are missing"),
+        ("", "1,2\n2,1.23457E+11\n", "rounded"),
+        ("", "0\t1\n5\t6\n6\t7\n", "pandas"),
         ("", "0,1\n5,6\n6,7\n", "pandas"),
         ("header", "id,user,friend\n7,1,2\n8,2,3\n", "do not show which columns"),
         ("", "x,y\na,b\nx,y\nb,c\n", "may be a header"),
