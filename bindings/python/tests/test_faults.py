@@ -59,7 +59,9 @@ def test_the_status_says_that_a_frozen_node_trails_and_why(client):
 
 
 @pytest.mark.parametrize("is_survivor_paused", [False, True])
-def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client, graph, is_survivor_paused):
+def test_records_that_an_operator_has_given_up_raise_lost_error(
+    cluster, client, graph, is_survivor_paused, tmp_path
+):
     def command(*words):
         return subprocess.run(
             [PROGRAM, *words, "--json", f"--cluster={os.fspath(cluster)}"], capture_output=True
@@ -80,7 +82,7 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(cluster, client,
     wait_until(lambda: previews.append(command("salvage")) or previews[-1].returncode == 0)
     only_trailing_are_left = json.loads(previews[-1].stdout)["only_trailing_are_left"]
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
-    wait_until(lambda: command(*order).returncode == 0)
+    wait_until(lambda: command(*order, "--keep-in", str(tmp_path)).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
     kept = np.setdiff1d(EVERY_ID, lost)
     assert (len(kept) == 0) == only_trailing_are_left
@@ -182,6 +184,15 @@ def test_ctrl_c_in_a_long_array_says_what_happened(cluster, client, graph):
     error = interruption.value.__cause__
     assert 0 < error.outcomes["committed"].sum() < len(error.outcomes)
     assert_all_is_accounted_for(client, graph, before, error)
+
+
+def test_an_update_that_meets_a_stop_has_an_error_of_its_own(cluster, client, graph):
+    update = farline.Update().add(0, graph.field("total"), 1)
+    with subprocess.Popen([PROGRAM, "stop", "--cluster", cluster.name]) as stop:
+        with pytest.raises(farline.StoppingError, match="did not happen"):
+            while True:
+                client.update(update)
+        assert stop.wait() == 0
 
 
 def test_as_many_checkpoints_are_kept_as_were_asked_for(cluster, client, graph):

@@ -5,9 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use farline::rpc::Rpc;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 use farline_admin::KEEP;
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::StateId;
+use farline_protocol::model::stop::StopStep;
 use farline_protocol::timing::STOP_LEASE;
+use farline_protocol::wire::message::Command;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
 use crate::common::{Sandbox, calm_map, fail, json, signal, stop, succeed, wait_until};
@@ -193,6 +198,16 @@ fn a_stop_that_was_paused_until_updates_were_let_in_again_ends_no_node() {
     assert!(!output.status.success(), "{output:?}");
     succeed(&mut update(&lab));
     assert_eq!(lab.sandbox.processes().len(), 5);
+}
+
+#[test]
+fn once_the_end_is_decided_the_nodes_need_no_command() {
+    let lab = Lab::new(5);
+    let (mut client, attempt) = (lab.client(), JobId(1));
+    client.command(Command::Stop(attempt, StopStep::Begin)).unwrap();
+    let saved: StateId = lab.full_checkpoint().parse().unwrap();
+    client.command(Command::Stop(attempt, StopStep::Finish(saved.cut))).unwrap();
+    wait_until("all have ended", || lab.sandbox.processes().is_empty());
 }
 
 /// Nodes as on separate machines, which get other addresses each time.
