@@ -2,10 +2,10 @@
 
 `checks/simulator` runs the shipped `ClientEngine` and `Node` on one thread, with a simulated fabric, register and clock.
 
-    cargo run --release -p farline-simulator -- 0 --count 10000        a range of seeds, with counts of what happened
-    cargo run --release -p farline-simulator -- 828 --show faults      one seed; also `operations` or `frames`
-    cargo run --release -p farline-simulator -- 828 --print > FILE     its script
-    cargo run --release -p farline-simulator -- --script FILE          a saved script; with seeds, under their traffic
+    cargo run --release --bin farline-simulate -- 0 --count 10000        a range of seeds, with counts of what happened
+    cargo run --release --bin farline-simulate -- 828 --show faults      one seed; also `operations` or `frames`
+    cargo run --release --bin farline-simulate -- 828 --print > FILE     its script
+    cargo run --release --bin farline-simulate -- --script FILE          a saved script; with seeds, under their traffic
 
 Ordinary seeds have 3 to 10 nodes. The billion from 1,000,000,000 have [large clusters](#large-clusters), the next have
 [slow members](#slow-members) ([several at once](slow-members.md) from 2,100,000,000), the next aim at [rare races](#racing-seeds), and the next [stall links](stalled-links.md) beside slow nodes.

@@ -37,8 +37,8 @@ impl Costs {
         Costs { message, kilobyte, record }
     }
 
-    pub fn of_traffic(&self, messages: u32, words: usize) -> Duration {
-        self.message.0 * messages + self.kilobyte.0 * words as u32 / 128
+    pub fn of_traffic(&self, messages: u32, bytes: usize) -> Duration {
+        self.message.0 * messages + self.kilobyte.0 * bytes as u32 / 1024
     }
 }
 

@@ -37,10 +37,13 @@ mod world;
 
 pub use diary::{Counts, Detail};
 pub use faults::script::Script;
+pub use fleet::census::{CensusSetup, Phase};
+pub use fleet::findings::{Findings, Growth, Share};
 pub use fleet::moves::{Figures, MovesSetup};
+pub use network::meter::Load;
 pub use plan::{
-    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
-    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
+    CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
+    OVERLOADED_SEEDS, RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
 };
 pub use sweep::{Summary, sweep};
 

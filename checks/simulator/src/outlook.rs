@@ -48,8 +48,7 @@ impl World {
     fn survey(&self) -> Outlook {
         let Some(map) = self.config_store.holds.map() else { return Outlook::default() };
         let (paths, machine) = (&self.network.paths, |id| self.stage[id].machine);
-        let healthy: Vec<_> =
-            self.hosts.keys().copied().filter(|&id| self.stage[id].health == Health::Running).collect();
+        let healthy: Vec<_> = self.hosts.keys().copied().filter(|&id| self.stage[id].is_healthy()).collect();
         let those = |chosen: &dyn Fn(ProcessId) -> bool| -> Group {
             (0..).zip(&healthy).filter(|&(_, &id)| chosen(id)).map(|(position, _)| 1 << position).sum()
         };

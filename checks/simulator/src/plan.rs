@@ -32,6 +32,13 @@ pub const TRAILING_SEEDS: Range<u64> = 7_000_000_000..8_000_000_000;
 pub const CRASHING_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds in which the configuration store comes back with an earlier value, or with none, beside other faults.
 pub const FORGETFUL_SEEDS: Range<u64> = 9_000_000_000..9_100_000_000;
+/// The seeds whose clusters have 5 to 12 members that keep stalling, and in which half the faults are crashes during
+/// such stalls. So does every odd seed above this range.
+pub const HICCUPING_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
+
+pub fn has_hiccups(seed: u64) -> bool {
+    HICCUPING_SEEDS.contains(&seed) || (seed >= HICCUPING_SEEDS.end && seed % 2 == 1)
+}
 
 /// How the fabric and the machines behave when there is no fault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +139,10 @@ impl Plan {
         } else if CRASHING_SEEDS.contains(&seed) {
             // Somebody must be left after three or four crashes.
             (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine::numbered).collect(), plan.spree * 3);
+        } else if has_hiccups(seed) {
+            // Updates must be under way throughout a stall.
+            plan.nodes = (0..dice.pick(&[5, 5, 6, 7, 8, 9, 10, 12])).map(Machine).collect();
+            (plan.nodes_max, plan.spree) = (plan.nodes.len() as u8 + 2, plan.spree * 3);
         } else if OVERLOADED_SEEDS.contains(&seed) {
             // The ordinary load must be one that such machines can carry.
             (plan.costs, plan.spree) = (Costs::high(dice), 8);

@@ -4,7 +4,7 @@ use super::capacity::Costs;
 use super::config_store::Visit;
 use super::diary::{Detail, Diary};
 use super::dice::{Dice, micros};
-use super::faults::Remedy;
+use super::faults::{Hiccup, Remedy};
 use super::fleet::Site;
 use super::network::LinkEvent;
 use super::plan::Weather;
@@ -44,6 +44,7 @@ pub enum Event {
     Link(LinkEvent),
     ConfigStore(Box<Visit>),
     Heal(Remedy),
+    Hiccup(Hiccup),
     /// Time to look for operations that have waited too long.
     Patrol,
 }
@@ -65,6 +66,8 @@ pub enum Health {
     /// Its own thread has stopped, and its agent has not.
     Stuck,
     Paused,
+    /// Paused for a moment, which is no illness.
+    Stalled,
     Dead,
 }
 
@@ -97,9 +100,13 @@ impl Process {
         self.memory.as_ref()?.registry().region(id).cloned()
     }
 
+    pub fn is_healthy(&self) -> bool {
+        matches!(self.health, Health::Running | Health::Stalled)
+    }
+
     /// The relay is a part of the agent.
     pub fn agent_runs(&self) -> bool {
-        !matches!(self.health, Health::Paused | Health::Dead)
+        !matches!(self.health, Health::Paused | Health::Stalled | Health::Dead)
     }
 
     pub fn thread_runs(&self) -> bool {

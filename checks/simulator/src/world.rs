@@ -198,6 +198,7 @@ impl World {
                 }
             }
             Event::Heal(remedy) => self.heal(remedy),
+            Event::Hiccup(hiccup) => self.hiccup(hiccup),
             Event::Patrol => {
                 self.look_out();
                 self.patrol()?

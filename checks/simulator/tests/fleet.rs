@@ -1,6 +1,7 @@
-//! The runs that measure, at sizes that take seconds.
+//! The runs that measure: at sizes that take seconds, and at those which show the known walls.
 
-use farline_simulator::{Detail, Figures, MovesSetup};
+use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Phase};
+use std::time::Duration;
 
 fn moves(calm: bool) -> Figures {
     let setup =
@@ -25,4 +26,68 @@ fn moves_are_answered_rightly_and_machines_that_are_late_show_in_their_waits() {
 #[test]
 fn a_seed_gives_the_same_figures_each_time() {
     assert_eq!(moves(false).to_string(), moves(false).to_string());
+}
+
+/// The kinds of traffic whose busiest machine's share grows faster than the members, with what they carry that does.
+/// journal/counting.md has a remedy for each. Take a kind out of this list when that is built.
+const KNOWN_TO_GROW: [&str; 8] = [
+    // The whole map, to every node or worker.
+    "etcd: a worker reads",
+    "etcd: a node reads",
+    "etcd: a lookout reads",
+    "node: Open",
+    "worker: Command::Join",
+    // A cut, which names every writer that has a batch in it, to every member.
+    "node: Store",
+    "node: Apply",
+    "node: FetchImages",
+];
+
+fn census(members: usize, setup: &CensusSetup) -> Vec<Findings> {
+    let mut phases = Vec::new();
+    setup.count(members, 0, Detail::Quiet, |findings| phases.push(findings)).unwrap();
+    phases
+}
+
+#[test]
+fn no_further_kind_of_traffic_grows_faster_than_the_members() {
+    use Phase::{Barrier, Crash, Loading, Moving, Rebuild, Silence};
+    let phases = vec![Loading, Barrier, Moving, Crash, Rebuild, Silence];
+    let setup = CensusSetup { workers: 8, budget: 100, patience: 5, phases, rough: false };
+    let (small, large) = std::thread::scope(|scope| {
+        let small = scope.spawn(|| census(16, &setup));
+        let large = census(64, &setup);
+        (small.join().unwrap(), large)
+    });
+    small.iter().chain(&large).for_each(|it| assert!(it.took.is_some() && it.busiest.frames > 0, "{it}"));
+    let growths = small.iter().zip(&large).flat_map(|(small, large)| small.growth_to(large));
+    // That is half way from linear to quadratic.
+    let new = growths.filter(|it| it.power >= 1.5 && !KNOWN_TO_GROW.contains(&&*it.kind));
+    let new: Vec<_> = new.map(|it| it.to_string()).collect();
+    assert!(new.is_empty(), "{new:#?}");
+}
+
+/// One phase on 256 shared machines of two cores.
+fn on_256_small_machines(workers: u16, phase: Phase) -> Findings {
+    let setup = CensusSetup { workers, budget: 50, patience: 6, phases: vec![phase], rough: true };
+    census(256, &setup).pop().unwrap()
+}
+
+#[test]
+#[ignore = "a known issue: clients that read the map keep etcd from recording the next"]
+fn a_map_of_256_changes_in_time_while_new_clients_connect() {
+    let findings = on_256_small_machines(2, Phase::SilentStart);
+    assert!(findings.maps.first().is_some_and(|&after| after < Duration::from_secs(5)), "{findings}");
+}
+
+#[test]
+#[ignore = "a known issue: the sequencer's machine cannot answer all the writers of a large cluster"]
+fn the_sequencer_of_256_keeps_up_with_four_writers_on_each() {
+    let findings = on_256_small_machines(4, Phase::Moving);
+    // From this trip on, a client says that its link to the sequencer is too slow for updates.
+    let is_too_slow = |(kind, share): (&String, &farline_simulator::Share)| {
+        kind.contains("WRITE ready line") && share.longest_trip >= Duration::from_millis(700)
+    };
+    assert!(!findings.shares.iter().any(is_too_slow), "{findings}");
+    assert!(findings.longest_wait < Duration::from_secs(5), "{findings}");
 }

@@ -2,8 +2,9 @@
 //! feature, also that every rule is needed. The number of cores changes only how long they take.
 
 use farline_simulator::{
-    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
-    RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
+    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
+    OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS,
+    run, sweep,
 };
 use std::ops::Range;
 use std::sync::{Mutex, PoisonError};
@@ -121,6 +122,12 @@ fn clusters_with_sluggish_nodes_keep_every_promise() {
 #[test]
 fn clusters_with_several_slow_nodes_at_once_keep_every_promise() {
     require_range_passes(LIMPING_SEEDS, 160);
+}
+
+#[test]
+fn nodes_that_keep_stalling_break_no_promise_though_others_crash_meanwhile() {
+    let summary = require_range_passes(HICCUPING_SEEDS, 160);
+    assert!(summary.counts["fault: a node crashes while others stall"] >= 100, "{summary}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Measures the protocol on a simulated fleet of shared machines.
 
 use clap::{Parser, Subcommand};
-use farline_simulator::{Detail, Figures, MovesSetup, Violation};
+use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Violation};
 use std::process::ExitCode;
 
 /// Measures farline's state machines on many simulated machines, and checks every answer.
@@ -27,6 +27,14 @@ enum What {
         #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..=16))]
         draws: u64,
     },
+    /// The busiest machine's messages and bytes in each phase of a cluster's life, and what grows faster than the cluster.
+    Census {
+        #[command(flatten)]
+        setup: CensusSetup,
+        /// The sizes to run, one after another.
+        #[arg(long, value_delimiter = ',', default_value = "16,64", value_parser = clap::value_parser!(u16).range(5..=1024))]
+        members: Vec<u16>,
+    },
 }
 
 fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> Result<(), Violation> {
@@ -49,9 +57,28 @@ fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> R
     Ok(())
 }
 
+fn census(setup: &CensusSetup, sizes: &[u16], seed: u64, show: Detail) -> Result<(), Violation> {
+    let mut smaller: Vec<Findings> = Vec::new();
+    for &members in sizes {
+        let mut phases = Vec::new();
+        setup.count(members.into(), seed, show, |findings| {
+            println!("{findings}");
+            phases.push(findings);
+        })?;
+        smaller
+            .iter()
+            .zip(&phases)
+            .flat_map(|(from, to)| from.growth_to(to))
+            .for_each(|growth| println!("{growth}"));
+        smaller = phases;
+    }
+    Ok(())
+}
+
 fn main() -> ExitCode {
     let Arguments { what, seed, show } = Arguments::parse();
     let result = match what {
+        What::Census { setup, members } => census(&setup, &members, seed, show),
         What::Moves { setup, draws } => moves(setup, (0..draws).map(|index| seed.wrapping_add(index)), show),
     };
     result

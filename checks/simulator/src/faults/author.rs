@@ -1,5 +1,6 @@
 //! Writes the script of a seed. It never sees a run, and so only estimates who is down at each step.
 
+use super::hiccups::STALLS;
 use super::menu::{self, Kind};
 use super::races::AMBUSH_MAX;
 use super::script::{
@@ -7,7 +8,7 @@ use super::script::{
 };
 use crate::dice::{Dice, micros, millis};
 use crate::network::paths::{REGISTER, WORKERS};
-use crate::plan::{CRASHING_SEEDS, Plan};
+use crate::plan::{CRASHING_SEEDS, Plan, has_hiccups};
 use crate::stage::Machine;
 use farline_protocol::map::COPIES;
 use std::collections::BTreeSet;
@@ -35,6 +36,11 @@ impl Script {
         let episodes_max = if CRASHING_SEEDS.contains(&seed) { 2 } else { 6 };
         for _ in 0..author.dice.usize(1..=episodes_max) {
             author.episode(&menu);
+        }
+        if has_hiccups(seed) {
+            let (gap, lasts) =
+                (Span(millis(author.dice.pick(&[100, 300, 1000]))), Span::rounded(author.now + WHOLE_AFTER));
+            author.steps.insert(0, Step::Strike(Fault::Hiccups { gap, lasts }));
         }
         Script { seed, steps: author.steps, plan }
     }
@@ -179,6 +185,7 @@ impl Author<'_> {
             Kind::DropAndCrashTwo => return self.drop_and_crash_two(),
             Kind::CrashWheneverWhole => return self.crash_whenever_whole(),
             Kind::CrashHoldersOfUpdate => return self.crash_holders_of_update(),
+            Kind::StallAndCrash => return self.stall_and_crash(),
         })
     }
 
@@ -409,6 +416,29 @@ impl Author<'_> {
         let second = self.dice.pick(&[Victim::HolderOfUpdate, Victim::HolderOfUpdate, Victim::SpareOfUpdate]);
         [Victim::HolderOfUpdate, second].into_iter().for_each(|victim| self.crash_anyway(victim));
         self.mend()
+    }
+
+    /// Those that stall are behind when the others crash, by a part of a cut or by many.
+    fn stall_and_crash(&mut self) -> Option<Fault> {
+        self.steps.extend([Step::Load, Step::Await(Moment::CutReaches(Victim::Sequencer), Span(AMBUSH_MAX))]);
+        let longest = self.span(STALLS[0], STALLS[1]);
+        for _ in 0..self.dice.pick(&[1, 1, 1, 2, 3]) {
+            let node = Victim::Node(self.some_node()?);
+            self.steps.push(Step::Strike(Fault::Stall { node, lasts: longest }));
+        }
+        let lead = self.dice.up_to(longest.0);
+        self.wait(lead, lead);
+        for _ in 0..self.dice.usize(1..=2) {
+            let (extent, lasts) = (self.dice.pick(&[Extent::Node, Extent::Machine]), self.duration());
+            let any = Victim::Node(self.some_node()?);
+            let victim = self.dice.pick(&[Victim::Sequencer, Victim::HolderOfUpdate, any]);
+            if self.can_spare_a_machine() {
+                let node = self.note_hurt(victim, lasts);
+                self.crashes += 1;
+                self.steps.push(Step::Strike(Fault::Crash { node, extent, lasts }));
+            }
+        }
+        None
     }
 
     fn mend(&mut self) -> Option<Fault> {

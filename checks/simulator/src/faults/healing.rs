@@ -15,7 +15,7 @@ pub enum Remedy {
     ReplaceWorker(usize),
     RestartNode(SocketAddr),
     Reconnect(PartitionId),
-    /// A lagging link catches up by itself. This only marks the end of the fault.
+    /// A lagging link catches up by itself, and so does a node that stalls. This only marks the end of the fault.
     EndLag,
     EndFlapping,
     EndFraying,

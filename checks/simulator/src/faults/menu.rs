@@ -4,7 +4,7 @@
 use crate::dice::Dice;
 use crate::plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
-    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS,
+    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS, has_hiccups,
 };
 
 /// A kind of fault.
@@ -58,6 +58,8 @@ pub enum Kind {
     CrashWheneverWhole,
     /// Some replica is missing, an update is acknowledged, and two of its holders crash.
     CrashHoldersOfUpdate,
+    /// Up to three nodes stall, cuts go on if they can, and up to two nodes crash before the stalls are over.
+    StallAndCrash,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -123,6 +125,8 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend([Kind::CrashWheneverWhole, Kind::CrashHoldersOfUpdate].repeat(2 * count));
     } else if FORGETFUL_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::RestoreRegister; 2 * count]);
+    } else if has_hiccups(seed) {
+        menu.extend(vec![Kind::StallAndCrash; count]);
     }
     menu
 }

@@ -1,11 +1,12 @@
 //! The faults of a run.
 //!
 //! A `script` says which strike, and `author` writes one for a seed from a `menu`. This file carries its steps
-//! out, with `workers`, `nodes`, `links` and `races`. `drops` knows the roles, and `healing` ends the faults.
+//! out, with `workers`, `nodes`, `links`, `hiccups` and `races`. `drops` knows the roles, and `healing` ends the faults.
 
 mod author;
 mod drops;
 mod healing;
+mod hiccups;
 mod links;
 mod menu;
 mod nodes;
@@ -14,6 +15,7 @@ pub mod script;
 mod workers;
 
 pub use healing::Remedy;
+pub use hiccups::Hiccup;
 pub use workers::Trap;
 
 use super::Violation;
@@ -92,6 +94,8 @@ impl World {
             Fault::Crash { node, extent, lasts } => self.crash(node, extent, lasts),
             Fault::CrashInMidCut { lasts } => self.crash_in_mid_cut(lasts)?,
             Fault::Sicken { node, illness, lasts } => self.sicken(node, illness, lasts),
+            Fault::Hiccups { gap, lasts } => self.begin_hiccups(index, gap, lasts),
+            Fault::Stall { node, lasts } => self.stall(node, lasts),
             Fault::AddNode(machine) => {
                 self.disturb("fault: node added");
                 self.add_node(machine);

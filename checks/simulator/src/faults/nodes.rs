@@ -16,6 +16,7 @@ impl World {
             Extent::Machine => ("fault: machine crashed", Farewell::Silence),
         };
         self.hurt(what, machine);
+        self.count_stalls_beside(node);
         self.stage.diary.add("fault: a crash follows a drop", (victim == Victim::LastHolder).into());
         self.watch.crashed.insert(machine);
         self.watch.crashed_since_whole.insert(machine);
@@ -37,7 +38,7 @@ impl World {
     }
 
     pub(super) fn sicken(&mut self, victim: Victim, illness: Illness, lasts: Span) -> Struck {
-        let node = self.find(victim).filter(|&id| self.stage[id].health == Health::Running)?;
+        let node = self.find(victim).filter(|&id| self.stage[id].is_healthy())?;
         let (what, health) = match illness {
             Illness::Paused => ("fault: node paused", Health::Paused),
             Illness::Stuck => ("fault: node's thread stuck", Health::Stuck),
@@ -45,9 +46,12 @@ impl World {
         };
         let until = self.stage.now + lasts.0;
         self.hurt(what, self.stage[node].machine);
-        self.stage[node].health = health;
+        let was_stalled = std::mem::replace(&mut self.stage[node].health, health) == Health::Stalled;
         if health == Health::Paused {
             self.network.interrupt(&mut self.stage, node, until);
+        } else if was_stalled {
+            self.stage.rouse(node);
+            self.network.try_parked(&mut self.stage);
         }
         self.heal_at(until, Remedy::Wake(node));
         Some(())

@@ -130,6 +130,16 @@ pub enum Fault {
         illness: Illness,
         lasts: Span,
     },
+    /// Every node keeps stalling for 5 to 200 ms. The worst runs for about the `gap` between two stalls.
+    Hiccups {
+        gap: Span,
+        lasts: Span,
+    },
+    /// One such stall.
+    Stall {
+        node: Victim,
+        lasts: Span,
+    },
     AddNode(Machine),
     Drain(usize),
     /// One link is held up, and loses nothing.

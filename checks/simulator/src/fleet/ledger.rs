@@ -16,6 +16,7 @@ use farline_protocol::model::ids::CutNumber;
 use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::table::{Shape, TableSpec};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step, Steps};
+use std::collections::BTreeSet;
 
 const WORDS: usize = 12;
 const LABEL: usize = 0;
@@ -63,6 +64,8 @@ pub struct Ledger {
     /// How many vertices the draws are from. Those for which the table has no room share records.
     vertices: u64,
     accounts: Vec<Account>,
+    /// The records of the moves whose workers died before they had an answer.
+    in_doubt: BTreeSet<u32>,
 }
 
 pub fn spec(record_count: u64) -> TableSpec {
@@ -94,7 +97,12 @@ fn weight(vertex: u32) -> i32 {
 
 impl Ledger {
     pub fn new(shape: Shape, vertices: u64) -> Ledger {
-        Ledger { shape, vertices, accounts: vec![Account::default(); shape.record_count as usize] }
+        Ledger {
+            shape,
+            vertices,
+            accounts: vec![Account::default(); shape.record_count as usize],
+            in_doubt: BTreeSet::new(),
+        }
     }
 
     /// The first half of the table has the most popular ranks, and all the others share the second.
@@ -194,12 +202,18 @@ impl Ledger {
         *claimed = (*claimed).max(if was_refused { (label >> 32) as u32 + 1 } else { 0 });
     }
 
-    /// The records that any move has been sent for.
+    /// Such a move may or may not have happened, so its records are left out of the audit.
+    pub fn leave_in_doubt(&mut self, Move { vertex, from, to, .. }: Move) {
+        self.in_doubt.extend([vertex, from, to]);
+    }
+
+    /// The records that any move has been sent for, unless they are in doubt.
     pub fn touched(&self) -> impl Iterator<Item = u32> {
         (0..)
             .zip(&self.accounts)
             .filter(|(_, it)| it.changes_possible + it.moves_claimed > 0)
             .map(|(id, _)| id)
+            .filter(|id| !self.in_doubt.contains(id))
     }
 
     /// Once every move has ended, a copy of a record must be just what the acknowledged ones have made of it.

@@ -1,9 +1,14 @@
 //! Runs that measure: up to a thousand machines, each with a node and several workers.
 //!
 //! The nodes, the fabric and the clock are those of a script's run. What differs is the `site`, which stands for
-//! real machines, and the workers: each is a `mover`, whose answers the `ledger` checks. This file is their loop.
-//! `moves` measures waits with it.
+//! real machines, and the workers: each is a `mover`, whose answers the `ledger` checks, and which may
+//! have an `errand`. The configuration store is an `etcd` on some of those machines. This file is their loop.
+//! `moves` measures waits with it, and a `census` counts traffic, for its `findings`.
 
+pub mod census;
+mod errand;
+mod etcd;
+pub mod findings;
 mod ledger;
 mod mover;
 pub mod moves;
@@ -13,20 +18,23 @@ pub use site::Site;
 
 use crate::Violation;
 use crate::audit::held;
-use crate::config_store::ConfigStore;
+use crate::config_store::Visit;
 use crate::diary::{Detail, Diary};
 use crate::dice::{Dice, micros};
 use crate::host::Host;
 use crate::network::{Network, paths};
 use crate::plan::Weather;
-use crate::stage::{Event, ProcessId, Stage};
+use crate::stage::{Event, Input, Machine, ProcessId, Stage};
+use etcd::{Asker, Etcd};
 use farline_protocol::Time;
 use farline_protocol::client::Token;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::NodeId;
+use farline_protocol::model::table::{Shape, TableSpec};
 use farline_protocol::node::Settings;
 use farline_protocol::wire::layout;
 use farline_protocol::wire::message::{Command, Request};
+use farline_verbs::{BackOff, Region};
 use ledger::Ledger;
 use mover::{Mover, Tally};
 use std::collections::BTreeMap;
@@ -34,9 +42,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// How long anything may take that is not being timed.
-const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(300);
 /// How often a goal is looked at. That may take a look at every process.
 const GLANCE: Duration = Duration::from_millis(10);
+
+/// For a question whose answer nobody waits for.
+const UNHEEDED: Token = Token { serial: 0, tag: 0 };
+const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the machines are like.
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +56,8 @@ struct Machines {
     count: usize,
     /// How many real bytes and records each simulated one stands for.
     scale: u32,
+    /// Of what was measured.
+    budget_percent: u32,
     is_calm: bool,
 }
 
@@ -52,15 +66,16 @@ struct Fleet {
     machines: Machines,
     stage: Stage,
     network: Network,
-    config_store: ConfigStore,
+    etcd: Etcd,
     /// Those that are alive.
     hosts: BTreeMap<ProcessId, Host>,
     movers: BTreeMap<ProcessId, Mover>,
+    /// For each machine.
+    back_offs: Vec<BackOff>,
     /// Once there is a table.
     ledger: Option<Ledger>,
     tally: Tally,
-    /// How many maps have opened.
-    maps: u64,
+    next_lookout: Time,
 }
 
 impl Fleet {
@@ -74,16 +89,35 @@ impl Fleet {
             hiccup: Duration::ZERO,
             touch: Duration::ZERO,
         };
-        let (dice, costs) = (Dice::for_purpose(seed, "traffic"), site::costs(machines.scale));
+        let (dice, costs) =
+            (Dice::for_purpose(seed, "traffic"), site::costs(machines.scale, machines.budget_percent));
         let mut stage = Stage::new(dice, Diary::new(detail), weather, costs);
         stage.site = Some(Site::draw(&mut Dice::for_purpose(seed, "site"), machines.count, machines.is_calm));
         stage.busy_until.resize(site::machine(machines.count).0.into(), Time::ZERO);
-        let (network, config_store, hosts, movers, tally) = Default::default();
-        Fleet { machines, stage, network, config_store, hosts, movers, ledger: None, tally, maps: 0 }
+        let (network, hosts, movers, tally) = Default::default();
+        let table = || Arc::new(Region::sparse(BackOff::TABLE_BYTES).expect("a table is small"));
+        let back_offs = (0..machines.count).map(|_| BackOff::new(table(), 0)).collect();
+        let etcd = Etcd::new(machines.budget_percent);
+        Fleet {
+            machines,
+            stage,
+            network,
+            etcd,
+            hosts,
+            movers,
+            back_offs,
+            ledger: None,
+            tally,
+            next_lookout: Time::ZERO,
+        }
     }
 
     fn map(&self) -> &Arc<Map> {
-        self.config_store.holds.map().expect("the cluster has been founded")
+        self.etcd.holds.map().expect("the cluster has been founded")
+    }
+
+    fn sequencer(&self) -> Machine {
+        paths::machine_of(self.map().members[self.map().sequencer().index()].address)
     }
 
     /// Starts a node on each machine, and waits until all have the first map.
@@ -104,38 +138,49 @@ impl Fleet {
         self.require("founding", |fleet| fleet.hosts.values().all(|host| host.node.epoch().is_some()))
     }
 
-    /// Starts a worker that asks for the map, and then for this.
-    fn add_mover(&mut self, machine: usize, command: Command) -> ProcessId {
-        let id = self.stage.spawn(site::machine(machine), None);
-        let mut mover = Mover::new(&mut self.stage, id);
-        mover.engine.introduce(self.config_store.holds.addresses());
-        mover.engine.ask(Token { serial: 0, tag: 0 }, Time::MAX, None, &Request::Command(command));
-        self.movers.insert(id, mover);
-        id
-    }
-
-    /// Creates the table, and starts so many workers on each machine. Moves are drawn from `vertices`.
-    fn connect(&mut self, workers: usize, records: u64, vertices: u64) -> Result<(), Violation> {
-        let first = self.add_mover(0, Command::Create(ledger::spec(records)));
-        let shape = |fleet: &Fleet| Some(fleet.movers[&first].engine.description()?.tables.first()?.shape);
-        self.require("creating the table", |fleet| shape(fleet).is_some())?;
-        self.ledger = shape(self).map(|shape| Ledger::new(shape, vertices));
-        for number in 1..workers * self.machines.count {
-            self.add_mover(number % self.machines.count, Command::Describe);
+    /// Starts workers until there are so many, on one machine after another. Each looks the nodes up in the
+    /// configuration store, but also remembers them, as a real one does if another on its machine has done so.
+    fn add_movers(&mut self, total: usize) {
+        for number in self.movers.len()..total {
+            let id = self.stage.spawn(site::machine(number % self.machines.count), None);
+            let mut mover = Mover::new(&mut self.stage, id, &self.back_offs[number % self.machines.count]);
+            mover.engine.introduce(self.etcd.holds.addresses());
+            mover.engine.ask(UNHEEDED, Time::MAX, None, &Request::Command(Command::Describe));
+            mover.is_looking_up = true;
+            self.etcd.ask(&self.stage, &mut self.network, Asker::Worker(id), None);
+            self.movers.insert(id, mover);
         }
-        self.require("connecting", |fleet| fleet.movers.values().all(|it| it.engine.description().is_some()))
     }
 
-    fn set_window(&mut self, window: usize) {
+    /// Has the first worker create tables. The last is the ledger's, and moves are drawn from so many `vertices`.
+    fn create(&mut self, specs: Vec<TableSpec>, vertices: u64) -> Result<Vec<Shape>, Violation> {
+        self.add_movers(1);
+        let (mut shapes, first) = (Vec::new(), *self.movers.keys().next().expect("one has just started"));
+        for (index, spec) in specs.into_iter().enumerate() {
+            let request = Request::Command(Command::Create(spec));
+            self.movers.entry(first).and_modify(|it| it.engine.ask(UNHEEDED, Time::MAX, None, &request));
+            self.stage.rouse(first);
+            let shape =
+                |fleet: &Fleet| Some(fleet.movers[&first].engine.description()?.tables.get(index)?.shape);
+            self.require("creating a table", |fleet| shape(fleet).is_some())?;
+            shapes.extend(shape(self));
+        }
+        self.ledger = shapes.last().map(|&shape| Ledger::new(shape, vertices));
+        Ok(shapes)
+    }
+
+    /// Has each worker keep so many visits under way, and begin them at least an `interval` apart.
+    fn set_window(&mut self, window: usize, interval: Duration) {
         for (&id, mover) in &mut self.movers {
-            mover.window = window;
+            (mover.window, mover.interval) = (window, interval);
+            mover.next_visit = self.stage.clock(id) + self.stage.dice.up_to(interval);
             self.stage.rouse(id);
         }
     }
 
     /// Lets every operation end, and then compares each serving replica of each record with the ledger.
     fn audit(&mut self) -> Result<(), Violation> {
-        self.set_window(0);
+        self.set_window(0, Duration::ZERO);
         self.stage.site.iter_mut().for_each(|site| site.is_calm = true);
         self.require("finishing every operation", |fleet| {
             fleet.movers.values().all(|it| it.under_way() == 0)
@@ -188,10 +233,42 @@ impl Fleet {
 
     fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let limit = self.stage.now + duration;
-        while let Some(event) = self.stage.next_event(limit) {
-            self.handle(event).map_err(|violation| format!("at {:?}: {violation}", self.stage.now))?;
+        loop {
+            if let Some(event) = self.stage.next_event(limit.min(self.etcd.due()).min(self.next_lookout)) {
+                self.handle(event).map_err(|violation| format!("at {:?}: {violation}", self.stage.now))?;
+            } else if self.etcd.due() <= self.stage.now {
+                self.step_etcd();
+            } else if self.next_lookout <= self.stage.now {
+                self.look_out();
+            } else {
+                return Ok(());
+            }
         }
-        Ok(())
+    }
+
+    fn step_etcd(&mut self) {
+        match self.etcd.step(&mut self.stage, &mut self.network) {
+            Some((Asker::Node(id), found)) => self.stage.give(id, Input::ConfigStore(found)),
+            Some((Asker::Worker(id), found)) => {
+                self.movers.entry(id).and_modify(|mover| {
+                    mover.is_looking_up = false;
+                    found.inspect(|found| mover.engine.introduce(found.addresses()));
+                });
+            }
+            Some((Asker::Lookout(_), _)) | None => {}
+        }
+    }
+
+    /// Has each witness read the configuration store, as its lookout does.
+    fn look_out(&mut self) {
+        self.next_lookout += LOOKOUT_INTERVAL;
+        for host in self.hosts.values() {
+            let is_witness =
+                |map: &Map| map.witnesses().iter().any(|it| map.members[it.index()].id == host.member.id);
+            if host.node.map().is_some_and(is_witness) {
+                self.etcd.ask(&self.stage, &mut self.network, Asker::Lookout(host.id), None);
+            }
+        }
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Violation> {
@@ -204,8 +281,8 @@ impl Fleet {
             Event::Alarm(id) => self.stage.check_alarm(id),
             Event::Link(event) => self.network.handle(&mut self.stage, event),
             Event::ConfigStore(visit) => {
-                let before = self.config_store.handle(&mut self.stage, &self.network.paths, *visit);
-                self.maps += u64::from(before.is_some_and(|it| it.map() != self.config_store.holds.map()));
+                let Visit::Arriving(id, value) = *visit else { unreachable!("etcd gives the answers") };
+                self.etcd.ask(&self.stage, &mut self.network, Asker::Node(id), value);
             }
             other => unreachable!("only a script leads to {other:?}"),
         }
@@ -220,9 +297,13 @@ impl Fleet {
         }
         let mover = self.movers.get_mut(&id).expect("a process that runs is alive");
         if mover.engine.needs_introduction() {
-            mover.engine.introduce(self.config_store.holds.addresses());
+            mover.engine.introduce(Vec::new());
+            if !std::mem::replace(&mut mover.is_looking_up, true) {
+                self.etcd.ask(&self.stage, &mut self.network, Asker::Worker(id), None);
+            }
         }
-        mover.run(&mut self.stage, self.ledger.as_mut(), &mut self.tally)?;
+        let tally = if mover.is_timed { &mut self.tally } else { &mut Tally::default() };
+        mover.run(&mut self.stage, self.ledger.as_mut(), tally)?;
         if let Some(known) = mover.engine.description() {
             self.network.introduce(&self.stage, id, &known.map);
             self.network.follow_map(&mut self.stage, id, &known.map);

@@ -1,12 +1,13 @@
 //! A worker of the fleet. It keeps a window of visits under way, each a read and then a move, as `bench moves` does.
 
+use super::errand::{self, Errand};
 use super::ledger::{Ledger, Move};
 use crate::Violation;
 use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Failure, Fetched, Token};
 use farline_protocol::model::update::Outcome;
-use farline_verbs::Outbox;
+use farline_verbs::{BackOff, Outbox};
 use hdrhistogram::Histogram;
 use std::time::Duration;
 
@@ -53,9 +54,12 @@ struct Visit {
     /// The vertex, the target community and the others, each with its floor in the ledger.
     records: [(u32, u32); 7],
     size: usize,
-    sent: Move,
+    /// Once its read has returned.
+    sent: Option<Move>,
     /// When its read, or else its move, was handed over.
     began: Time,
+    read_began: Time,
+    is_under_way: bool,
 }
 
 #[derive(Debug)]
@@ -63,8 +67,15 @@ pub struct Mover {
     pub id: ProcessId,
     pub engine: ClientEngine,
     pub outbox: Outbox,
-    /// How many visits it keeps under way.
+    /// How many visits it keeps under way, and the least time from one to the next.
     pub window: usize,
+    pub interval: Duration,
+    pub next_visit: Time,
+    pub errand: Option<Errand>,
+    /// Whether its waits count, and whether it is waiting for the configuration store.
+    pub is_timed: bool,
+    pub is_looking_up: bool,
+    born: Time,
     /// By the tags of their tokens.
     visits: Vec<Visit>,
     free_tags: Vec<usize>,
@@ -72,14 +83,51 @@ pub struct Mover {
 }
 
 impl Mover {
-    pub fn new(stage: &mut Stage, id: ProcessId) -> Mover {
-        let engine = ClientEngine::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
+    /// `back_off` is that of its machine.
+    pub fn new(stage: &mut Stage, id: ProcessId, back_off: &BackOff) -> Mover {
+        let engine = ClientEngine::new(stage.dice.u64(..))
+            .on_machine(format!("{:?}", stage[id].machine))
+            .backing_off_with(back_off.clone().counting_from(stage.now));
         let (outbox, visits, free_tags) = Default::default();
-        Mover { id, engine, outbox, window: 0, visits, free_tags, last_serial: 0 }
+        Mover {
+            id,
+            engine,
+            outbox,
+            window: 0,
+            interval: Duration::ZERO,
+            next_visit: Time::ZERO,
+            errand: None,
+            is_timed: true,
+            is_looking_up: false,
+            born: stage.now,
+            visits,
+            free_tags,
+            last_serial: 0,
+        }
     }
 
     pub fn under_way(&self) -> usize {
         self.visits.len() - self.free_tags.len()
+    }
+
+    pub fn moves_under_way(&self) -> impl Iterator<Item = Move> {
+        self.visits.iter().filter(|it| it.is_under_way).filter_map(|it| it.sent)
+    }
+
+    /// How long its oldest read or move has waited at this moment of its clock.
+    pub fn longest_wait(&self, now: Time) -> Duration {
+        self.visits.iter().filter(|it| it.is_under_way).map(|it| now - it.began).max().unwrap_or_default()
+    }
+
+    /// Whether it has the map, has no errand and no question for the store, and any visits that began before this moment of the stage's clock are over.
+    pub fn has_caught_up_with(&self, moment: Time) -> bool {
+        let moment = moment - self.born;
+        let are_visits_over = self.next_visit > moment + self.interval
+            && self.visits.iter().all(|it| !it.is_under_way || it.read_began > moment);
+        self.engine.description().is_some()
+            && !self.is_looking_up
+            && self.errand.is_none()
+            && (self.window == 0 || are_visits_over)
     }
 
     /// Takes one turn. What it has to send is left in its outbox.
@@ -93,18 +141,28 @@ impl Mover {
             let Input::Response(tag, result) = input else { unreachable!("only nodes are sent {input:?}") };
             self.engine.on_response(tag, result.as_deref().map_err(Clone::clone));
         }
+        let now = stage.clock(self.id);
         loop {
-            let (wake, serial) =
-                (self.engine.drive(stage.clock(self.id), &mut self.outbox), self.last_serial);
+            let (mut wake, serial) = (self.engine.drive(now, &mut self.outbox), self.last_serial);
             self.engine.steps_begun().for_each(drop);
             if let Some(ledger) = ledger.as_deref_mut() {
                 while let Some(done) = self.engine.next_done() {
-                    self.finish(stage.clock(self.id), ledger, tally, done)?;
+                    self.finish(now, ledger, tally, done)?;
                 }
                 let knows_table =
                     self.engine.description().is_some_and(|it| it.table(ledger.shape.table).is_some());
                 while knows_table && self.under_way() < self.window {
+                    if self.next_visit > now {
+                        wake = wake.min(self.next_visit);
+                        break;
+                    }
+                    self.next_visit = now + self.interval;
                     self.begin_visit(stage, ledger);
+                }
+                self.errand.take_if(|errand| errand.is_over());
+                if let Some(errand) = &mut self.errand {
+                    wake =
+                        wake.min(errand.drive(now..now + TIMEOUT, &mut self.engine, &mut self.last_serial));
                 }
             }
             if serial == self.last_serial {
@@ -112,6 +170,11 @@ impl Mover {
                 return Ok(());
             }
         }
+    }
+
+    fn end_visit(&mut self, tag: usize) {
+        self.visits[tag].is_under_way = false;
+        self.free_tags.push(tag);
     }
 
     fn token(&mut self, tag: usize) -> Token {
@@ -130,8 +193,14 @@ impl Mover {
                 |it| if it == 1 { ledger.draw_community(dice) } else { ledger.draw_vertex(dice) },
             );
         let size = dice.pick(&READ_SIZES);
-        self.visits[tag] =
-            Visit { records: ids.map(|id| (id, ledger.floor(id))), size, began: now, ..Visit::default() };
+        self.visits[tag] = Visit {
+            records: ids.map(|id| (id, ledger.floor(id))),
+            size,
+            began: now,
+            read_began: now,
+            is_under_way: true,
+            sent: None,
+        };
         self.engine.read(token, now + TIMEOUT, &ids.map(|id| ledger.shape.place(id.into()))[..size], None);
     }
 
@@ -150,7 +219,7 @@ impl Mover {
         let Some((sent, steps)) = ledger.propose(records[0].0, fetched.words(0), records[1].0) else {
             return Ok(false);
         };
-        (self.visits[tag].sent, self.visits[tag].began) = (sent, now);
+        (self.visits[tag].sent, self.visits[tag].began) = (Some(sent), now);
         let token = self.token(tag);
         self.engine.update(token, now..now + TIMEOUT, &steps);
         Ok(true)
@@ -163,6 +232,12 @@ impl Mover {
         tally: &mut Tally,
         done: Done,
     ) -> Result<(), Violation> {
+        let (Done::Read(token, _) | Done::Update(token, _) | Done::Late(token, _) | Done::Asked(token, _)) =
+            done;
+        if token.tag >= errand::FIRST_TAG {
+            self.errand.iter_mut().for_each(|errand| errand.finish(now, token, &done));
+            return Ok(());
+        }
         let (tag, result) = match done {
             Done::Read(token, result) => {
                 let tag = token.tag as usize;
@@ -172,7 +247,7 @@ impl Mover {
                     Ok(_) => {}
                     Err(failure) => tally.fail(failure),
                 }
-                self.free_tags.push(tag);
+                self.end_visit(tag);
                 return Ok(());
             }
             // Its outcome comes late.
@@ -182,7 +257,9 @@ impl Mover {
                 (token.tag as usize, outcome.ok_or(Failure::TimedOut(String::new())))
             }
         };
-        let Visit { sent, began, .. } = self.visits[tag];
+        let Visit { sent: Some(sent), began, .. } = self.visits[tag] else {
+            unreachable!("a move has ended")
+        };
         tally.move_waits += (now - began).as_micros() as u64;
         match result {
             Ok(Outcome::Committed) => {
@@ -195,7 +272,7 @@ impl Mover {
                 ledger.cancel(sent, false);
             }
         }
-        self.free_tags.push(tag);
+        self.end_visit(tag);
         Ok(())
     }
 }

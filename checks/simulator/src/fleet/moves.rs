@@ -1,7 +1,7 @@
 //! Measures `moves` on a fleet: its rate, its waits, and how often the map changes.
 
 use super::mover::Tally;
-use super::{Fleet, Machines};
+use super::{Fleet, Machines, ledger};
 use crate::Violation;
 use crate::diary::{Counts, Detail, Listener};
 use hdrhistogram::Histogram;
@@ -18,7 +18,7 @@ const RECORDS_PER_VISIT: u64 = 32;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct MovesSetup {
     /// How many machines there are, each with one node.
-    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(3..=1024))]
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(5..=1024))]
     pub members: u16,
     /// How many workers run beside each node.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
@@ -48,6 +48,8 @@ pub struct Figures {
     seconds: u32,
     /// The real moves that the committed ones stand for.
     moves: u64,
+    /// What passed between machines.
+    bytes: u64,
     /// How often the map changed while it was measured.
     pub changes_of_map: u64,
     /// What was counted and logged meanwhile.
@@ -61,12 +63,14 @@ impl MovesSetup {
             let scale = self.scale.min(self.window);
             let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
             let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
-            let machines = Machines { count: self.members.into(), scale, is_calm: self.calm };
+            let machines =
+                Machines { count: self.members.into(), scale, budget_percent: 100, is_calm: self.calm };
             let mut fleet = Fleet::new(seed, machines, detail);
             fleet.found()?;
-            fleet.connect(self.workers.into(), vertices.min(RECORDS_PER_VISIT * visits), vertices)?;
+            fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
+            fleet.add_movers(usize::from(self.workers) * machines.count);
             fleet.run_for(IDLE)?;
-            fleet.set_window(window as usize);
+            fleet.set_window(window as usize, Duration::ZERO);
             fleet.run_for(WARM_UP)?;
             fleet.take_figures(0);
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;
@@ -83,7 +87,17 @@ impl Fleet {
         Figures {
             seconds,
             moves: tally.committed * u64::from(self.machines.scale),
-            changes_of_map: std::mem::take(&mut self.maps),
+            changes_of_map: self.etcd.maps.drain(..).count() as u64,
+            // Each frame is counted at both ends.
+            bytes: self
+                .network
+                .meter
+                .take_readings()
+                .iter()
+                .flat_map(|it| &it.loads)
+                .map(|it| it.bytes)
+                .sum::<u64>()
+                / 2,
             counts: self.stage.diary.take_counts(),
             tally,
         }
@@ -96,14 +110,14 @@ fn milliseconds(waits: &Histogram<u64>, quantile: f64) -> f64 {
 
 impl Figures {
     /// What goes above a table of these.
-    pub const HEADING: &str =
-        "  M moves/s   read p50    p99   move p50    p99    max ms   refused   failed   changes of map";
+    pub const HEADING: &str = "  M moves/s   read p50    p99   move p50    p99    max ms   refused   failed   bytes a move   changes of map";
 
     /// Takes in another draw, as if it had followed.
     pub fn add(&mut self, other: Figures) {
         self.tally.add(other.tally);
         self.seconds += other.seconds;
         self.moves += other.moves;
+        self.bytes += other.bytes;
         self.changes_of_map += other.changes_of_map;
         other.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
     }
@@ -130,7 +144,7 @@ impl fmt::Display for Figures {
         let ended = self.tally.move_waits.len();
         write!(
             formatter,
-            "{:11.2}{:11.1}{:7.0}{:11.0}{:7.0}{:7.0}{:12.1}%{failed:9}   {} in {} s",
+            "{:11.2}{:11.1}{:7.0}{:11.0}{:7.0}{:7.0}{:12.1}%{failed:9}{:15}   {} in {} s",
             self.moves_per_second() / 1e6,
             self.read_ms(0.5),
             self.read_ms(0.99),
@@ -138,6 +152,7 @@ impl fmt::Display for Figures {
             self.move_ms(0.99),
             self.move_ms(1.0),
             100.0 * ended.saturating_sub(committed + failed) as f64 / ended.max(1) as f64,
+            self.bytes / committed.max(1),
             self.changes_of_map,
             self.seconds,
         )

@@ -41,8 +41,9 @@ pub fn index_of(machine: Machine) -> usize {
 }
 
 /// What work costs, where each simulated byte and record stands for `scale` of them.
-pub fn costs(scale: u32) -> Costs {
-    Costs { message: Span(MESSAGE), kilobyte: Span(KILOBYTE * scale), record: Span(RECORD * scale) }
+pub fn costs(scale: u32, budget_percent: u32) -> Costs {
+    let [message, kilobyte] = [MESSAGE, KILOBYTE * scale].map(|cost| Span(cost * 100 / budget_percent));
+    Costs { message, kilobyte, record: Span(RECORD * scale) }
 }
 
 #[derive(Debug)]

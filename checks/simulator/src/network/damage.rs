@@ -87,8 +87,8 @@ impl Network {
         if stage.dice.one_in(3) {
             link.outward.clear();
             // What a relay has taken goes on without its endpoint.
-            for &queue in link.queues.iter().filter(|_| link.purpose != Purpose::ToRelay) {
-                self.queues[queue].revoke();
+            if link.purpose != Purpose::ToRelay {
+                link.queues.clone().into_iter().for_each(|queue| self.queues[queue].revoke(&mut self.links));
             }
         }
     }

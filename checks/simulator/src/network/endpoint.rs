@@ -99,6 +99,7 @@ impl Network {
         let last = outbox::parse(body).flatten().last();
         let ends_in_write = last.is_some_and(|verb| matches!(verb.action, Action::Write { .. }));
         self.queues[queue].owed.push_back((tag, ends_in_write));
+        self.links[link].owed += 1;
         let is_pressing = tag.is_some_and(|tag| tag.0 & Tag::PRESSING != 0);
         self.dispatch(
             stage,
@@ -135,16 +136,19 @@ impl Network {
             }
             Homeward::Response(queue, _) | Homeward::QueueBroken(queue) if self.queues[queue].is_broken => {}
             Homeward::Response(queue, outcome) => {
-                self.queues[queue].take_response(stage, outcome);
+                self.queues[queue].take_response(stage, &mut self.links, outcome);
                 self.post_parked(stage, queue);
             }
-            Homeward::QueueBroken(queue) => self.queues[queue].fail(stage, "the uplink failed"),
+            Homeward::QueueBroken(queue) => {
+                self.queues[queue].fail(stage, &mut self.links, "the uplink failed")
+            }
             Homeward::RpcResponse(rpc, response) => {
                 let index = link.rpcs.iter().position(|&(made, _)| made == rpc);
                 let (_, tag) = link.rpcs.remove(index.expect("a node answers each call once"));
                 stage.give(link.caller, Input::Response(tag, Ok(response)));
             }
             Homeward::Alive => {}
+            Homeward::Pong if !link.held.is_empty() => self.go_on_with_handshake(stage, id),
             Homeward::Pong => link.pongs += 1,
             Homeward::Reset => self.fail(stage, id, "reset"),
             Homeward::Refused => self.fail(stage, id, Fault::REFUSED),
@@ -170,9 +174,10 @@ impl Network {
         if link.purpose == Purpose::Uplink {
             return self.lose_uplink(stage, id);
         }
-        for &queue in &link.queues {
-            self.queues[queue].fail(stage, why);
+        for queue in link.queues.clone() {
+            self.queues[queue].fail(stage, &mut self.links, why);
         }
+        let link = &mut self.links[id];
         for (_, tag) in link.rpcs.drain(..) {
             stage.give(
                 link.caller,

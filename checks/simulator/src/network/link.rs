@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 
 /// A frame's header.
-const HEADER_WORDS: usize = 4;
+pub const HEADER_WORDS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LinkId(usize);
@@ -76,11 +76,15 @@ pub enum Outward {
 }
 
 impl Outward {
-    pub fn words(&self) -> usize {
+    pub fn body(&self) -> &[u64] {
         match self {
-            Outward::Request(Request { body, .. }) | Outward::Rpc(_, body) => HEADER_WORDS + body.len(),
-            Outward::Ping => HEADER_WORDS,
+            Outward::Request(Request { body, .. }) | Outward::Rpc(_, body) => body,
+            Outward::Ping => &[],
         }
+    }
+
+    pub fn words(&self) -> usize {
+        HEADER_WORDS + self.body().len()
     }
 }
 
@@ -100,11 +104,15 @@ pub enum Homeward {
 }
 
 impl Homeward {
-    pub fn words(&self) -> usize {
+    pub fn body(&self) -> &[u64] {
         match self {
-            Homeward::Response(_, Ok(body)) | Homeward::RpcResponse(_, body) => HEADER_WORDS + body.len(),
-            _ => HEADER_WORDS,
+            Homeward::Response(_, Ok(body)) | Homeward::RpcResponse(_, body) => body,
+            _ => &[],
         }
+    }
+
+    pub fn words(&self) -> usize {
+        HEADER_WORDS + self.body().len()
     }
 }
 
@@ -122,8 +130,14 @@ pub struct Link {
     pub callee: Option<ProcessId>,
     /// Those that it has carried.
     pub queues: Vec<QueueId>,
+    /// How many answers those owe their endpoint, and for how many a relay waits.
+    pub owed: usize,
+    pub forwarded: usize,
     pub outward: Frames<Outward>,
     pub homeward: Frames<Homeward>,
+    /// On a site: the frames that wait for its handshake, and how many trips of that are over.
+    pub held: Vec<Outward>,
+    pub greetings: u32,
     /// When each end last wrote. What is written at one moment is one message.
     pub caller_wrote: Time,
     pub callee_wrote: Time,
@@ -160,8 +174,12 @@ impl Link {
             bridge: None,
             callee: None,
             queues: Vec::new(),
+            owed: 0,
+            forwarded: 0,
             outward: Frames::new(),
             homeward: Frames::new(),
+            held: Vec::new(),
+            greetings: 0,
             caller_wrote: Time::MAX,
             callee_wrote: Time::MAX,
             unread_until: Time::ZERO,

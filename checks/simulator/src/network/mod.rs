@@ -2,12 +2,15 @@
 //!
 //! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
 //! through a `relay`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
-//! faults do, `stalls` is how they are noticed, and `bridges` go round them.
+//! faults do, `stalls` is how they are noticed, and `bridges` go round them. `metering` charges each frame to
+//! its machines, and shows it to the `meter`.
 
 mod bridges;
 mod damage;
 mod endpoint;
 mod link;
+pub mod meter;
+mod metering;
 pub mod paths;
 mod queue;
 mod relay;
@@ -27,6 +30,8 @@ use farline_verbs::Peer;
 use farline_verbs::rules::Rule;
 use foldhash::HashMap;
 use link::{Homeward, Link, Links, Outward, Purpose, Request};
+use meter::{Kind, Meter};
+use metering::charge;
 use paths::Paths;
 use queue::{Queue, QueueId};
 use relay::Relay;
@@ -51,6 +56,10 @@ pub enum LinkEvent {
 #[derive(Debug, Default)]
 pub struct Network {
     pub paths: Paths,
+    /// It counts only on a site.
+    pub meter: Meter,
+    /// The kind of each call that it has yet to see answered, and when that was made.
+    metered_rpcs: HashMap<RpcId, (Kind, Time)>,
     /// How many faults keep resetting links.
     pub flapping: usize,
     /// How many faults reset the workers' links in bursts.
@@ -82,6 +91,13 @@ impl Network {
     }
 
     fn dispatch(&mut self, stage: &mut Stage, id: LinkId, frame: Outward) {
+        self.meter_request(stage, id, &frame);
+        if let Some(frame) = self.hold_for_handshake(stage, id, frame) {
+            self.transmit(stage, id, frame);
+        }
+    }
+
+    fn transmit(&mut self, stage: &mut Stage, id: LinkId, frame: Outward) {
         let link = &mut self.links[id];
         let drag = self.listeners.get(&link.address).map_or(Duration::ZERO, |&node| {
             if link.purpose == Purpose::ToRelay { stage.relay_drag(node) } else { stage.drag(node) }
@@ -89,7 +105,7 @@ impl Network {
         let is_gathered =
             (link.purpose == Purpose::Uplink || stage.site.is_some()) && link.caller_wrote == stage.now;
         let ends = link.ends(stage);
-        let left = charge(stage, ends, &mut link.caller_wrote, frame.words());
+        let left = charge(stage, ends, &mut link.caller_wrote, frame.body());
         // What a relay has gathered travels together.
         let arrival = match link.outward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
@@ -109,7 +125,7 @@ impl Network {
         let link = &mut self.links[id];
         let is_gathered = stage.site.is_some() && link.callee_wrote == stage.now;
         let [near, far] = link.ends(stage);
-        let left = charge(stage, [far, near], &mut link.callee_wrote, frame.words());
+        let left = charge(stage, [far, near], &mut link.callee_wrote, frame.body());
         let arrival = match link.homeward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
             None => left + crossing(stage, link.purpose, [far, near]) + detour(stage, link),
@@ -147,7 +163,7 @@ impl Network {
         };
         let (callee, purpose) = (*link.callee.get_or_insert(listener), link.purpose);
         match stage[callee].health {
-            Health::Paused => return false,
+            Health::Paused | Health::Stalled => return false,
             Health::Dead => {
                 link.outward.clear();
                 self.reply(stage, id, Homeward::Refused);
@@ -158,7 +174,7 @@ impl Network {
         let (mut accepted, mut read, [near, far]) = (Vec::new(), Time::MAX, self.links[id].ends(stage));
         while let Some((_, frame)) = self.links[id].outward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
-            charge(stage, [far, near], &mut read, frame.words());
+            charge(stage, [far, near], &mut read, frame.body());
             match frame {
                 Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
@@ -186,7 +202,7 @@ impl Network {
                     "fabric: broken queue revoked by its successor",
                     self.queues[old].service.is_busy().into(),
                 );
-                self.queues[old].revoke();
+                self.queues[old].revoke(&mut self.links);
             }
         }
         if !self.queues[queue].is_revoked {
@@ -207,7 +223,7 @@ impl Network {
         else {
             return true;
         };
-        if stage[callee].health == Health::Paused {
+        if !stage[callee].agent_runs() {
             return false;
         }
         let memory = stage[callee].memory.clone().expect("only nodes listen");
@@ -232,7 +248,8 @@ impl Network {
             self.links[id].homeward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
             stage.tell(Detail::Frames, format_args!("{caller:?} from {address}: {frame:x?}"));
-            charge(stage, ends, &mut read, frame.words());
+            self.meter_answer(stage, id, &frame, read != stage.now);
+            charge(stage, ends, &mut read, frame.body());
             self.deliver(stage, id, frame);
         }
         if let Some(&(arrival, _)) = self.links[id].homeward.front() {
@@ -248,16 +265,6 @@ impl Network {
             stage.schedule(arrival, Event::Link(event));
         }
     }
-}
-
-/// Has a machine send or receive a frame, and returns when it will have. It is a part of the last message if
-/// that was at this very moment. On a site, only what passes between two machines comes out of their budgets.
-fn charge(stage: &mut Stage, [machine, other]: [Machine; 2], last_message: &mut Time, words: usize) -> Time {
-    let is_new = std::mem::replace(last_message, stage.now) != stage.now;
-    if stage.site.is_some() && machine == other {
-        return stage.now;
-    }
-    stage.work(machine, stage.costs.of_traffic(is_new.into(), words))
 }
 
 /// What a link's bridge adds to the way of a frame.

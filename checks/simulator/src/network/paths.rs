@@ -20,7 +20,7 @@ pub fn machine_of(address: SocketAddr) -> Machine {
 }
 
 /// What a partition stops. That waits, as TCP would have it, until the path heals or its link breaks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Barrier {
     /// All that the first machine sends to the second, answers included.
     Packets(Machine, Machine),
@@ -34,6 +34,7 @@ pub struct PartitionId(u32);
 
 #[derive(Debug, Default)]
 pub struct Paths {
+    /// In the order of the barriers.
     barriers: Vec<(PartitionId, Barrier)>,
     partitions: u32,
 }
@@ -43,6 +44,7 @@ impl Paths {
         self.partitions += 1;
         let partition = PartitionId(self.partitions);
         self.barriers.extend(barriers.into_iter().map(|barrier| (partition, barrier)));
+        self.barriers.sort_by_key(|&(_, barrier)| barrier);
         partition
     }
 
@@ -55,7 +57,7 @@ impl Paths {
     }
 
     fn lack(&self, barriers: [Barrier; 2]) -> bool {
-        !self.barriers.iter().any(|(_, barrier)| barriers.contains(barrier))
+        barriers.iter().all(|barrier| self.barriers.binary_search_by_key(barrier, |&(_, it)| it).is_err())
     }
 
     pub fn carry_requests(&self, caller: Machine, callee: Machine) -> bool {

@@ -1,6 +1,7 @@
 //! One generation of a queue: what its endpoint is owed, the way that it takes, and the agent's work on it.
 
-use super::link::LinkId;
+use super::link::{LinkId, Links};
+use super::meter::Kind;
 use super::service::Service;
 use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
@@ -34,6 +35,8 @@ pub struct Queue {
     pub service: Service,
     /// When the service is to be looked at again.
     pub service_due: Time,
+    /// The kind of each request that the meter has yet to see answered, and when that left its machine.
+    pub metered: VecDeque<(Kind, Time)>,
 }
 
 impl Queue {
@@ -52,6 +55,7 @@ impl Queue {
             is_revoked: false,
             service: Service::default(),
             service_due: Time::ZERO,
+            metered: VecDeque::new(),
         }
     }
 
@@ -65,8 +69,9 @@ impl Queue {
         self.owed.is_empty() && !self.unflushed
     }
 
-    pub fn take_response(&mut self, stage: &mut Stage, outcome: Result<Vec<u64>, Fault>) {
+    pub fn take_response(&mut self, stage: &mut Stage, links: &mut Links, outcome: Result<Vec<u64>, Fault>) {
         let (tag, ends_in_write) = self.owed.pop_front().expect("only requests are answered");
+        links[self.link].owed -= 1;
         if outcome.is_ok() || tag.is_none() {
             self.unflushed = ends_in_write;
         }
@@ -75,8 +80,16 @@ impl Queue {
         }
     }
 
+    pub fn set_forwarded(&mut self, links: &mut Links, forwarded: usize) {
+        for link in self.uplink.into_iter().chain([self.link]) {
+            links[link].forwarded = links[link].forwarded + forwarded - self.forwarded;
+        }
+        self.forwarded = forwarded;
+    }
+
     /// Gives it up, and fails all that it owes.
-    pub fn fail(&mut self, stage: &mut Stage, why: &str) {
+    pub fn fail(&mut self, stage: &mut Stage, links: &mut Links, why: &str) {
+        links[self.link].owed -= self.owed.len();
         self.is_broken = true;
         let parked = self.parked.drain(..).map(|(header, _)| Tag(header.tag));
         for tag in self.owed.drain(..).filter_map(|(tag, _)| tag).chain(parked) {
@@ -88,7 +101,8 @@ impl Queue {
     }
 
     /// Nothing that it carries will touch memory from now on.
-    pub fn revoke(&mut self) {
-        (self.is_revoked, self.forwarded, self.service) = (true, 0, Service::default());
+    pub fn revoke(&mut self, links: &mut Links) {
+        self.set_forwarded(links, 0);
+        (self.is_revoked, self.service) = (true, Service::default());
     }
 }

@@ -22,6 +22,8 @@ pub struct Relay {
     response_pacer: Pacer,
     /// When its next turn is on the agenda.
     due: Time,
+    /// When an uplink is next to be written, as far as that is known.
+    uplinks_due: Time,
 }
 
 #[derive(Debug)]
@@ -52,6 +54,7 @@ impl Network {
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, stage.instant()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, stage.instant()),
             due: Time::MAX,
+            uplinks_due: Time::MAX,
         });
         let (id, queue) = (request.queue, &self.queues[request.queue]);
         // Its endpoint fails the request itself, when it hears that the uplink has broken.
@@ -59,6 +62,7 @@ impl Network {
             return;
         }
         relay.clients.entry(queue.link).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
+        relay.uplinks_due = Time::ZERO;
         let address = queue.address;
         let link = relay.uplinks.get(&address).map(|uplink| uplink.link);
         let link = link.unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
@@ -79,7 +83,8 @@ impl Network {
             stage.diary.add("relay: queues share an uplink", is_shared.into());
             self.links[link].queues.push(id);
         }
-        self.queues[id].forwarded += 1;
+        let queue = &mut self.queues[id];
+        queue.set_forwarded(&mut self.links, queue.forwarded + 1);
         stage.diary.count("relay: request forwarded");
         self.wake_relay(stage, node, stage.now);
     }
@@ -93,8 +98,9 @@ impl Network {
         outcome: Result<Vec<u64>, Fault>,
     ) {
         let node = self.links[uplink].caller;
-        if !self.queues[id].is_revoked {
-            self.queues[id].forwarded -= 1;
+        let queue = &mut self.queues[id];
+        if !queue.is_revoked {
+            queue.set_forwarded(&mut self.links, queue.forwarded - 1);
             self.relay(node).uplink_pacer.count_responses(1, stage.instant());
             self.tell_client(stage, node, id, Homeward::Response(id, outcome));
         }
@@ -106,8 +112,9 @@ impl Network {
         if self.relay(node).uplinks.get(&address).is_some_and(|uplink| uplink.link == id) {
             stage.diary.count("relay: an uplink breaks");
             self.relay(node).uplinks.remove(&address);
+            self.relay(node).uplinks_due = Time::ZERO;
             for queue in self.links[id].queues.clone() {
-                self.queues[queue].forwarded = 0;
+                self.queues[queue].set_forwarded(&mut self.links, 0);
                 self.tell_client(stage, node, queue, Homeward::QueueBroken(queue));
             }
         }
@@ -144,14 +151,12 @@ impl Network {
         true
     }
 
-    /// How many answers the relay waits for, on an uplink.
-    fn outstanding(&self, link: LinkId) -> usize {
-        self.links[link].queues.iter().map(|&queue| self.queues[queue].forwarded).sum()
-    }
-
     /// Writes the uplinks whose time has come, and returns when the next one's will have.
     fn write_uplinks(&mut self, stage: &mut Stage, node: ProcessId) -> Time {
         let relay = self.relay(node);
+        if relay.uplinks_due > stage.now {
+            return relay.uplinks_due;
+        }
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         for uplink in relay.uplinks.values_mut().filter(|uplink| !uplink.unsent.is_empty()) {
@@ -164,10 +169,11 @@ impl Network {
                 next = next.min(due);
             }
         }
+        relay.uplinks_due = next;
         stage.diary.add("relay: requests wait for a sweep", waiting);
         if sweep == now && !writes.is_empty() {
             let outstanding =
-                self.relays[&node].uplinks.values().map(|uplink| self.outstanding(uplink.link)).sum();
+                self.relays[&node].uplinks.values().map(|uplink| self.links[uplink.link].forwarded).sum();
             let relay = self.relay(node);
             relay.uplink_pacer.record(writes.len() as u32, stage.instant());
             relay.uplink_pacer.time(outstanding, stage.instant());
@@ -186,7 +192,7 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + self.relay(node).response_pacer.delay(stage.instant()));
         let (mut next, mut writes) = (Time::MAX, 0);
         for (&link, client) in &mut clients {
-            let is_waiting = self.links[link].queues.iter().any(|&queue| self.queues[queue].forwarded > 0);
+            let is_waiting = self.links[link].forwarded > 0;
             if is_waiting {
                 if now >= client.last_told + ALIVE_INTERVAL {
                     client.unsent.push(Homeward::Alive);

@@ -27,10 +27,9 @@ impl Network {
     }
 
     pub(super) fn owes_request(&self, id: LinkId) -> bool {
-        let mut queues = self.links[id].queues.iter().rev().map(|&queue| &self.queues[queue]);
         match self.links[id].purpose {
-            Purpose::Uplink => queues.any(|queue| queue.forwarded > 0),
-            Purpose::Direct | Purpose::ToRelay => queues.any(|queue| !queue.owed.is_empty()),
+            Purpose::Uplink => self.links[id].forwarded > 0,
+            Purpose::Direct | Purpose::ToRelay => self.links[id].owed > 0,
         }
     }
 
