@@ -381,9 +381,25 @@ except farline.Error as error:
 """
 
 
+ONE_THREAD_ONLY = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+int pthread_create(void *thread, void *attributes, void *body, void *argument) {
+    static int started;
+    int (*create)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return started++ ? EAGAIN : create(thread, attributes, body, argument);
+}
+"""
+
+
 def pause_unseen(lab, before, during):
-    """The writer sleeps for 3 s, and then enters a time namespace whose clocks are 3 s behind. So none of its clocks shows the pause."""
-    writer = sp.Popen([sys.executable, "-c", HIDDEN_PAUSE, lab.cluster], stdin=sp.PIPE, stdout=sp.PIPE, text=True, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"})
+    """The writer sleeps for 3 s, and then enters a time namespace whose clocks are 3 s behind. So none of its clocks shows the pause.
+
+    Only a process of one thread may do that, so it can start none but the one that finds the nodes. Its sleep then stops all of it."""
+    library = f"{lab.cluster}/one-thread.so"
+    sp.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library, "-ldl"], input=ONE_THREAD_ONLY, text=True, check=True)
+    writer = sp.Popen([sys.executable, "-c", HIDDEN_PAUSE, lab.cluster], stdin=sp.PIPE, stdout=sp.PIPE, text=True, env=os.environ | {"OPENBLAS_NUM_THREADS": "1", "LD_PRELOAD": library})
     writer.stdout.readline(), before(), print(file=writer.stdin, flush=True)
     writer.stdout.readline(), during(), sleep(2)
     early, answer = first_b(lab), writer.communicate()[0].strip()
@@ -935,13 +951,23 @@ def small_cluster_needs_no_operator():
     return "updates went on by themselves after the last two active nodes of four were lost"
 
 
+RESENDER = """
+import os, signal, sys, farline
+writer = farline.Client(sys.argv[1], resend_after_pause=True)
+pending = writer.submit_update_each(farline.Update().add([0], writer.open_table("t").field("b"), 1))
+print("stopping", flush=True), os.kill(os.getpid(), signal.SIGSTOP)
+pending.result()
+"""
+
+
 @check("W14")
 def resent_late():
-    with cluster() as (lab, client, table), farline.Client(lab.cluster, resend_after_pause=True) as writer:
-        pending = writer.submit_update_each(Update().add([0], table.field("b"), 1))
-        sleep(3)
+    with cluster() as (lab, client, table), sp.Popen([sys.executable, "-c", RESENDER, lab.cluster], stdout=sp.PIPE) as writer:
+        writer.stdout.readline(), sleep(3)
         early = client.read(table, [0])["b"][0]
-        pending.result()
+        writer.send_signal(signal.SIGCONT)
+        if writer.wait():
+            raise CannotRun("the writer failed")
         expect((late := client.read(table, [0])["b"][0]) == early, f"a record was {early} after 3 s of the writer's pause, and {late} once it had woken")
     return "the update did not appear late"
 

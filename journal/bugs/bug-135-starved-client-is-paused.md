@@ -1,5 +1,7 @@
 # Bug 135: a client that is starved of its core can get `Paused`, though nothing stopped it
 
+This was fixed by [a thread of the client](../a-thread-for-the-client.md), which notes that the process runs however long a turn takes. Its test is in `cli/tests/client/away.rs`. What follows is from before that.
+
 This is open. The check of the promises at e35ecf89 found it.
 
 **How it shows.** In three of eight runs of the audit's scenarios of overload, some updates ended as `Paused`. The guide says that the library's own work is no pause. The error was true in that none of those updates happened.

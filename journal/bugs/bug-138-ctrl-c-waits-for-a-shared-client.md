@@ -1,4 +1,6 @@
-# Bug 138, open: Ctrl-C does not end `result()` while another thread has the client
+# Bug 138: Ctrl-C does not end `result()` while another thread has the client
+
+This was fixed with [a thread of the client](../a-thread-for-the-client.md): a result needs no turn, and Ctrl-C ends only that array's updates. Its test is in Python's `test_away.py`. What follows is from before that.
 
 A tester of the clients found it.
 

@@ -1,4 +1,6 @@
-# Bug 139, open: behind another thread's callback, a short stop does not count as the first
+# Bug 139: behind another thread's callback, a short stop does not count as the first
+
+This was fixed by [a thread of the client](../a-thread-for-the-client.md), since a callback is no pause any more. Its test is in Python's `test_away.py`. What follows is from before that.
 
 It is what is left of [a bug that a tester found](bug-new-first-stop-pushed-out.md#a-short-stop-before-the-turn-and-the-pause-after-it).
 

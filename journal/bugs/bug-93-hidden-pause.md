@@ -1,5 +1,7 @@
 # Bug 93: a pause that a hypervisor hides from the writer's clock
 
+The long idle time has since been mended by [a thread of the client](../a-thread-for-the-client.md), which reads the clocks every minute or two. What follows is from before that.
+
 This is fixed only in part. The documents had it as an exception to the 2 s, and a review of the fixes of bugs 62 to 66 asked for it to go.
 
 **How it showed.** In a story, a client and its clock stand still for 3 s with an update in hand. The sequencer evicts it. On waking it joins again and sends the update, which commits 3 s after the stop.
