@@ -98,6 +98,8 @@ impl Row {
 /// Splits the lines of one file.
 pub struct Splitter {
     separator: Separator,
+    /// By byte: whether it is a separator, a blank or a quote.
+    is_special: [bool; 256],
     parser: Reader,
     row: Row,
 }
@@ -111,15 +113,17 @@ impl Splitter {
             ReaderBuilder::new().delimiter(separator.byte()).terminator(Terminator::Any(other)).build();
         // It would drop a byte order mark from its very first field.
         parser.read_field(&[separator.byte()], &mut [0]);
-        Self { separator, parser, row: Row::default() }
+        let is_special =
+            std::array::from_fn(|byte| [separator.byte(), b' ', b'\t', b'"'].contains(&(byte as u8)));
+        Self { separator, is_special, parser, row: Row::default() }
     }
 
     /// Within quotes, a quote is `""`. A line that makes no sense so may have `\"`, as R's `write.table` and Spark write.
     #[inline]
     pub fn split(&mut self, text: &[u8]) -> Result<&Row, BadQuote> {
-        if memchr::memchr(b'"', text).is_none() {
-            self.cut(text);
-        } else if let Err(fault) = self.parse(text) {
+        if !self.cut(text)
+            && let Err(fault) = self.parse(text)
+        {
             let mut doubled = text.to_vec();
             memchr::memmem::find_iter(text, b"\\\"").for_each(|at| doubled[at] = b'"');
             self.parse(&doubled).map_err(|_| fault)?;
@@ -127,35 +131,35 @@ impl Splitter {
         Ok(&self.row)
     }
 
-    /// Gives the same fields as the parser for a line with no quotes, and sooner (journal/graph-files.md).
+    /// Gives the same fields as the parser, and sooner (journal/graph-files.md), but gives up at a quote.
     #[inline]
-    fn cut(&mut self, text: &[u8]) {
-        let Self { separator, row: Row { bytes, fields }, .. } = self;
+    fn cut(&mut self, text: &[u8]) -> bool {
+        let Self { separator, is_special, row: Row { bytes, fields }, .. } = self;
         text.clone_into(bytes);
         fields.clear();
-        let mut start = 0;
-        if *separator == Separator::Space {
-            for end in memchr::memchr2_iter(b' ', b'\t', text).chain([text.len()]) {
-                fields.extend((start < end).then_some((start..end, false)));
-                start = end + 1;
+        // The field so far, without its padding, and where its next word begins.
+        let (mut field, mut start) = (0..0, 0);
+        loop {
+            let end =
+                start + text[start..].iter().take_while(|&&byte| !is_special[usize::from(byte)]).count();
+            if start < end {
+                field = if field.is_empty() { start } else { field.start }..end;
             }
-            return;
-        }
-        let is_padding = |at: usize| matches!(text[at], b' ' | b'\t');
-        for end in memchr::memchr_iter(separator.byte(), text).chain([text.len()]) {
-            let mut field = std::mem::replace(&mut start, end + 1)..end;
-            while !field.is_empty() && is_padding(field.start) {
-                field.start += 1;
+            match text.get(end) {
+                Some(b'"') => return false,
+                _ if *separator == Separator::Space && field.is_empty() => {}
+                Some(&byte) if *separator != Separator::Space && byte != separator.byte() => {}
+                _ => fields.push((std::mem::take(&mut field), false)),
             }
-            while !field.is_empty() && is_padding(field.end - 1) {
-                field.end -= 1;
+            if end == text.len() {
+                return true;
             }
-            fields.push((field, false));
+            start = end + 1;
         }
     }
 
     fn parse(&mut self, mut text: &[u8]) -> Result<(), BadQuote> {
-        let Self { separator, parser, row: Row { bytes, fields } } = self;
+        let Self { separator, parser, row: Row { bytes, fields }, .. } = self;
         let is_padding = |byte: &&u8| **byte == b' ' || (**byte == b'\t' && *separator != Separator::Tab);
         fields.clear();
         if bytes.len() <= text.len() {

@@ -4,12 +4,12 @@
 
 use anyhow::{Context, Result, ensure};
 use farline_files::whole_number;
-use foldhash::HashMap;
 use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use crate::crew::Crew;
 use crate::input::counts::{self, Promise};
+use crate::input::names::Names;
 use crate::share::Edge;
 
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
@@ -21,7 +21,7 @@ pub type Name = SmallVec<[u8; 16]>;
 /// One file's edges, with its vertices numbered as they first appear.
 #[derive(Debug, Default)]
 pub struct EdgeList {
-    numbers: HashMap<Name, u32>,
+    pub numbers: Names,
     pub edges: Vec<(u32, u32, f64)>,
     /// What the files say of their own length.
     pub promises: Vec<Promise>,
@@ -37,18 +37,12 @@ pub struct Numbered {
 }
 
 impl EdgeList {
-    /// A vertex's number, which is the next one if it is new.
-    #[inline(always)]
-    pub fn number(&mut self, name: &[u8]) -> Result<u32> {
-        number(&mut self.numbers, name)
-    }
-
     pub fn has(&self, name: &[u8]) -> bool {
-        self.numbers.contains_key(name)
+        self.find(name).is_some()
     }
 
     pub fn find(&self, name: &[u8]) -> Option<u32> {
-        self.numbers.get(name).copied()
+        self.numbers.find(name)
     }
 
     /// If so in every part, `2`, `2.0` and `2e+00` are one vertex: pandas, R and NumPy write ids as their columns' types have it.
@@ -56,12 +50,12 @@ impl EdgeList {
         self.names().all(|name| is_integer(name) || float_as_integer(name).is_some())
     }
 
-    pub fn names(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.numbers.keys().map(Name::as_slice)
+    pub fn names(&self) -> impl Iterator<Item = &[u8]> {
+        self.numbers.iter().map(|(name, _)| name)
     }
 
     /// A name's hash picks the part that numbers it, so no part holds all the names.
-    pub fn agree(self, parts: &mut Crew) -> Result<Numbered> {
+    pub fn agree(mut self, parts: &mut Crew) -> Result<Numbered> {
         let scale = self.agree_on_scale(parts)?;
         let shares =
             parts.gather((self.promises.clone(), self.edges.len() as u64, self.are_names_whole_numbers()))?;
@@ -69,19 +63,19 @@ impl EdgeList {
         counts::refuse_shortfall(&promises, shares.iter().map(|share| share.1).sum())?;
         let are_numbers = shares.iter().all(|share| share.2);
         let (mut asked, mut askers) = (vec![Vec::new(); parts.size], vec![Vec::new(); parts.size]);
-        let mut global = vec![0; self.numbers.len()];
-        for (name, local) in self.numbers {
-            let name = are_numbers.then(|| float_as_integer(&name)).flatten().unwrap_or(name);
+        let mut global = vec![0; self.numbers.count()];
+        for (name, local) in std::mem::take(&mut self.numbers).iter() {
+            let name = are_numbers.then(|| float_as_integer(name)).flatten().unwrap_or_else(|| name.into());
             let home = home(&name, parts.size);
             asked[home].push(name);
             askers[home].push(local);
         }
 
         // Names come in a hash map's order, so their numbers owe nothing to the file's.
-        let mut numbers = HashMap::default();
-        let answer = |names: Vec<Name>| names.iter().map(|name| number(&mut numbers, name)).collect();
+        let mut numbers = Names::default();
+        let answer = |names: Vec<Name>| names.iter().map(|name| numbers.number(name)).collect();
         let answers: Vec<Vec<u32>> = parts.exchange(asked)?.into_iter().map(answer).collect::<Result<_>>()?;
-        let counts = parts.gather(numbers.len() as u64)?;
+        let counts = parts.gather(numbers.count() as u64)?;
         let vertices =
             u32::try_from(counts.iter().sum::<u64>()).context("the graph has too many vertices")?;
         ensure!(vertices > 0, "the graph has no edges");
@@ -94,8 +88,9 @@ impl EdgeList {
                 .for_each(|(&local, number)| global[local as usize] = first + number);
         }
 
-        let mut names = vec![Name::new(); numbers.len()];
-        numbers.into_iter().for_each(|(name, number)| names[number as usize] = name);
+        let mut names = vec![Name::new(); numbers.count()];
+        numbers.iter().for_each(|(name, number)| names[number as usize] = name.into());
+        drop(numbers);
         let edges = self.edges.into_iter().map(|(from, to, weight)| Edge {
             from: global[from as usize],
             to: global[to as usize],
@@ -113,17 +108,6 @@ impl EdgeList {
         let as_they_are = sum <= SCALED_WEIGHT && shares.iter().all(|&(_, whole)| whole);
         Ok(move |weight| if as_they_are { weight } else { weight / sum * SCALED_WEIGHT })
     }
-}
-
-#[inline(always)]
-fn number(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
-    numbers.get(name).copied().map_or_else(|| number_new(numbers, name), Ok)
-}
-
-fn number_new(numbers: &mut HashMap<Name, u32>, name: &[u8]) -> Result<u32> {
-    let next = u32::try_from(numbers.len()).context("the graph has too many vertices")?;
-    numbers.insert(Name::from_slice(name), next);
-    Ok(next)
 }
 
 /// With a leading zero it is a code, and not the same as the number.

@@ -51,7 +51,7 @@ impl Comments {
     /// The first that could be an edge of the graph of which `list` is the rest.
     pub fn like_a_row_of(&self, list: &EdgeList) -> Option<u64> {
         let line = self.like_a_row?;
-        match list.names().len() > 0 && list.names().all(is_number) {
+        match list.numbers.count() > 0 && list.names().all(is_number) {
             true => self.like_a_row_among_numbers,
             false => Some(line),
         }

@@ -84,7 +84,7 @@ fn is_metis_header(numbers: &[u64], rest: &Rows) -> bool {
 
 /// `vertices edges`, or `rows columns entries` as in a Matrix Market file that has lost its banner.
 fn are_counts(numbers: &[u64], rest: &Rows) -> bool {
-    let (rows, names) = (rest.list.edges.len() as u64, rest.list.names().len() as u64);
+    let (rows, names) = (rest.list.edges.len() as u64, rest.list.numbers.count() as u64);
     let largest_id =
         || rest.list.names().try_fold(0, |largest: u64, name| Some(largest.max(parse_word(name)?)));
     let counts_vertices = |count| count == names || count >= largest_id().unwrap_or(names);

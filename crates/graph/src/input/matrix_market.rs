@@ -66,7 +66,7 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
         "{size_place}: {entries} entries are promised, but {found} follow; a part's share of a matrix needs a \
          banner and a size line of its own"
     );
-    let numbers = (1..=vertices).map(|row| rows.list.number(row.to_string().as_bytes()));
+    let numbers = (1..=vertices).map(|row| rows.list.numbers.number(row.to_string().as_bytes()));
     let numbers: Vec<u32> = numbers.collect::<Result<_>>()?;
     let edges = &mut rows.list.edges[first_edge..];
     edges.iter_mut().for_each(|edge| (edge.0, edge.1) = (numbers[edge.0 as usize], numbers[edge.1 as usize]));

@@ -9,6 +9,7 @@
 //! | `parser`, `remarks` | from a row to an edge, given the dialect |
 //! | `list`, `rows` | one file's lines, and the edges of all files |
 //! | `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
+//! | `names` | the vertices' numbers |
 //! | `matrix_market` | a matrix |
 //! | `foreign` | the formats that are recognised only to be refused |
 //! | `aside` | reading on another thread |
@@ -22,6 +23,7 @@ mod foreign;
 mod header;
 mod list;
 mod matrix_market;
+pub mod names;
 mod oddities;
 mod parser;
 mod remarks;

@@ -60,7 +60,7 @@ pub fn refuse_stray_header(list: &EdgeList) -> Result<()> {
 fn words_among_numbers(list: &EdgeList) -> Vec<&[u8]> {
     let is_word = |name: &&[u8]| !name.iter().all(u8::is_ascii_digit) && !is_number(name);
     let words = Vec::from_iter(list.names().filter(is_word).take(3));
-    if words.len() < 3 && 2 * words.len() < list.names().len() { words } else { Vec::new() }
+    if words.len() < 3 && 2 * words.len() < list.numbers.count() { words } else { Vec::new() }
 }
 
 /// Ids that are missing, or that a spreadsheet has rounded, would make one vertex of many.
@@ -106,7 +106,7 @@ pub fn odd_names(list: &EdgeList) -> Vec<String> {
         };
         twins = twins.or_else(|| warn_of(name, &value.to_string()));
     }
-    let stray = word.filter(|_| 2 * word_count < list.names().len()).map(|word| {
+    let stray = word.filter(|_| 2 * word_count < list.numbers.count()).map(|word| {
         format!("warning: most vertices are numbers, but {} is not ({word_count} like it)", quote(word))
     });
     twins.into_iter().chain(stray).collect()

@@ -6,15 +6,10 @@ use farline_files::{Row, Separator, Splitter, is_number, quote};
 use super::dialect::Dialect;
 use super::{header, parse_weight, remarks, separator};
 
-/// The bytes for which a name needs a closer look.
-const IS_SUSPECT: [bool; 256] = {
-    let (mut table, mut byte) = ([false; 256], 0);
-    while byte < 256 {
-        table[byte] = matches!(byte as u8, 0..0x20 | b'#' | b'%' | b',' | b';');
-        byte += 1;
-    }
-    table
-};
+/// The bytes for which a row needs a closer look, unless they are its separator.
+fn is_suspect(byte: u8) -> bool {
+    matches!(byte, 0..0x20 | b'#' | b'%' | b'{' | b',' | b';')
+}
 
 pub struct Edge<'a> {
     pub ends: [&'a [u8]; 2],
@@ -25,6 +20,8 @@ pub struct Edge<'a> {
 
 pub struct Parser {
     pub dialect: Dialect,
+    /// By byte.
+    suspects: [bool; 256],
     splitter: Splitter,
     /// Lists that were joined may have tabs in some rows and spaces in others.
     without_tabs: Option<Splitter>,
@@ -35,7 +32,9 @@ impl Parser {
         let may_lack_tabs =
             dialect.separator == Separator::Tab && !dialect.is_separator_given && dialect.width.is_none();
         let without_tabs = may_lack_tabs.then(|| Splitter::new(Separator::Space));
-        Self { dialect, splitter: Splitter::new(dialect.separator), without_tabs }
+        let suspects =
+            std::array::from_fn(|byte| is_suspect(byte as u8) && byte as u8 != dialect.separator.byte());
+        Self { dialect, suspects, splitter: Splitter::new(dialect.separator), without_tabs }
     }
 
     /// `None` for a row of empty fields.
@@ -43,19 +42,22 @@ impl Parser {
     pub fn parse<'a>(&'a mut self, line: &[u8]) -> Result<Option<Edge<'a>>> {
         let dialect = &self.dialect;
         let (splitter, separator) = match &mut self.without_tabs {
-            Some(splitter) if !line.contains(&b'\t') => (splitter, Separator::Space),
+            Some(splitter) if memchr::memchr(b'\t', line).is_none() => (splitter, Separator::Space),
             _ => (&mut self.splitter, dialect.separator),
         };
-        let (text, attributes) = match remarks::strip(line, separator) {
-            (_, Some(_)) if !dialect.may_have_attributes => (line, None),
-            stripped => stripped,
+        let needs_a_look = line.iter().fold(false, |found, &byte| found | self.suspects[usize::from(byte)]);
+        let (text, attributes) = match needs_a_look.then(|| remarks::strip(line, separator)) {
+            Some((text, attributes)) if attributes.is_none() || dialect.may_have_attributes => {
+                (text, attributes)
+            }
+            _ => (line, None),
         };
         let row = splitter.split(text)?;
         if row.filled_width() == 0 {
             return Ok(None);
         }
         let are_blanks_assumed = separator == Separator::Space && !dialect.is_separator_given;
-        if are_blanks_assumed && text.contains(&b'\t') {
+        if needs_a_look && are_blanks_assumed && text.contains(&b'\t') {
             refuse_doubtful_tabs(text, row)?;
         }
         let fits = match (attributes, dialect.width) {
@@ -68,10 +70,9 @@ impl Parser {
         if !fits || ends[0].is_empty() || ends[1].is_empty() {
             return Err(explain_shape(dialect, row, attributes.is_some(), fits));
         }
-        for (column, name) in [(from, ends[0]), (to, ends[1])] {
-            if name.iter().any(|&byte| IS_SUSPECT[usize::from(byte)]) {
-                check_name(name, row.is_quoted(column), are_blanks_assumed)?;
-            }
+        if needs_a_look {
+            check_name(ends[0], row.is_quoted(from), are_blanks_assumed)?;
+            check_name(ends[1], row.is_quoted(to), are_blanks_assumed)?;
         }
         let word = match (dialect.columns.weight, attributes) {
             (None, _) => None,

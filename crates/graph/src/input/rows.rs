@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::Layout;
 use super::comments::Comments;
 use super::first_row::{self, FirstRow};
+use super::names::WORD_BYTES;
 use super::oddities::{self, WideRow};
 use super::parser::Edge;
 use crate::edge_list::EdgeList;
@@ -85,9 +86,10 @@ impl Rows {
 
     fn number_batch(&mut self) -> Result<()> {
         let mut start = 0;
+        self.batch_names.extend([0; WORD_BYTES]);
         for ([middle, end], weight) in self.batch.drain(..) {
-            let from = self.list.number(&self.batch_names[start..middle])?;
-            let to = self.list.number(&self.batch_names[middle..end])?;
+            let from = self.list.numbers.number_first(&self.batch_names[start..], middle - start)?;
+            let to = self.list.numbers.number_first(&self.batch_names[middle..], end - middle)?;
             self.list.edges.push((from, to, weight));
             start = end;
         }
