@@ -28,12 +28,12 @@ const ORDERS_VARIABLE: &str = "MANY_CLIENTS";
 
 #[test]
 fn the_sequencer_crashes() {
-    survive(None, |map| signal(sequencer(map), Signal::KILL));
+    survive(None, Duration::ZERO, |map| signal(sequencer(map), Signal::KILL));
 }
 
 #[test]
 fn the_sequencer_freezes_and_another_node_crashes() {
-    survive(None, |map| {
+    survive(None, Duration::ZERO, |map| {
         signal(sequencer(map), Signal::STOP);
         signal(map.members.iter().map(|it| it.pid).find(|&pid| pid != sequencer(map)).unwrap(), Signal::KILL);
     });
@@ -41,15 +41,28 @@ fn the_sequencer_freezes_and_another_node_crashes() {
 
 #[test]
 fn a_node_crashes_while_they_share_a_relay() {
-    survive(Some(host_name()), |map| {
+    survive(Some(host_name()), Duration::ZERO, |map| {
         signal(map.members.iter().find(|it| it.machine != host_name()).unwrap().pid, Signal::KILL);
     });
 }
 
 #[test]
 fn the_node_of_their_relay_crashes() {
-    survive(Some(host_name()), |map| {
+    survive(Some(host_name()), Duration::ZERO, |map| {
         signal(map.members.iter().find(|it| it.machine == host_name()).unwrap().pid, Signal::KILL);
+    });
+}
+
+/// By then every client waits, and has begun to look for other paths.
+#[test]
+fn the_sequencer_crashes_while_all_nodes_stand_still() {
+    let standstill = Duration::from_secs(2);
+    survive(None, standstill, |map| {
+        map.members.iter().for_each(|it| signal(it.pid, Signal::STOP));
+        signal(sequencer(map), Signal::KILL);
+        thread::sleep(standstill);
+        let survivors = map.members.iter().filter(|it| it.pid != sequencer(map));
+        survivors.for_each(|it| signal(it.pid, Signal::CONT));
     });
 }
 
@@ -57,8 +70,9 @@ fn sequencer(map: &Map) -> u32 {
     map.members[map.sequencer().index()].pid
 }
 
-/// The fifth node is on `machine`. No update may wait for longer than is promised, and each must happen once.
-fn survive(machine: Option<String>, fault: impl FnOnce(&Map)) {
+/// The fifth node is on `machine`. No update may wait for longer than is promised, beside the `excused` time in which no
+/// node runs, and each must happen once.
+fn survive(machine: Option<String>, excused: Duration, fault: impl FnOnce(&Map)) {
     if let Ok(orders) = env::var(ORDERS_VARIABLE) {
         let (process, cluster) = orders.split_once(' ').unwrap();
         return run_clients(process.parse().unwrap(), cluster);
@@ -87,7 +101,7 @@ fn survive(machine: Option<String>, fault: impl FnOnce(&Map)) {
     let (waits, updates): (Vec<_>, Vec<_>) = processes.iter_mut().map(Process::result).unzip();
     let longest = waits.into_iter().max().unwrap();
     println!("the longest wait was {longest:?}");
-    assert!(longest <= PROMISED_FAILOVER, "an update waited for {longest:?}");
+    assert!(longest <= excused + PROMISED_FAILOVER, "an update waited for {longest:?}");
     assert_eq!(counts().iter().sum::<u64>(), updates.iter().sum::<u64>());
 }
 
