@@ -249,6 +249,15 @@ const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, REPLAY_ALLOWANCE, VIEW_ST
 const _: () = assert!(
     NOTICING_MS + WAITING_MS + MINORITY_DELAY.as_millis() + RESUMING_MS <= PROMISED_FAILOVER.as_millis()
 );
+// A client that must then go round to a node of the new map is in time too, unless a minority or a replay has come first.
+const _: () = assert!(
+    NOTICING_MS
+        + WAITING_MS
+        + total_ms(&[CHANGE_ALLOWANCE, VIEW_STALE_AFTER, farline_verbs::PATH_CHANGE_MAX])
+        <= PROMISED_FAILOVER.as_millis()
+);
+// One in a crowd rests once before it sees that there is a new map, and once more if the node that it asks is silent.
+const _: () = assert!(total_ms(&[RETRY_INTERVAL_MAX, RETRY_INTERVAL_MAX]) <= VIEW_STALE_AFTER.as_millis());
 // A member that has passed its trial can replay all its backlog in a failover that follows two crashes.
 const _: () = assert!(
     total_ms(&[DELAY_LIMIT, TURN, TURN, CHANGE_ALLOWANCE, TRIAL, VIEW_STALE_AFTER])
