@@ -4,6 +4,7 @@ use crate::Secret;
 use crate::link::source_address;
 use farline_verbs::{BackOff, Region};
 use rustix::fs::{FallocateFlags, Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use std::fs::File;
 use std::io;
@@ -42,7 +43,11 @@ fn shared_table() -> io::Result<Region> {
     if file.metadata().map(|it| it.uid() != user || it.mode() & 0o077 != 0)? {
         return Err(io::Error::other("its file there is open to another user"));
     }
-    // So could a page for which there is no room when it is first touched.
+    // So would making it longer than `ulimit -f` allows.
+    if getrlimit(Resource::Fsize).current.is_some_and(|bytes| bytes < BackOff::TABLE_BYTES) {
+        return Err(io::ErrorKind::FileTooLarge.into());
+    }
+    // And so could a page for which there is no room when it is first touched.
     rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, BackOff::TABLE_BYTES)?;
     Region::of_file(&file, BackOff::TABLE_BYTES)
 }

@@ -1,5 +1,6 @@
 //! A client, with the test in the place of the nodes.
 
+mod crowds;
 mod load;
 mod reads;
 mod rpcs;
