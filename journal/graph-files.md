@@ -51,3 +51,29 @@ the holder 3 s instead of 30 s to show that it is alive.
 
 `farline bench` already let a seat be taken only once, but a restarted part waited ten minutes in silence for another
 run. It now refuses when a run with its seed goes on while its own seat is silent.
+
+## Files as other programs write them
+
+A later review gave `louvain` and `load` what pandas, R, NetworkX, SciPy and Spark write. The reader guessed a separator anew in each line, and its advice led to
+misreadings: `--columns 1,2` joined first names to surnames in a list with tabs, and `--header` made vertices of R's row names.
+
+Now a file's dialect is decided once, from its first 1,000 lines, and a row is parsed with nothing but that. Only doubts that need the whole graph still wait for its end.
+Of 165 files that real programs wrote of one small graph, 141 are read rightly and none wrongly. The other 24 are refused: adjacency lists and LGL,
+names that hold the separator with no quotes, and pandas' index or numbered titles with nothing to mark them. Of 42 tables, `load` refuses only the two with a shuffled index.
+Spark itself was not run. Its folders were imitated, and written with Arrow.
+
+Two things were left as they were. A column that the table lacks is still refused, since ignoring it would drop data in silence, or the ids of `export --surviving`.
+Names that differ in case or in how an accent is encoded stay apart, with a warning, since the output must match the user's own spelling.
+
+These are the least seconds of CPU in five to seven alternating runs, for the older reader and then the new one, on 8 million edges among 500,000 vertices. The machine was busy,
+so only the two figures of a pair can be compared, and a tenth is noise.
+
+| the new reader | numbers and spaces | numbers and tabs | names and weights in CSV |
+| --- | --- | --- | --- |
+| every field through the `csv` crate's parser | 1.48, 2.14 | 1.53, 1.59 | 2.48, 3.40 |
+| only lines that have quotes | 1.36, 1.71 | 1.34, 1.62 | 1.57, 1.91 |
+| and one scan of a row for unusual bytes | 1.98, 2.26 | 1.49, 1.44 | 1.91, 2.62 |
+| and short names as one word | 1.92, 1.67 | 1.60, 1.81 | 2.39, 2.19 |
+
+The wrong guess was that parsing cost the rest. A profile showed that the look-up of a name was no longer inlined, and giving its other callers another method did not bring that back.
+`load` checks 4 million rows of CSV in 0.90 s against 1.03, since it no longer goes over every byte a second time.

@@ -24,4 +24,4 @@ ending, and was given one. Some files that used to be read are now refused. Each
 measured.
 
 What is left cannot be told by any reader, since an edge list has no count: a cut between two lines, or in a last field that was longer than every other and is still as long as
-any. Such a file is, byte for byte, an ordinary whole list. The second draws a warning. `checks/known/louvain-cut-edge-list.py` shows both. A gzipped list has its length and a checksum, so a cut of it is refused, with [one exception](bug-new-gzip-cuts-and-quotes.md).
+any. Such a file is, byte for byte, an ordinary whole list. The second draws a warning. That is now [a stated limit](../../docs/files.md#limits-of-edge-lists), and a list that gives its count is checked against it. A gzipped list has its length and a checksum, so a cut of it is refused, with [one exception](bug-new-gzip-cuts-and-quotes.md).
