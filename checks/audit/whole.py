@@ -91,7 +91,8 @@ def run(out, seed, shares):
     os.environ |= {"PYTHONDONTWRITEBYTECODE": "1", "FARLINE": os.path.abspath(os.environ.get("FARLINE", "target/release/farline"))}
     os.environ.setdefault("AUDIT_WORK", str(out / "work"))
     todo = [job for job in jobs(seed) if not (out / f"{job[0]}.log").exists() and re.search(os.environ.get("AUDIT_ONLY", ""), job[0])]
-    for word, line in [("run.py", "checks/audit/run.py --build"), ("stories", f"{STORIES} --quiet --no-run"), ("slurm", "cargo build --locked --quiet -p farline-cli")]:
+    for word, line in [("run.py", "checks/audit/run.py --build"), ("stories", f"{STORIES} --quiet --no-run"), ("slurm", "cargo build --locked --quiet -p farline-cli"),
+                       (".py", "cargo build --locked --quiet --release -p farline-lab")]:
         if any(word in job[1] for job in todo):
             sp.run(f"taskset -c {','.join(shares)} {line}", shell=True, check=True)
     lanes = SimpleQueue()

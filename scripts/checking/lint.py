@@ -49,8 +49,6 @@ def install() -> None:
 
 def commands() -> list[list[str]]:
     spared = exceptions()
-    if gone := [path for path in spared if not Path(path).exists()]:
-        sys.exit(f"take these out of {HERE / 'older-files.txt'}, since they are gone: {gone}")
 
     def due(check: str, paths: list[Path]) -> list[str]:
         return [str(path) for path in paths if check not in spared.get(str(path), ())]

@@ -19,8 +19,9 @@ LOGS = TARGET / "check"
 WORKSPACE = "--locked --workspace --all-features"
 # Cargo runs one build at a time in a folder. And a build without the tests' features would replace the
 # `farline` that the Rust tests run.
-CLIPPY, PLAIN = (
-    f"export CARGO_TARGET_DIR={shlex.quote(str(TARGET / name))};" for name in ("clippy", "plain")
+ROUGH, PLAIN = (
+    f"export CARGO_INCREMENTAL=0 CARGO_TARGET_DIR={shlex.quote(str(TARGET / name))};"
+    for name in ("rough", "plain")
 )
 VENVS = f"export FARLINE_TEST_VENVS={shlex.quote(str(TARGET / 'python'))};"
 RELEASED = f"export FARLINE={shlex.quote(str(TARGET / 'plain/release/farline'))};"
@@ -41,7 +42,7 @@ def quick_steps(only: str) -> list[Step]:
     return [
         Step("format", "cargo fmt --all --check"),
         Step("lint", "scripts/checking/lint.py && checks/known/run --table"),
-        Step("clippy", f"{CLIPPY} cargo clippy --quiet {WORKSPACE} --all-targets -- -D warnings"),
+        Step("clippy", f"{ROUGH} cargo clippy --quiet {WORKSPACE} --all-targets -- -D warnings"),
         BUILD,
         Step("doctests", f"cargo test {WORKSPACE} --doc --quiet --no-fail-fast", [BUILD]),
         Step("deterministic", nextest("deterministic", only), [BUILD]),
@@ -49,11 +50,15 @@ def quick_steps(only: str) -> list[Step]:
 
 
 def all_steps(only: str) -> list[Step]:
-    # The first names no package, as the README does. The others are what the C and Slurm tests build.
-    plain = ["run -- --version", "build --package farline-c", "build --package farline-cli"]
-    build_plain = Step("build-plain", PLAIN + ";".join(f" cargo --locked --quiet {line}" for line in plain))
+    # As the README runs it, naming no package. That builds everything once more, so it is not optimised.
+    readme = Step(
+        "readme", f"{ROUGH} cargo run --locked --quiet --config profile.dev.opt-level=0 -- --version"
+    )
+    # These are what the C and Slurm tests build.
+    plain = (f" cargo build --locked --quiet --package {name}" for name in ("farline-cli", "farline-c"))
+    build_plain = Step("build-plain", PLAIN + ";".join(plain))
     build_known = Step("build-known", f"{RELEASED} checks/known/run --build always", [BUILD, BUILD_RELEASE])
-    first = [*quick_steps(only), BUILD_RELEASE, BUILD_PYTHON, build_plain, build_known]
+    first = [*quick_steps(only), readme, BUILD_RELEASE, BUILD_PYTHON, build_plain, build_known]
     # What the builds have left to write would hold up the tests that sync a file.
     flush = Step("flush", f"sync --file-system {shlex.quote(str(TARGET))}", after=first)
     alone = "scripts/on-cores 4"

@@ -4,14 +4,10 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::Mutex;
 
 use serde_json::Value;
 
 const WITNESS: &str = env!("CARGO_BIN_EXE_farline-witness");
-
-/// Held by a test whose waits are judged, so that no other takes its cores.
-static CORES: Mutex<()> = Mutex::new(());
 
 /// The command belongs to another package, which a test of the whole workspace has built.
 fn farline() -> PathBuf {
@@ -111,7 +107,6 @@ fn scan() {
 /// One test, so that the scan does not take the cores from the run whose waits are judged.
 #[test]
 fn a_short_run_keeps_every_promise_and_planted_faults_are_caught() {
-    let _cores = CORES.lock();
     let scratch = tempfile::tempdir().unwrap().keep();
     let directory = scratch.join("run");
     run_with_faults(&directory);
@@ -130,7 +125,7 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_c3() {
     if !namespaces_work() {
         return println!("there are no network namespaces here, so nothing can be split");
     }
-    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let scratch = tempfile::tempdir().unwrap().keep();
     let split = || {
         let mut command = Command::new(WITNESS);
         command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "split-one"]);
@@ -154,7 +149,7 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_c3() {
 
 #[test]
 fn two_crashes_while_two_live_nodes_trail_lose_nothing() {
-    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let scratch = tempfile::tempdir().unwrap().keep();
     let mut command = Command::new(WITNESS);
     command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "trail-chain"]);
     command.args(["--annals-records", "500000", "--gap-milliseconds", "32"]);
@@ -173,7 +168,7 @@ fn two_crashes_while_two_live_nodes_trail_lose_nothing() {
 
 #[test]
 fn the_death_of_the_last_two_machines_loses_nothing() {
-    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let scratch = tempfile::tempdir().unwrap().keep();
     for (name, remedy) in [
         ("taken-over", &[][..]),
         ("restarted", &["--machines", "4"]),
@@ -191,7 +186,7 @@ fn the_death_of_the_last_two_machines_loses_nothing() {
 
 /// Plays a drill, with little history so that snapshots do grow too old. `further` is given the report and the recording.
 fn drill(arguments: &str, further: impl FnOnce(&Value, &Path)) {
-    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap().keep());
+    let scratch = tempfile::tempdir().unwrap().keep();
     let mut command = Command::new(WITNESS);
     command.args(["local", "--books", "32", "--hasty", "--seconds-between-faults", "1000000", "--no-etcd"]);
     command.args(["--memory", "256MiB", "--history", "16MiB", "--agent-threads", "0"]);
@@ -272,7 +267,7 @@ fn a_recording_of_no_work_does_not_pass() {
 /// This run was made on a busy machine, and no worker happened to read the whole of its first book.
 #[test]
 fn faults_are_planted_in_whichever_book_has_what_they_need() {
-    let (_cores, scratch) = (CORES.lock(), tempfile::tempdir().unwrap());
+    let scratch = tempfile::tempdir().unwrap();
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/too-poor-recording.tar.xz");
     assert!(Command::new("tar").args(["-xf", archive, "-C"]).arg(scratch.path()).status().unwrap().success());
     assert!(witness("plant", &scratch.path().join("too-poor")).status.success());

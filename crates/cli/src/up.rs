@@ -25,7 +25,14 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cluster, nodes, memory, tuning: Tuning { history, log, disorder } } = arguments;
-    let plan = Plan { nodes, disorder, memory_bytes: memory, history_bytes: history, log_bytes: log };
+    let plan = Plan {
+        nodes,
+        disorder,
+        memory_bytes: memory,
+        history_bytes: history,
+        log_bytes: log,
+        ..Plan::default()
+    };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
     if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty() {

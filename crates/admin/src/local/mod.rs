@@ -40,6 +40,8 @@ pub struct Plan {
     pub history_bytes: Option<u64>,
     /// Each node's room for the log, if not the default.
     pub log_bytes: Option<u64>,
+    /// How many threads each node's agent has. By default that follows from the machine's cores.
+    pub agent_threads: Option<usize>,
 }
 
 impl Default for Plan {
@@ -50,6 +52,7 @@ impl Default for Plan {
             memory_bytes: None,
             history_bytes: None,
             log_bytes: None,
+            agent_threads: None,
         }
     }
 }
@@ -162,7 +165,9 @@ impl LocalCluster {
 
     /// As [`add_node`](Self::add_node), in a given place.
     pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
-        let Plan { nodes, disorder, memory_bytes, history_bytes, log_bytes } = self.plan;
+        let Plan { nodes, disorder, memory_bytes, history_bytes, log_bytes, agent_threads } = self.plan;
+        // Each counts twice, since the applier gets as many, and the workers need cores too.
+        let agent_threads = agent_threads.unwrap_or_else(|| (machine::cores() / (3 * nodes)).max(1));
         let memory_bytes = memory_bytes
             .unwrap_or_else(|| machine::memory_for_tables_bytes(&Settings::default(), nodes as u64));
         let is_own = self.reaper.is_none() || self.directory.identity() == self.identity;
@@ -178,8 +183,7 @@ impl LocalCluster {
             .args(["--memory", &memory_bytes.to_string()])
             .args(history_bytes.map(|bytes| format!("--history={bytes}")))
             .args(log_bytes.map(|bytes| format!("--log={bytes}")))
-            // Each counts twice, since the applier gets as many, and the workers need cores too.
-            .args(["--agent-threads", &(machine::cores() / (3 * nodes)).max(1).to_string()])
+            .args(["--agent-threads", &agent_threads.to_string()])
             .args(["--disorder", &disorder.to_string()])
             .args(["--metrics", "127.0.0.1:0"])
             .arg("--data")

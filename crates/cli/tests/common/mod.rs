@@ -36,9 +36,11 @@ pub fn cluster(disorder: Disorder) -> LocalCluster {
     cluster_with(Plan { disorder, ..Plan::default() })
 }
 
-/// A temporary cluster.
+/// A temporary cluster. On a test's few cores its agents would get one thread each, which could race with no other.
 pub fn cluster_with(plan: Plan) -> LocalCluster {
-    LocalCluster::temporary(Path::new(FARLINE), plan).unwrap()
+    let can_race = thread::available_parallelism().unwrap().get() > 2;
+    let agent_threads = plan.agent_threads.or(can_race.then_some(2));
+    LocalCluster::temporary(Path::new(FARLINE), Plan { agent_threads, ..plan }).unwrap()
 }
 
 /// A new client with default options.

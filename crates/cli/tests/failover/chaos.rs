@@ -8,7 +8,7 @@ use farline_transport::Disorder;
 
 use crate::common::bench::number;
 use crate::common::{Sandbox, assert_serves, cluster, cluster_with, connect, fail, json, map};
-use crate::rig::{farline, share_processors, wait_until_whole};
+use crate::rig::{farline, wait_until_whole};
 
 /// The kinds of fault that the short run's seed shuffles. With one more, it would meet other faults.
 const DEALT: &str = "kill,power-off,pause,slow,cut,one-way-cut,partial-cut,split,reset,restart,kill-two,\
@@ -16,7 +16,7 @@ const DEALT: &str = "kill,power-off,pause,slow,cut,one-way-cut,partial-cut,split
 
 #[test]
 fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
-    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let sandbox = Sandbox::new();
     let mut chaos = sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg");
     let report = json(chaos.args(["--faults", DEALT]));
     assert_eq!(report["violations"], 0);
@@ -33,7 +33,7 @@ fn a_short_run_breaks_no_promise_and_draws_its_timeline() {
 
 #[test]
 fn links_that_stall_break_no_promise() {
-    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let sandbox = Sandbox::new();
     let report = json(&mut sandbox.farline("chaos --seconds 12 --seed 1 --rate 2000 --faults stall"));
     assert_eq!(report["violations"], 0);
     assert!(number(&report, "longest_stall_ms") > 500.0, "no stall was felt: {report}");
@@ -41,7 +41,7 @@ fn links_that_stall_break_no_promise() {
 
 #[test]
 fn faults_that_aim_at_trailing_members_break_no_promise_and_show_in_the_timeline() {
-    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let sandbox = Sandbox::new();
     let mut chaos = sandbox.farline("chaos --seconds 25 --seed 1 --rate 2000 --timeline run.svg");
     let report = json(chaos.args(["--faults", "while-trailing,kill-two-at-waking,during-return,relapse"]));
     assert_eq!(report["violations"], 0);
@@ -54,7 +54,7 @@ fn faults_that_aim_at_trailing_members_break_no_promise_and_show_in_the_timeline
 
 #[test]
 fn a_cluster_that_is_named_is_left_whole_and_serving() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let cluster = cluster(Disorder::Mild);
     let report = json(farline(&cluster).args("chaos --seconds 3 --rate 2000 --faults kill-two".split(' ')));
     assert_eq!(report["violations"], 0);
     let after = map(cluster.name());
@@ -71,7 +71,6 @@ fn a_cluster_that_is_named_is_left_whole_and_serving() {
 
 #[test]
 fn what_cannot_be_done_on_a_named_cluster_is_refused() {
-    let _turn = share_processors();
     fail(&mut Sandbox::new().farline("chaos --cluster etcd://localhost:1/lab"), "only on this machine");
     fail(farline(&cluster_with(Plan { nodes: 3, ..Plan::default() })).arg("chaos"), "needs 5 or more");
     fail(farline(&cluster(Disorder::Mild)).args(["chaos", "--faults", "cut"]), "only if no cluster is named");
@@ -81,7 +80,7 @@ fn what_cannot_be_done_on_a_named_cluster_is_refused() {
 #[cfg(feature = "sabotage")]
 #[test]
 fn a_run_without_c6_finds_what_was_lost() {
-    let (_turn, sandbox) = (share_processors(), Sandbox::new());
+    let sandbox = Sandbox::new();
     let mut chaos = sandbox.farline("chaos --seconds 60 --seed 1 --faults restart,add-and-drain");
     fail(chaos.env("FARLINE_WITHOUT", "C6"), "VIOLATION");
 }

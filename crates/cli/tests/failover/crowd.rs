@@ -13,7 +13,7 @@ use farline_verbs::{Outbox, Tag};
 use rustix::process::Signal;
 
 use crate::common::{self, cluster, connect, signal, stop, wait_until};
-use crate::rig::{Numbers, kill, pids, share_processors, wait_until_whole};
+use crate::rig::{Numbers, kill, pids, wait_until_whole};
 
 /// More than all the queues of a node hold together.
 const COMMANDS: usize = 24_000;
@@ -73,7 +73,7 @@ impl Crowd {
 
 #[test]
 fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_back_without_two_nodes() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let (map, name) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());
@@ -112,7 +112,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_a_rack_comes_
 
 #[test]
 fn a_crowd_of_clients_does_not_keep_a_sealed_sequencer_from_recovering() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let (map, name) = (wait_until_whole(cluster.name(), 5), cluster.name().parse::<ClusterName>());

@@ -17,7 +17,7 @@ use crate::common::{
 };
 use crate::crowd::Crowd;
 use crate::etcd_server::{EtcdServer, cluster_in, put_leader_first};
-use crate::rig::{Numbers, RECORDS, finish_load, kill, pids, share_processors, start_load, wait_until_whole};
+use crate::rig::{Numbers, RECORDS, finish_load, kill, pids, start_load, wait_until_whole};
 
 /// Five nodes that use `etcd`.
 struct Lab {
@@ -52,7 +52,7 @@ impl Drop for Lab {
 
 #[test]
 fn two_machines_take_the_sequencer_and_etcds_leader_and_a_second_member_with_them() {
-    let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(5));
+    let mut etcd = EtcdServer::start_group(5);
     // The nodes then ask the leader first, and the other victim next.
     put_leader_first(&mut etcd);
     let lab = Lab::start(&etcd);
@@ -67,7 +67,7 @@ fn two_machines_take_the_sequencer_and_etcds_leader_and_a_second_member_with_the
 
 #[test]
 fn two_machines_fall_silent_with_the_sequencer_and_etcds_leader_and_a_second_member() {
-    let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(5));
+    let mut etcd = EtcdServer::start_group(5);
     put_leader_first(&mut etcd);
     let lab = Lab::start(&etcd);
     let load = start_load(lab.farline(), 6);
@@ -109,7 +109,7 @@ fn no_client_waits_for_a_silent_etcd() {
         let (cluster, nodes): (String, Vec<u32>) = serde_json::from_str(&orders).unwrap();
         return connect_and_lose_every_node(&cluster, &nodes);
     }
-    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let etcd = EtcdServer::start_group(1);
     let lab = Lab::start(&etcd);
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
     let orders = serde_json::to_string(&(&lab.name, pids(&map(&lab.name)))).unwrap();
@@ -126,7 +126,7 @@ fn as_a_client(story: impl FnOnce(Client, [u32; 2])) {
         let (cluster, victims): (String, _) = serde_json::from_str(&orders).unwrap();
         return story(Client::connect(&cluster).unwrap(), victims);
     }
-    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let etcd = EtcdServer::start_group(1);
     let lab = Lab::start(&etcd);
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
     let victims = [etcd[0].pid(), pids(&wait_until_whole(&lab.name, 5))[4]];
@@ -227,7 +227,7 @@ fn no_read_misses_the_update_of_a_writer_that_died_with_a_machine_over_2_s_befor
         return lose_a_machine_and_a_writer(&cluster, etcd);
     }
     for silenced in [0, 1, 3] {
-        let (_turn, mut etcd) = (share_processors(), EtcdServer::start_group(3));
+        let mut etcd = EtcdServer::start_group(3);
         put_leader_first(&mut etcd);
         let lab = Lab::start(&etcd);
         let orders = (&lab.name, Vec::from_iter(etcd[..silenced].iter().map(EtcdServer::pid)));
@@ -242,7 +242,7 @@ fn no_read_misses_the_update_of_a_writer_that_died_with_a_machine_over_2_s_befor
 
 #[test]
 fn a_healthy_cluster_serves_while_etcd_is_wholly_down() {
-    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let etcd = EtcdServer::start_group(1);
     let lab = Lab::start(&etcd);
     let load = start_load(lab.farline(), 7);
     drop(etcd);
@@ -255,7 +255,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_cra
         let (cluster, map): (String, _) = serde_json::from_str(&orders).unwrap();
         return Crowd::new(&cluster.parse::<ClusterName>().unwrap(), &map).press();
     }
-    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let etcd = EtcdServer::start_group(1);
     let lab = Lab::start(&etcd);
     succeed(lab.farline().args(["table", "create", "first", "--records", "1", "a:u64"]));
     let map = wait_until_whole(&lab.name, 5);
@@ -272,7 +272,7 @@ fn a_crowd_of_clients_does_not_keep_a_cluster_from_recovering_when_two_nodes_cra
 
 #[test]
 fn a_checkpoint_finds_the_nodes_after_etcd_has_lost_its_data_though_nothing_can_be_kept_beside_the_secret() {
-    let (_turn, etcd) = (share_processors(), EtcdServer::start_group(1));
+    let etcd = EtcdServer::start_group(1);
     let lab = Lab::start(&etcd);
     let farline = |arguments: &str| {
         let mut command = lab.farline();

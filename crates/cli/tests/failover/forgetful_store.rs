@@ -12,9 +12,7 @@ use serde_json::Value;
 
 use crate::common::{Sandbox, cluster, connect, json, map, signal, stop, succeed, wait_until};
 use crate::etcd_server::{EtcdServer, free_endpoint};
-use crate::rig::{
-    Numbers, finish_load, kill, pids, share_processors, start_load, wait_until_trails, wait_until_whole,
-};
+use crate::rig::{Numbers, finish_load, kill, pids, start_load, wait_until_trails, wait_until_whole};
 
 /// Nodes in an etcd of their own, with one record that holds 7.
 struct Lab {
@@ -95,7 +93,7 @@ fn health(address: &str) -> String {
 
 #[test]
 fn etcd_goes_back_under_load_just_as_the_sequencer_crashes() {
-    let (_turn, mut lab) = (share_processors(), Lab::start(5));
+    let mut lab = Lab::start(5);
     let snapshot = lab.outdated_snapshot();
     let load = start_load(lab.farline(""), 8);
     let before = map(&lab.name);
@@ -108,7 +106,7 @@ fn etcd_goes_back_under_load_just_as_the_sequencer_crashes() {
 
 #[test]
 fn new_nodes_join_the_cluster_that_an_emptied_etcd_has_forgotten() {
-    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let mut lab = Lab::start(3);
     let cluster = map(&lab.name).cluster;
     lab.etcd.empty();
     lab.add_nodes(3);
@@ -121,7 +119,7 @@ fn new_nodes_join_the_cluster_that_an_emptied_etcd_has_forgotten() {
 
 #[test]
 fn one_command_keeps_the_records_where_a_missing_member_could_have_gone_on_alone() {
-    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let mut lab = Lab::start(3);
     let snapshot = lab.outdated_snapshot();
     lab.etcd.silence();
     kill(&[lab.nodes[2].id()]);
@@ -133,7 +131,7 @@ fn one_command_keeps_the_records_where_a_missing_member_could_have_gone_on_alone
 
 #[test]
 fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
-    let (_turn, mut lab) = (share_processors(), Lab::start(3));
+    let mut lab = Lab::start(3);
     let first = map(&lab.name);
     pids(&first).into_iter().for_each(stop);
     lab.etcd.empty();
@@ -150,7 +148,7 @@ fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
 
 #[test]
 fn a_directory_whose_store_was_removed_gets_it_back() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Mild));
+    let cluster = cluster(Disorder::Mild);
     let (name, mut client) = (cluster.name().to_string(), connect(&cluster));
     let (numbers, before) = (Numbers::create(&mut client), map(&name));
     fs::rename(format!("{name}/register"), format!("{name}/removed")).unwrap();
@@ -163,7 +161,7 @@ fn a_directory_whose_store_was_removed_gets_it_back() {
 /// A file stands for the VMClock device, in a mount namespace.
 #[test]
 fn a_node_ends_when_its_machine_is_copied_and_a_new_one_there_is_no_successor() {
-    let (_turn, lab) = (share_processors(), Lab::start(3));
+    let lab = Lab::start(3);
     let (path, marks) = (lab.sandbox.path("vmclock"), lab.sandbox.path("marks"));
     let device = File::create(&path).unwrap();
     fs::create_dir(&marks).unwrap();

@@ -8,13 +8,11 @@ use farline_protocol::map::Cause;
 use farline_transport::Disorder;
 
 use crate::common::{FARLINE, cluster, connect, map, wait_until};
-use crate::rig::{
-    Numbers, cause, farline, finish_load, kill, pids, share_processors, start_load, wait_until_whole,
-};
+use crate::rig::{Numbers, cause, farline, finish_load, kill, pids, start_load, wait_until_whole};
 
 #[test]
 fn the_sequencer_and_another_node_are_killed_together() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let load = start_load(farline(&cluster), 3);
     kill(&pids(&map(cluster.name()))[..2]);
     finish_load(load);
@@ -23,7 +21,7 @@ fn the_sequencer_and_another_node_are_killed_together() {
 
 #[test]
 fn two_nodes_other_than_the_sequencer_are_killed_together() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let load = start_load(farline(&cluster), 3);
     kill(&pids(&map(cluster.name()))[3..]);
     finish_load(load);
@@ -32,7 +30,7 @@ fn two_nodes_other_than_the_sequencer_are_killed_together() {
 
 #[test]
 fn the_sequencer_is_killed_and_then_its_successor_as_the_rebuild_begins() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let load = start_load(farline(&cluster), 5);
     for _ in 0..2 {
         let sequencer = pids(&map(cluster.name()))[0];
@@ -49,7 +47,6 @@ fn the_sequencer_is_killed_and_then_its_successor_as_the_rebuild_begins() {
 
 #[test]
 fn nodes_that_share_a_machine_hold_different_shards_and_may_fail_together() {
-    let _turn = share_processors();
     let mut cluster =
         LocalCluster::without_nodes(Path::new(FARLINE), Plan { nodes: 7, ..Plan::default() }).unwrap();
     let mut add =

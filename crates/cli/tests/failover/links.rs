@@ -13,9 +13,7 @@ use farline_protocol::model::ids::MemberIndex;
 
 use crate::common::{FARLINE, connect, map};
 use crate::proxy;
-use crate::rig::{
-    assert_replicas_agree, farline, finish_load, kill, share_processors, start_load, wait_until_whole,
-};
+use crate::rig::{assert_replicas_agree, farline, finish_load, kill, start_load, wait_until_whole};
 
 /// Where the links of workers leave from.
 const WORKERS: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
@@ -72,7 +70,7 @@ fn start(nodes: usize, cuts: &Cuts) -> LocalCluster {
 
 /// `choose` is given the machines, the sequencer's first. Its cuts last for longer than anything may wait.
 fn serves_through(route: &str, choose: impl Fn([IpAddr; 3]) -> Vec<(IpAddr, IpAddr)>) {
-    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cuts = Cuts::default();
     let cluster = start(3, &cuts);
     let mut command = farline(&cluster);
     command.env("FARLINE_ROUTE", route);
@@ -101,7 +99,7 @@ fn three_nodes_take_updates_while_the_link_between_two_is_down() {
 /// The map still counts five machines. Only that witness can end its epoch, and only with the member that it misses.
 #[test]
 fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
-    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cuts = Cuts::default();
     let cluster = start(5, &cuts);
     let mut client = connect(&cluster);
     let table = client.create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
@@ -137,7 +135,7 @@ fn within_5_s<T>(call: impl FnOnce() -> T) -> T {
 /// new. The links that the first has carried end with it.
 #[test]
 fn clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node() {
-    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cuts = Cuts::default();
     let cluster = start(5, &cuts);
     let mut client = connect(&cluster);
     let table = client.create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
@@ -170,7 +168,7 @@ fn clients_carry_the_links_of_a_last_replica_that_reaches_no_other_node() {
 
 /// `choose` is given the machines, the sequencer's first. Those that it returns take no new connections from then on.
 fn a_new_client_is_served(nodes: usize, choose: impl Fn(&[IpAddr]) -> Vec<IpAddr>) {
-    let (_turn, cuts) = (share_processors(), Cuts::default());
+    let cuts = Cuts::default();
     let cluster = start(nodes, &cuts);
     connect(&cluster).create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
     let map = wait_until_whole(cluster.name(), nodes);

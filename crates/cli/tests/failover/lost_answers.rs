@@ -6,14 +6,12 @@ use farline::{Client, Error, Options, Schema, Type};
 use farline_admin::local::Plan;
 
 use crate::common::connect;
-use crate::rig::share_processors;
 use crate::throttle::{Throttle, cluster_behind};
 
 const NAME: &str = "zzzzzzzzzzzzzzzzzzzzzzzzzzzzzzzz";
 
 #[test]
 fn a_creation_whose_table_is_dropped_before_it_is_answered_ends_as_partial() {
-    let _turn = share_processors();
     let throttle = Throttle::default();
     let cluster = cluster_behind(&vec![throttle.clone(); 3], Plan { nodes: 3, ..Plan::default() });
     let cluster_name = cluster.name().to_owned();

@@ -8,7 +8,7 @@ use farline_protocol::map::Member;
 use rustix::process::Signal;
 
 use crate::common::{cluster_with, export, fail, map, signal, stop, succeed, wait_until};
-use crate::rig::{farline, kill, share_processors, wait_until_whole};
+use crate::rig::{farline, kill, wait_until_whole};
 use crate::salvage::{give_up, order_to_give_up, replenish, wait_until_missed};
 use crate::tally::{LARGE, Tally, patient_client};
 use crate::throttle::{Throttle, cluster_behind};
@@ -41,7 +41,7 @@ fn mend(cluster: &LocalCluster, tally: &Tally, file: &str) -> Vec<u8> {
 
 #[test]
 fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 4, ..Plan::default() }));
+    let mut cluster = cluster_with(Plan { nodes: 4, ..Plan::default() });
     let mut client = patient_client(&cluster);
     // Each shard takes several responses, and some of its records were never written.
     let mut tally = Tally::create(&mut client, 600_001);
@@ -78,7 +78,7 @@ fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up(
 #[test]
 fn an_update_that_only_a_former_spare_has_is_in_the_file() {
     const UPDATES: u64 = 512;
-    let (_turn, throttle) = (share_processors(), Throttle::default());
+    let throttle = Throttle::default();
     let cluster = cluster_behind(&vec![throttle.clone(); 8], Plan { nodes: 8, ..Plan::default() });
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, LARGE);

@@ -1,7 +1,6 @@
 //! What the failover tests share.
 
 use std::process::Command;
-use std::sync::{PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use farline::{Client, Field, Outcome, Result, Schema, Table, Type, Update};
 use farline_admin::Admin;
@@ -18,17 +17,6 @@ use crate::common::{FARLINE, map, signal, stop, wait_until};
 const STALL_MAX_MS: f64 = 5000.0;
 /// Enough for every shard to have some.
 pub const RECORDS: u64 = 1024;
-
-static PROCESSORS: RwLock<()> = RwLock::new(());
-
-/// Held by every test that is timed, so that the one that overloads the machine runs alone.
-pub fn share_processors() -> RwLockReadGuard<'static, ()> {
-    PROCESSORS.read().unwrap_or_else(PoisonError::into_inner)
-}
-
-pub fn take_processors() -> RwLockWriteGuard<'static, ()> {
-    PROCESSORS.write().unwrap_or_else(PoisonError::into_inner)
-}
 
 pub fn farline(cluster: &LocalCluster) -> Command {
     let mut command = Command::new(FARLINE);

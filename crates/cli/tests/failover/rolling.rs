@@ -7,7 +7,7 @@ use farline_admin::local::{LocalCluster, Plan};
 use serde_json::Value;
 
 use crate::common::{calm_map, cluster_with, wait_until};
-use crate::rig::{assert_replicas_agree, farline, kill, pids, restart, share_processors, wait_until_whole};
+use crate::rig::{assert_replicas_agree, farline, kill, pids, restart, wait_until_whole};
 use crate::tally::{Tally, patient_client};
 
 fn says_none_is_short(cluster: &LocalCluster) -> Option<Value> {
@@ -19,7 +19,7 @@ fn says_none_is_short(cluster: &LocalCluster) -> Option<Value> {
 /// With no member left, the map cannot change, and so says for good that every shard is whole.
 #[test]
 fn a_new_process_does_not_pass_for_the_member_at_its_address() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
     let map = calm_map(cluster.name());
     kill(&pids(&map));
     map.members.iter().for_each(|member| _ = restart(&mut cluster, member));
@@ -35,7 +35,7 @@ fn a_new_process_does_not_pass_for_the_member_at_its_address() {
 
 #[test]
 fn a_rolling_restart_of_two_nodes_at_a_time_under_load_loses_nothing() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut cluster = cluster_with(Plan::default());
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, 1 << 17);
     let mut members = calm_map(cluster.name()).members;

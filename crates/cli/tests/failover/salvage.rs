@@ -17,7 +17,7 @@ use rustix::process::Signal;
 use crate::common::wire::Wire;
 use crate::common::{PATIENCE, assert_serves, cluster_with, connect, fail, json};
 use crate::common::{map, signal, stop, succeed, wait_until};
-use crate::rig::{cause, farline, kill, pids, share_processors, stop_every_replica, wait_until_whole};
+use crate::rig::{cause, farline, kill, pids, stop_every_replica, wait_until_whole};
 use crate::tally::{LARGE, Tally, patient_client, patient_options};
 use crate::throttle::{Throttle, cluster_behind};
 
@@ -175,7 +175,7 @@ impl Rebuilding {
 /// So many of a shard's replicas crash, an update is acknowledged, and the others crash before it has been rebuilt.
 fn crash_the_replicas_around_an_update(before: usize) {
     const UPDATES: u64 = 512;
-    let (_turn, throttle) = (share_processors(), Throttle::default());
+    let throttle = Throttle::default();
     let cluster = cluster_behind(&vec![throttle.clone(); 6], Plan { nodes: 6, ..Plan::default() });
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, LARGE);
@@ -215,7 +215,7 @@ fn a_new_node_stands_in_if_no_member_has_room_for_the_rescued_records() {
     // Each has 77 at first, of 128 shards of 128 KiB.
     const SHARDS_EACH: usize = 80;
     let plan = Plan { memory_bytes: Some(SHARDS_EACH as u64 * (128 << 10)), ..Plan::default() };
-    let (_turn, mut cluster) = (share_processors(), cluster_with(plan));
+    let mut cluster = cluster_with(plan);
     let dead = wait_until_whole(cluster.name(), 5).members[..3].to_vec();
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, LARGE / 8);
@@ -249,7 +249,7 @@ fn a_salvage_does_not_say_that_updates_go_on_while_some_shards_have_no_room_for_
     // Each has 64, of 128 shards of 256 KiB.
     let (memory_bytes, log_bytes) = (Some(64 * (256 << 10)), Some(1 << 20));
     let plan = Plan { nodes: 6, memory_bytes, log_bytes, ..Plan::default() };
-    let (_turn, cluster) = (share_processors(), cluster_with(plan));
+    let cluster = cluster_with(plan);
     let mut client = patient_client(&cluster);
     let tally = Tally::create(&mut client, LARGE / 4);
     let first = wait_until_whole(cluster.name(), 6);
@@ -288,7 +288,7 @@ fn a_salvage_does_not_say_that_updates_go_on_while_some_shards_have_no_room_for_
 
 #[test]
 fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_and_failovers() {
-    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));
+    let mut scene = Rebuilding::catch(4);
     let reported = scene.lose_the_last();
     let lost = scene.check_partial(reported);
 
@@ -307,14 +307,14 @@ fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_
 
 #[test]
 fn the_sequencer_may_be_the_last_complete_replica_of_every_shard() {
-    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(3));
+    let mut scene = Rebuilding::catch(3);
     let reported = scene.lose_the_last();
     scene.check_partial(reported);
 }
 
 #[test]
 fn a_partial_replica_that_may_have_missed_the_last_cut_serves_nothing_stale() {
-    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(4));
+    let mut scene = Rebuilding::catch(4);
     // The batch is in its inboxes and goes in a cut, which the last complete replica never applies.
     let (victim, (spring, sprung)) = (scene.last.pid, mpsc::channel());
     let mut spring = Some(spring);
@@ -358,7 +358,7 @@ fn copied(cluster: &LocalCluster, dead: &[Member]) -> BTreeSet<u64> {
 }
 
 fn crash_for_the_third_time_under_load(founders: usize) {
-    let (_turn, mut scene) = (share_processors(), Rebuilding::catch(founders));
+    let mut scene = Rebuilding::catch(founders);
     let Rebuilding { cluster, throttle, client, tally, dead, .. } = &mut scene;
     let (mut saved, mut reported) = (BTreeSet::new(), 0);
     tally.under_load(&mut patient_client(cluster), || {
@@ -386,7 +386,7 @@ fn after_the_sequencer_crashes_third_under_load_every_record_that_had_been_copie
 
 #[test]
 fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zeros() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut cluster = cluster_with(Plan::default());
     let (mut client, mut reader) = (patient_client(&cluster), connect(&cluster));
     let mut tally = Tally::create(&mut client, 1000);
     reader.open_table("tally").unwrap();
@@ -480,7 +480,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
 
 #[test]
 fn a_salvage_goes_on_from_a_node_that_trails_and_says_first_that_every_record_would_be_lost() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut cluster = cluster_with(Plan::default());
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, 1000);
     let mut gone = wait_until_whole(cluster.name(), 5).members;

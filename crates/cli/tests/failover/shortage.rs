@@ -10,13 +10,12 @@ use farline_protocol::model::ids::ShardId;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
 use crate::rig::{
-    Numbers, RECORDS, cause, farline, kill, pids, restart, share_processors, stop_every_replica,
-    wait_until_whole,
+    Numbers, RECORDS, cause, farline, kill, pids, restart, stop_every_replica, wait_until_whole,
 };
 
 #[test]
 fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     kill(&pids(&map(cluster.name()))[..1]);
@@ -38,7 +37,7 @@ fn on_two_machines_reads_go_on_and_updates_wait_for_a_third() {
 #[test]
 fn when_memory_is_short_of_three_copies_updates_go_on_and_dropping_a_table_restores_them() {
     let plan = Plan { nodes: 4, memory_bytes: Some(16 << 20), ..Plan::default() };
-    let (_turn, cluster) = (share_processors(), cluster_with(plan));
+    let cluster = cluster_with(plan);
     let mut client = connect(&cluster);
     // Its 18 MiB fit while a node has three shards in four, and not once it needs them all.
     let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 300_000));
@@ -56,7 +55,7 @@ fn when_memory_is_short_of_three_copies_updates_go_on_and_dropping_a_table_resto
 
 #[test]
 fn when_only_machines_are_short_dropping_a_table_waits_and_does_not_change_the_map() {
-    let (_turn, cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
     let mut client = connect(&cluster);
     let (numbers, ballast) = (Numbers::create(&mut client), create_ballast(&mut client, 1));
     let short = lose_a_node(cluster.name());
@@ -95,7 +94,7 @@ fn assert_updates_wait(client: &mut Client, numbers: &Numbers) {
 
 #[test]
 fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan::default()));
+    let mut cluster = cluster_with(Plan::default());
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let before = stop_every_replica(cluster.name(), 5, ShardId(1));

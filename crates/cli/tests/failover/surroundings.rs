@@ -22,13 +22,13 @@ use crate::common::{
 };
 use crate::rig::{
     active_pids, assert_replicas_agree, farline, finish_load, kill, pids, restart, start_load,
-    take_processors, wait_until_trails, wait_until_whole,
+    wait_until_trails, wait_until_whole,
 };
 use crate::throttle::Throttle;
 
 #[test]
 fn jumps_of_the_wall_clock_change_nothing_even_during_a_failover() {
-    let (_turn, sandbox) = (take_processors(), Sandbox::new());
+    let sandbox = Sandbox::new();
     let (directory, clock) = (sandbox.path("cluster"), sandbox.path("clock"));
     let set_year = |year: u32| {
         fs::write(sandbox.path("draft"), format!("@{year}-06-01 12:00:00")).unwrap();
@@ -140,7 +140,6 @@ fn beside_spinners(count: usize, work: impl FnOnce()) {
 
 #[test]
 fn saturated_cores_are_no_excuse_for_a_node_behind_a_slow_network() {
-    let _turn = take_processors();
     keep_to_cores(2);
     let (mut cluster, throttle) =
         (LocalCluster::without_nodes(Path::new(FARLINE), Plan::default()).unwrap(), Throttle::default());
@@ -160,7 +159,6 @@ fn saturated_cores_are_no_excuse_for_a_node_behind_a_slow_network() {
 
 #[test]
 fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
-    let _turn = take_processors();
     keep_to_cores(2);
 
     let cluster = cluster(Disorder::Mild);
@@ -189,7 +187,6 @@ fn full_load_on_two_crowded_cores_gets_no_node_dropped() {
 #[test]
 fn a_restarted_node_is_let_in_while_two_crowded_cores_are_under_full_load() {
     const SECONDS: u64 = 20;
-    let _turn = take_processors();
     keep_to_cores(2);
 
     let mut cluster = cluster(Disorder::Mild);
@@ -211,7 +208,6 @@ fn a_restarted_node_is_let_in_while_two_crowded_cores_are_under_full_load() {
 
 #[test]
 fn status_waits_for_a_member_that_trails_but_still_responds() {
-    let _turn = crate::rig::share_processors();
     let (mut cluster, throttle) =
         (LocalCluster::without_nodes(Path::new(FARLINE), Plan::default()).unwrap(), Throttle::default());
     let late = cluster.add_node_at(throttle.site()).unwrap();

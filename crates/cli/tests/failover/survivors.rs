@@ -12,8 +12,7 @@ use rustix::process::Signal;
 
 use crate::common::{cluster_with, connect, fail, json, map, signal, stop, succeed, wait_until};
 use crate::rig::{
-    active_pids, assert_replicas_agree, cause, farline, kill, pids, restart, serving_pids, share_processors,
-    wait_until_whole,
+    active_pids, assert_replicas_agree, cause, farline, kill, pids, restart, serving_pids, wait_until_whole,
 };
 use crate::salvage::{order_to_give_up, wait_until_missed};
 use crate::tally::{LARGE, Tally, patient_client};
@@ -89,7 +88,7 @@ fn assert_whole(cluster: &LocalCluster, tally: &Tally, members: usize) {
 
 #[test]
 fn the_cluster_waits_for_a_lost_member_and_then_goes_on_from_its_copies() {
-    let (_turn, mut scene) = (share_processors(), Lost::from(5, None));
+    let mut scene = Lost::from(5, None);
     scene.settle();
     scene.kill_the_other_two();
     wait_until_missed(&scene.cluster, 3);
@@ -104,7 +103,7 @@ fn the_cluster_waits_for_a_lost_member_and_then_goes_on_from_its_copies() {
 #[test]
 fn a_member_that_has_just_come_back_is_enough_and_needs_no_room_for_a_second_copy() {
     // The table takes 128 MiB.
-    let (_turn, mut scene) = (share_processors(), Lost::from(3, Some(140 << 20)));
+    let mut scene = Lost::from(3, Some(140 << 20));
     signal(scene.sleeper.pid, Signal::CONT);
     scene.settle();
     scene.kill_the_other_two();
@@ -150,7 +149,6 @@ fn updated_tally(client: &mut Client, records: u64) -> Tally {
 
 /// Under load, a map of two machines loses both. The third wakes, and `mend` is given the dead.
 fn outlive_a_map_of_two(mend: impl Fn(&mut LocalCluster, &[Member])) {
-    let _turn = share_processors();
     for rank in [0, 2] {
         let mut cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
         let mut client = patient_client(&cluster);
@@ -186,7 +184,7 @@ fn when_the_last_two_members_die_for_good_a_salvage_loses_nothing() {
 /// The two are only paused, so the command waits for their responses, and a node joins meanwhile.
 #[test]
 fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
     updated_tally(&mut patient_client(&cluster), 10_000);
     let (name, members) = (cluster.name().to_owned(), map(cluster.name()).members);
     let (sleeper, gone) = members.split_first().unwrap();
@@ -211,7 +209,7 @@ fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
 /// An operator starts new nodes and then asks, so the question meets the maps that take them in.
 #[test]
 fn a_change_of_map_is_no_reason_to_say_that_there_is_nothing_to_salvage() {
-    let (_turn, mut cluster) = (share_processors(), cluster_with(Plan { nodes: 3, ..Plan::default() }));
+    let mut cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
     updated_tally(&mut patient_client(&cluster), 10_000);
     let (name, sleeper) = (cluster.name().to_owned(), pids(&map(cluster.name()))[0]);
     lose_the_last_two(&cluster, sleeper);
@@ -232,7 +230,7 @@ fn a_change_of_map_is_no_reason_to_say_that_there_is_nothing_to_salvage() {
 
 #[test]
 fn a_salvage_joins_the_copy_of_a_lost_member_to_the_log_of_its_unfinished_replacement() {
-    let (_turn, mut scene) = (share_processors(), Lost::from(4, None));
+    let mut scene = Lost::from(4, None);
     scene.settle();
     scene.submit();
     scene.settle();
@@ -252,7 +250,7 @@ fn a_salvage_joins_the_copy_of_a_lost_member_to_the_log_of_its_unfinished_replac
 #[test]
 fn a_shard_that_had_no_room_for_another_copy_goes_on_from_its_lost_member() {
     let plan = Plan { memory_bytes: Some(16 << 20), ..Plan::default() };
-    let (_turn, mut cluster) = (share_processors(), cluster_with(plan));
+    let mut cluster = cluster_with(plan);
     // 128 shards of 192 KiB: a node has 77, and room for 85.
     let tally = updated_tally(&mut connect(&cluster), 128 * 1536);
     let sleeper = map(cluster.name()).members[4].pid;

@@ -16,7 +16,7 @@ use crate::common::bench::number;
 use crate::common::{cluster, connect, map, signal, stop, wait_until};
 use crate::rig::{
     Numbers, active_pids, assert_replicas_agree, cause, farline, finish_load, kill, pids, serving_pids,
-    share_processors, start_load, wait_until_trails, wait_until_whole,
+    start_load, wait_until_trails, wait_until_whole,
 };
 use crate::tally::{Tally, patient_client};
 use crate::throttle::{Throttle, cluster_behind};
@@ -34,7 +34,7 @@ fn totals(client: &mut Client, pid: u32) -> Totals {
 
 /// `rank` is 0 for the sequencer.
 fn freeze_for_three_seconds(rank: usize) {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let load = start_load(farline(&cluster), 10);
@@ -76,7 +76,7 @@ fn a_sequencer_that_is_frozen_for_three_seconds_comes_back_without_a_copy() {
 
 #[test]
 fn a_node_that_stays_frozen_is_replaced_and_joins_again_when_it_wakes() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let (mut client, mut idler) = (connect(&cluster), connect(&cluster));
     let numbers = Numbers::create(&mut client);
     assert_eq!(numbers.read(&mut idler).unwrap(), 1);
@@ -115,7 +115,7 @@ fn set_latency_ms(nodes: &[(u32, Throttle)], pid: u32, latency_ms: u64) {
 
 /// What was acknowledged meanwhile is then only in the log of a spare, and in what the one that trails has replayed.
 fn kill_the_other_two_replicas_while_one_trails(shard: ShardId) {
-    let (_turn, (cluster, nodes)) = (share_processors(), cluster_with_throttles());
+    let (cluster, nodes) = cluster_with_throttles();
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let load = start_load(farline(&cluster), 8);
@@ -145,7 +145,7 @@ fn two_replicas_are_killed_while_the_third_trails() {
 
 #[test]
 fn three_late_nodes_of_five_never_take_the_cluster_below_three_machines() {
-    let (_turn, (cluster, nodes)) = (share_processors(), cluster_with_throttles());
+    let (cluster, nodes) = cluster_with_throttles();
     let load = start_load(farline(&cluster), 18);
     let (members, mut fewest) = (pids(&map(cluster.name())), 5);
     // One after the other, so that the first two stand out, and trail by the time that the third is late.
@@ -200,7 +200,7 @@ fn change_tables_while_one_trails(cluster: &LocalCluster, hinder: impl Fn(u32, b
 
 #[test]
 fn tables_are_created_and_dropped_while_a_member_is_frozen() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     change_tables_while_one_trails(
         &cluster,
         |pid, is_on| {
@@ -211,7 +211,7 @@ fn tables_are_created_and_dropped_while_a_member_is_frozen() {
 
 #[test]
 fn tables_are_created_and_dropped_while_a_late_member_follows_the_log() {
-    let (_turn, (cluster, nodes)) = (share_processors(), cluster_with_throttles());
+    let (cluster, nodes) = cluster_with_throttles();
     change_tables_while_one_trails(&cluster, |pid, is_on| {
         set_latency_ms(&nodes, pid, if is_on { LATENCY_MS } else { 0 })
     });

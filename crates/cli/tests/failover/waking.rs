@@ -9,13 +9,12 @@ use rustix::process::Signal;
 
 use crate::common::{PATIENCE, cluster, connect, map, signal, stop, wait_until};
 use crate::rig::{
-    Numbers, active_pids, farline, finish_load, is_whole, kill, pids, restart, share_processors, start_load,
-    wait_until_whole,
+    Numbers, active_pids, farline, finish_load, is_whole, kill, pids, restart, start_load, wait_until_whole,
 };
 
 #[test]
 fn a_paused_sequencer_is_set_aside_and_wakes_to_serve_nothing_old() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let (mut writer, mut sleeper) = (connect(&cluster), connect(&cluster));
     let numbers = Numbers::create(&mut writer);
     assert_eq!(numbers.read(&mut sleeper).unwrap(), 1);
@@ -37,7 +36,7 @@ fn a_paused_sequencer_is_set_aside_and_wakes_to_serve_nothing_old() {
 
 #[test]
 fn a_node_restarted_at_its_address_rejoins_and_answers_nothing_until_it_has_caught_up() {
-    let (_turn, mut cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let mut cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let numbers = Numbers::create(&mut client);
     let mut expected = 1;
@@ -59,7 +58,7 @@ fn a_node_restarted_at_its_address_rejoins_and_answers_nothing_until_it_has_caug
 
 #[test]
 fn an_update_that_ends_as_unknown_can_be_asked_about_later() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let (nodes, (arm, armed)) = (cluster.pids(), channel());
     let stop_all = move |step| {
         if step == CommitStep::Ready && armed.try_recv().is_ok() {
@@ -100,7 +99,7 @@ fn an_update_that_ends_as_unknown_can_be_asked_about_later() {
 /// A program that has connected again may put its question to the wrong client, which must not answer for another update.
 #[test]
 fn the_unknown_updates_of_two_clients_have_different_ids() {
-    let (_turn, cluster) = (share_processors(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let numbers = Numbers::create(&mut connect(&cluster));
     let [first, second] = [(); 2].map(|()| {
         let (nodes, (arm, armed)) = (cluster.pids(), channel());

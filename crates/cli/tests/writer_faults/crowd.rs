@@ -11,7 +11,6 @@ use farline_transport::Disorder;
 
 use crate::common::{cluster, connect};
 use crate::own_process::{has_run_alone, stop_for};
-use crate::take_turn;
 
 const WRITERS: usize = 128;
 const MOST: u64 = 120;
@@ -21,7 +20,7 @@ fn every_one_of_128_writers_that_are_stopped_learns_its_outcomes() {
     if has_run_alone() {
         return;
     }
-    let (_turn, cluster) = (take_turn(), cluster(Disorder::Mild));
+    let cluster = cluster(Disorder::Mild);
     let mut client = connect(&cluster);
     let table = client.create_table("hot", &Schema::new().plain("value", Type::U64), 1000).unwrap();
     let value = table.field::<u64>("value").unwrap();

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::common::bank::{Bank, Transfer};
 use crate::common::{cluster, connect, signal, this_test, wait_until_stopped};
 use crate::writer::{self, Moment, Trap, Writer, unless_paused};
-use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE, take_turn};
+use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
 const ACCOUNTS: u64 = 4;
 /// A writer sends rounds of this many transfers.
@@ -199,7 +199,7 @@ impl Scene {
 #[test]
 fn many_processes_on_a_few_accounts_conserve_their_total() {
     const WRITERS: u64 = 12;
-    let (_turn, scene) = (take_turn(), Scene::new(WRITERS));
+    let scene = Scene::new(WRITERS);
     let writers: Vec<_> =
         (0..WRITERS).map(|number| Writer::spawn(&this_test(), &scene.orders(number, None, 2000))).collect();
     let reports = thread::scope(|scope| {
@@ -221,7 +221,6 @@ fn many_processes_on_a_few_accounts_conserve_their_total() {
 fn run_every_step(fate: Fate) {
     let moments = |step| [(step, Moment::BeforeSending), (step, Moment::AfterSending)];
     let stops: Vec<_> = (0..CommitStep::ALL.len()).flat_map(moments).collect();
-    let _turn = take_turn();
     let (test, scene) = (&this_test(), &Scene::new(stops.len() as u64));
     let reports: Vec<Report> = thread::scope(|scope| {
         let start = |(number, stop_at)| scope.spawn(move || scene.run_case(test, fate, number, stop_at));

@@ -26,7 +26,7 @@ use crate::common::{
     wait_until_stopped,
 };
 use crate::writer::{self, Moment, Trap, Writer, unless_paused};
-use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE, take_turn};
+use crate::{Fate, LONG_PAUSE, SETTLING_LIMIT, SHORT_PAUSE};
 
 const RECORD_COUNT: u64 = 256;
 
@@ -248,7 +248,6 @@ fn run_case(test: &str, cluster: &LocalCluster, fate: Fate, step: usize, moment:
 /// A change of map frees the locks, and so makes the cases easier. Such a run must pass too, but does not suffice.
 fn run_every_step(fate: Fate) {
     writer::serve_if_ordered(serve);
-    let _turn = take_turn();
     wait_until("the writers have been stopped with their locks", || run_cases(fate));
 }
 
@@ -305,7 +304,7 @@ fn a_killed_writer_is_settled_within_2_s() {
 #[test]
 fn every_node_serves_while_every_worker_is_stopped() {
     writer::serve_if_ordered(serve);
-    let (_turn, cluster) = (take_turn(), cluster(Disorder::Harsh));
+    let cluster = cluster(Disorder::Harsh);
     let mut client = connect(&cluster);
     let table = create_table(&mut client, "shared");
     let node_count = cluster.pids().len() as u64;

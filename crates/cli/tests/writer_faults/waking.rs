@@ -13,7 +13,6 @@ use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 
 use crate::common::{cluster, connect, signal, this_test, wait_until_stopped};
-use crate::take_turn;
 use crate::writer::{self, Moment, Trap, Writer};
 use crate::{LONG_PAUSE, SETTLING_LIMIT};
 
@@ -113,7 +112,6 @@ fn run_case(test: &str, orders: &Orders) -> Seen {
 #[test]
 fn what_has_not_happened_2_s_into_a_pause_never_happens() {
     writer::serve_if_ordered(serve);
-    let _turn = take_turn();
     let (test, cluster) = (&this_test(), cluster(Disorder::Harsh));
     let mut cases = vec![(Work::Queued, None), (Work::Joining, None)];
     for stop_at in (0..=WAIT).flat_map(|step| [(step, Moment::BeforeSending), (step, Moment::AfterSending)]) {
