@@ -1,13 +1,14 @@
 //! The simulator's runs: fixed seeds, the scripts that ever failed, and a few new seeds. With the `sabotage`
 //! feature, also that every rule is needed. The number of cores changes only how long they take.
 
+mod sources;
+
 use farline_simulator::{
     CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
     OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS,
     run, sweep,
 };
 use std::ops::Range;
-use std::sync::{Mutex, PoisonError};
 
 const FIXED_SEEDS: Range<u64> = 0..1000;
 const NEW_SEEDS: usize = 50;
@@ -37,9 +38,6 @@ fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
 }
 
 fn require_runs_pass<T>(runs: impl Iterator<Item = T> + Send, run: impl Fn(T) -> Report + Sync) -> Summary {
-    // Each sweep takes all the cores, and two at once could run out of addresses.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
     let summary = sweep(runs, cores(), 5, run);
     assert!(
         summary.violations.is_empty(),
@@ -99,12 +97,12 @@ fn a_script_is_the_same_after_it_has_been_saved() {
 
 #[test]
 fn new_seeds_keep_every_promise() {
-    require_all_pass((0..NEW_SEEDS).map(|_| fastrand::u64(..)));
+    require_all_pass(sources::new_seeds(0..u64::MAX).take(NEW_SEEDS));
 }
 
 /// The first seeds of a range, and half as many new ones.
 fn require_range_passes(range: Range<u64>, count: usize) -> Summary {
-    let new: Vec<_> = (0..count / 2).map(|_| fastrand::u64(range.clone())).collect();
+    let new = sources::new_seeds(range.clone()).take(count / 2);
     require_all_pass(range.take(count).chain(new))
 }
 
