@@ -1,5 +1,7 @@
 //! A client process: it drives a [`ClientEngine`] as the library does, and records all that it sends and gets.
 
+pub mod fence;
+
 use super::Violation;
 use super::diary::{Detail, Diary};
 use super::dice::{micros, millis};
@@ -13,7 +15,7 @@ use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::MemberIndex;
-use farline_protocol::model::table::Place;
+use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::Outcome;
 use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
@@ -56,6 +58,8 @@ pub struct Open {
     pub deadline: Option<Time>,
     /// `None` if it is no part of the history.
     id: Option<OperationId>,
+    /// The scratch table that it drops, or that guards it.
+    scratch: Option<Shape>,
 }
 
 impl std::fmt::Display for Open {
@@ -90,6 +94,8 @@ pub struct Worker {
     /// Until an update that was sent after it has had an outcome.
     pub hidden_pause: Option<HiddenPause>,
     habits: Habits,
+    /// It keeps a guard until an update has failed by it, as the member of a group does.
+    guard: Option<Shape>,
     last_serial: u64,
     last_turn: Time,
     absences: Absences,
@@ -123,6 +129,7 @@ impl Worker {
             acknowledged: Vec::new(),
             held_up: Vec::new(),
             habits,
+            guard: None,
             last_serial: 0,
             last_turn: stage.now,
             absences: Absences::default(),
@@ -217,11 +224,13 @@ impl Worker {
         }
     }
 
-    fn submit(&mut self, stage: &mut Stage, workload: &Workload, history: &mut History, task: Task) {
+    fn submit(&mut self, stage: &mut Stage, workload: &mut Workload, history: &mut History, task: Task) {
         let is_impatient = stage.dice.one_in(self.habits.impatient_one_in);
         let timeout = if is_impatient { stage.dice.time(micros(100), millis(1500)) } else { TIMEOUT };
         self.last_serial += 1;
         let (token, deadline) = (Token { serial: self.last_serial, tag: 0 }, stage.clock(self.id) + timeout);
+        let mut tables = self.engine.description().into_iter().flat_map(|known| &known.tables);
+        let mut scratch = tables.find(|entry| entry.spec.name == SCRATCH_TABLE).map(|entry| entry.shape);
         let request = match &task {
             Task::Read(records, at) | Task::Transact(records, at) => {
                 let places: Vec<_> = records.iter().map(|&record| workload.tables.place(record)).collect();
@@ -229,7 +238,12 @@ impl Worker {
                 Some(at.map_or(history::Request::Read, |(first, _)| history::Request::ReadAt(first)))
             }
             Task::Update(conditions, additions) => {
-                let steps = workload.tables.steps(conditions, additions);
+                let mut steps = workload.tables.steps(conditions, additions);
+                self.guard = self.guard.or(scratch).filter(|_| workload.fence.is_some());
+                scratch = self.guard;
+                if let Some((fence, guard)) = workload.fence.as_mut().zip(self.guard) {
+                    steps.push(fence.guard(guard, self.number, additions));
+                }
                 self.engine.update(token, stage.clock(self.id)..deadline, &steps);
                 Some(history::Request::Update {
                     conditions: conditions.clone(),
@@ -243,9 +257,8 @@ impl Worker {
                 Some(history::Request::Read)
             }
             Task::Churn => {
-                let mut tables = self.engine.description().into_iter().flat_map(|known| &known.tables);
-                let command = match tables.find(|entry| entry.spec.name == SCRATCH_TABLE) {
-                    Some(entry) => Command::Drop(entry.shape.table),
+                let command = match scratch {
+                    Some(shape) => Command::Drop(shape.table),
                     None => Command::Create(draw_spec(&mut stage.dice, SCRATCH_TABLE.into())),
                 };
                 self.engine.ask(token, deadline, None, &Request::Command(command));
@@ -254,8 +267,10 @@ impl Worker {
         };
         let id = request.map(|request| history.begin(self.id.0, stage.now, request));
         stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {task:?}", self.id));
-        self.open
-            .insert(token.serial, Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id });
+        self.open.insert(
+            token.serial,
+            Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id, scratch },
+        );
     }
 
     /// Whether this is a read of a pinned snapshot that a replica served after it had trailed and come back.
@@ -295,6 +310,9 @@ impl Worker {
         let (what, reply) = match (&open.task, done) {
             (Task::Read(records, at) | Task::Transact(records, at), Done::Read(_, Ok(fetched))) => {
                 let seen = workload.tables.values(records, &fetched);
+                if let (None, Some(fence)) = (at, &mut workload.fence) {
+                    stage.diary.add("fence: an addition was kept out", fence.judge(open.sent, &seen)?);
+                }
                 if matches!(open.task, Task::Transact(..)) {
                     self.queued.push_back(workload.update_after(&mut stage.dice, records, &seen));
                 }
@@ -328,6 +346,25 @@ impl Worker {
                 self.hidden_pause.take_if(|pause| pause.ended <= open.sent);
                 decided(outcome)
             }
+            (_, Done::Update(_, Err(Failure::Lost(table, id))))
+                if open.scratch.is_some_and(|guard| guard.table == table && is_lost(guard.place(id))) =>
+            {
+                ("fence: a guard's record is lost", Reply::Nothing)
+            }
+            (_, Done::Update(_, Err(Failure::NoSuchTable(table))))
+                if open.scratch.is_some_and(|guard| guard.table == table) =>
+            {
+                self.guard.take_if(|guard| guard.table == table);
+                let has_slept = self.woke > open.sent;
+                (
+                    if has_slept {
+                        "fence: an update failed after its writer's pause"
+                    } else {
+                        "fence: an update failed"
+                    },
+                    Reply::Nothing,
+                )
+            }
             (_, Done::Update(_, Err(Failure::TimedOut(_)))) if is_overdue => {
                 ("update: timed out", Reply::Nothing)
             }
@@ -356,6 +393,10 @@ impl Worker {
                     ("order: snapshot kept", Reply::Saw(Vec::new()))
                 }
                 (Task::Churn, Response::Described(_) | Response::Rejected(Rejection::TableExists(_)), _) => {
+                    if let Some((fence, guard)) = workload.fence.as_mut().zip(open.scratch) {
+                        fence.note_drop(guard.table, stage.now);
+                        self.queued.push_back(Task::Read(workload.tables.records().collect(), None));
+                    }
                     ("order: table created or dropped", Reply::Nothing)
                 }
                 (_, response, _) => return Err(format!("{task:?} was answered with {response:?}")),

@@ -2,6 +2,7 @@
 
 use super::dice::Dice;
 use super::tables::{Record, Tables};
+use super::worker::fence::Fence;
 use farline_history::{Cell, Condition, OperationId};
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::table::Place;
@@ -21,7 +22,7 @@ pub enum Task {
     Transact(Vec<Record>, Option<(OperationId, Snapshot)>),
     Update(Vec<Condition>, Vec<(Cell, u64)>),
     Pin(Pin),
-    /// Create a table that nobody uses, or drop it if it is there.
+    /// Create a table that holds no cells, or drop it if it is there.
     Churn,
 }
 
@@ -50,6 +51,9 @@ pub struct Mix {
     /// One job in so many has dozens of records, and one in so many is [`Task::Churn`].
     wide_one_in: u32,
     churn_one_in: u32,
+    /// Whether updates name the table of [`Task::Churn`] as their guard. Only scripts have it, so that seeds keep their runs.
+    #[serde(default)]
+    is_guarded: bool,
 }
 
 impl Mix {
@@ -64,6 +68,7 @@ impl Mix {
             hot_records: dice.pick(&[1, 2, 4, 16, 1000]),
             wide_one_in: dice.pick(&[0, 20, 100]),
             churn_one_in: dice.pick(&[0, 0, 0, 200]),
+            is_guarded: false,
         }
     }
 }
@@ -71,6 +76,8 @@ impl Mix {
 #[derive(Debug)]
 pub struct Workload {
     pub tables: Tables,
+    /// In a guarded run.
+    pub fence: Option<Fence>,
     mix: Mix,
     /// Where the hot records start.
     first_hot: u32,
@@ -83,7 +90,14 @@ pub struct Workload {
 impl Workload {
     pub fn new(mix: Mix) -> Workload {
         let (tables, next_bits, snapshots) = Default::default();
-        Workload { tables, mix, first_hot: 0, next_bits, snapshots }
+        Workload {
+            tables,
+            fence: mix.is_guarded.then(Fence::default),
+            mix,
+            first_hot: 0,
+            next_bits,
+            snapshots,
+        }
     }
 
     pub fn next_job(&mut self, dice: &mut Dice) -> Task {

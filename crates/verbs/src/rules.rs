@@ -26,6 +26,8 @@ pub enum Rule {
     R12,
     /// No read misses an update that is yet to appear, of a writer which stopped 2 s before.
     R13,
+    /// Once a table has been dropped, no update that names it happens, in any table.
+    R14,
     /// A batch is posted to all three holders of each of its shards, spares included.
     C1,
     /// Nobody applies a cut until every witness has stored it.
@@ -69,7 +71,7 @@ mod sabotage {
     static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
         use Rule::*;
         let name = std::env::var("FARLINE_WITHOUT").ok()?;
-        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10];
+        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10];
         let rule = rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.
         Some(rule.unwrap_or_else(|| panic!("FARLINE_WITHOUT is {name:?}, which is none of {rules:?}")) as u8)

@@ -11,6 +11,7 @@ use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
 use crate::timing::DROP_DELAY_MAX;
 use crate::wire::message::Command;
+use farline_verbs::rules::Rule;
 
 fn drops(command: &Command) -> bool {
     matches!(command, Command::Drop(_) | Command::Restore(_))
@@ -60,7 +61,9 @@ impl Drops {
             return false;
         }
         // An update that only adds to counters would never notice that its table is gone.
-        sessions.evict_all(shared, draft, Eviction::TableDropped);
+        if Rule::R14.holds() {
+            sessions.evict_all(shared, draft, Eviction::TableDropped);
+        }
         if draft.combiner.owes(|_| true) {
             self.dropping = Dropping::Clearing;
             return false;

@@ -1,0 +1,51 @@
+//! The fence of a group of workers (R14), under the faults of drawn seeds: failovers, pauses, broken links and the rest.
+
+use farline_simulator::{
+    CRASHING_SEEDS, DROPPING_SEEDS, Detail, RACING_SEEDS, Report, Script, TRAILING_SEEDS, run, sweep,
+};
+
+const RUNS_OF_EACH_KIND: usize = 60;
+
+fn seeds() -> impl Iterator<Item = u64> + Send {
+    [0..1000, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, CRASHING_SEEDS]
+        .into_iter()
+        .flat_map(|range| range.take(RUNS_OF_EACH_KIND))
+}
+
+/// The seed's run, in which every update has a guard, and one job in 30 drops that or makes the next.
+fn guarded(seed: u64) -> Report {
+    let text = Script::draw(seed).to_string();
+    let (before, rest) = text.split_once("churn_one_in:").unwrap();
+    let (_, after) = rest.split_once("is_guarded: false").unwrap();
+    run(&format!("{before}churn_one_in: 30, is_guarded: true{after}").parse().unwrap(), Detail::Quiet)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
+}
+
+#[test]
+fn no_update_happens_after_its_guard_has_been_dropped() {
+    let summary = sweep(seeds(), cores(), 5, guarded);
+    assert!(summary.violations.is_empty(), "{summary}");
+    println!("{summary}");
+    for what in [
+        "fence: an addition was kept out",
+        "fence: an update failed after its writer's pause",
+        "fault: struck the sequencer",
+    ] {
+        assert!(summary.counts.get(what).is_some_and(|&times| times >= 10), "{summary}\nToo seldom: {what}");
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn without_r14_some_do() {
+    let summary = sweep(seeds(), cores().min(4), 1, |seed| {
+        let mut report = farline_verbs::rules::Rule::R14.without(|| guarded(seed));
+        report.violation.take_if(|violation| !violation.contains("after its guard"));
+        report
+    });
+    let (seed, violation) = summary.violations.first_key_value().expect("no run needs the rule");
+    println!("without R14, seed {seed}: {violation}");
+}
