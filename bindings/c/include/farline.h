@@ -24,6 +24,15 @@ typedef struct FarlineClient FarlineClient;
 // One field of one table. It lasts as long as the table's handle.
 typedef struct FarlineField FarlineField;
 
+// One worker's side of a group that survives the loss of its members. docs/groups.md explains it.
+//
+// Give all its calls the client that does the work, since that is the one that gets fenced. All members must
+// call barrier, all_reduce, gather, exchange_step, commit, forget and close in the same order.
+typedef struct FarlineGroup FarlineGroup;
+
+// The kept parcels of one partition.
+typedef struct FarlineKept FarlineKept;
+
 // Records from one committed state, in the order they were asked for.
 typedef struct FarlineRecords FarlineRecords;
 
@@ -41,8 +50,8 @@ typedef struct FarlineTransaction FarlineTransaction;
 // whole. Some mistakes, such as an id out of range, are reported only then.
 typedef struct FarlineUpdate FarlineUpdate;
 
-// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL and FARLINE_BUG means that nothing has changed, and
-// nothing will.
+// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL, FARLINE_GROUP_CHANGED and FARLINE_BUG means that nothing has
+// changed, and nothing will.
 typedef int32_t FarlineError;
 
 // How a client's requests reach the nodes.
@@ -106,6 +115,90 @@ typedef struct FarlineRestore {
   // after their machines have been restarted, and with `force` if they hold every replica of shard 0.
   bool confirm_ended;
 } FarlineRestore;
+
+// What becomes of a group that has begun, when its members change.
+typedef uint32_t FarlinePolicy;
+
+// The settings of a group, which must be the same in all its members. Start from farline_default_plan.
+typedef struct FarlinePlan {
+  // Into how many shares the work is cut, at most 65,536.
+  uint32_t partitions;
+  // How many members must have come before the group begins. Later it goes on with any number.
+  uint32_t min_members;
+  // How long they may take to come.
+  double start_timeout_seconds;
+  // A member is lost once it has not run for this long, while the store served.
+  double silence_seconds;
+  // How much a member sends in one step of an exchange.
+  size_t window_bytes;
+  // What a change of members does.
+  FarlinePolicy policy;
+} FarlinePlan;
+
+// What a member is told when it joins. Its arrays last until the member joins again, or is freed.
+typedef struct FarlineView {
+  // The group has finished its work. Then all else is zero.
+  bool is_closed;
+  // Counts the changes of the group, from 1.
+  uint32_t generation;
+  // This member's place in `members`.
+  size_t rank;
+  // The numbers of all the members, in rising order.
+  const uint32_t *members;
+  // How many there are.
+  size_t member_count;
+  // The numbers of those that were in this member's last view, and are lost or have left.
+  const uint32_t *lost;
+  // How many there are.
+  size_t lost_count;
+  // The partitions that this member has, in rising order.
+  const uint32_t *partitions;
+  // How many there are.
+  size_t partition_count;
+  // The stage that was last committed, or 0.
+  uint64_t stage;
+  // What was committed with it. It need not be aligned.
+  const void *state;
+  // Its length.
+  size_t state_bytes;
+} FarlineView;
+
+// How farline_group_all_reduce_i64 and its like combine two numbers.
+typedef uint32_t FarlineOperation;
+
+// How an update that is to happen once has ended. One of the flags is set.
+typedef struct FarlineApplied {
+  // This call has carried it out, or what was left of it.
+  bool now;
+  // It had happened already, and nothing was changed.
+  bool before;
+  // None of it happened, because a condition did not hold. It can be tried again.
+  bool refused;
+  // That condition, counting from 0 in the order they were given.
+  size_t condition;
+} FarlineApplied;
+
+// Some bytes for a partition.
+typedef struct FarlineParcel {
+  // The partition that it is sent to.
+  uint32_t partition;
+  // The rank that its sender had. It is ignored in sending.
+  size_t sender;
+  // Its contents. Those that are received are aligned to 8 bytes.
+  const void *bytes;
+  // Their length.
+  size_t length;
+} FarlineParcel;
+
+// What a call has brought. The parcels last until the next such call on the same group, or the same kept parcels.
+typedef struct FarlineDelivery {
+  // Those from one sender to one partition come in the order in which they were sent.
+  const struct FarlineParcel *parcels;
+  // How many there are.
+  size_t count;
+  // Whether the call must be made again, to get the rest.
+  bool has_more;
+} FarlineDelivery;
 
 // One record of one table.
 typedef struct FarlineRecordId {
@@ -254,6 +347,28 @@ typedef uint32_t FarlineComparison;
 
 // The change did not happen, because `farline stop` is saving the tables in order to end the nodes.
 #define FARLINE_CLUSTER_STOPPING 16
+
+// A member of the client's group was lost, or one has come or gone. Join the group again. An update that ends so did
+// not happen. Of a load, or of an update too large for one step, a part may have.
+#define FARLINE_GROUP_CHANGED 17
+
+// The survivors go on, and anybody may join them.
+#define FARLINE_POLICY_REPLACE 0
+
+// The survivors go on, and nobody may join them.
+#define FARLINE_POLICY_SHRINK 1
+
+// Nobody may join, and any loss ends the group.
+#define FARLINE_POLICY_END 2
+
+// Integers wrap around.
+#define FARLINE_SUM 0
+
+// A float that is not a number wins.
+#define FARLINE_MIN 1
+
+// The same.
+#define FARLINE_MAX 2
 
 // No operation is over.
 #define FARLINE_COMPLETION_NONE 0
@@ -408,6 +523,146 @@ FarlineError farline_restore(const char *cluster,
 
 // What this thread's last error was. The text lasts until its next error.
 const char *farline_last_error(void);
+
+// One member at first, 10 minutes to start, 10 s of silence, windows of 256 KiB, and FARLINE_POLICY_REPLACE.
+struct FarlinePlan farline_default_plan(uint32_t partitions);
+
+// Finds the group called `name`, which is made if it is not there. The caller becomes a member when it joins.
+// `number` is optional. Members are ranked by their numbers, and one without gets any that is free.
+FarlineError farline_group_new(const struct FarlineClient *client,
+                               const char *name,
+                               const struct FarlinePlan *plan,
+                               const uint32_t *number,
+                               struct FarlineGroup **group);
+
+// A member that has not left does so now. Its client stays fenced.
+void farline_group_free(struct FarlineGroup *group);
+
+// Drops all that the store holds of a group, so that the name can be used afresh.
+FarlineError farline_group_remove(const struct FarlineClient *client, const char *name);
+
+// Calls `work` until it has returned FARLINE_OK in all the members of one generation, and closes the group.
+// It does not call it if the others have finished without this member.
+//
+// `work` should go on from the view's stage, and return the first error that it meets. It is called again after
+// FARLINE_GROUP_CHANGED, and up to three times in a stage after a timeout or a pause. Any other code makes
+// this member leave, and is returned. Unlike other callbacks, `work` may use the group and the client.
+FarlineError farline_group_run(const struct FarlineGroup *group,
+                               const struct FarlineClient *client,
+                               FarlineError (*work)(void *context, const struct FarlineView *view),
+                               void *context);
+
+// Waits for the next generation and all its members. By then, no update of an earlier one can happen any more.
+FarlineError farline_group_join(const struct FarlineGroup *group,
+                                const struct FarlineClient *client,
+                                struct FarlineView *view);
+
+// Fails if the group is known to have changed. It asks nobody.
+FarlineError farline_group_check(const struct FarlineGroup *group);
+
+// Waits for every member. Updates that are still in flight are not waited for.
+FarlineError farline_group_barrier(const struct FarlineGroup *group, const struct FarlineClient *client);
+
+// Waits for every member, and records where to go on. The first member's `state`, of up to 64 KiB, is kept with it.
+FarlineError farline_group_commit(const struct FarlineGroup *group,
+                                  const struct FarlineClient *client,
+                                  uint64_t stage,
+                                  const void *state,
+                                  size_t state_bytes);
+
+// Combines the members' `values`, place by place, and leaves the result there. All get the same.
+FarlineError farline_group_all_reduce_i64(const struct FarlineGroup *group,
+                                          const struct FarlineClient *client,
+                                          int64_t *values,
+                                          size_t count,
+                                          FarlineOperation operation);
+
+// As farline_group_all_reduce_i64.
+FarlineError farline_group_all_reduce_u64(const struct FarlineGroup *group,
+                                          const struct FarlineClient *client,
+                                          uint64_t *values,
+                                          size_t count,
+                                          FarlineOperation operation);
+
+// As farline_group_all_reduce_i64.
+FarlineError farline_group_all_reduce_f64(const struct FarlineGroup *group,
+                                          const struct FarlineClient *client,
+                                          double *values,
+                                          size_t count,
+                                          FarlineOperation operation);
+
+// Carries out `update`, unless one with this key has been, by any member. It may be of any size.
+//
+// Up to 131,056 conditions and changes, it is one step. If a member is lost in the midst of a larger one, the
+// next call with the key completes it, and must bring the same changes.
+FarlineError farline_group_apply(const struct FarlineGroup *group,
+                                 const struct FarlineClient *client,
+                                 const void *key,
+                                 size_t key_bytes,
+                                 const struct FarlineUpdate *update,
+                                 struct FarlineApplied *applied);
+
+// Takes one of the queue's tasks, from 0 to below `count`, which nobody has or has finished. If all are taken
+// it waits, since a member may be lost. Once all are finished, `task` is set to `count`.
+FarlineError farline_group_claim(const struct FarlineGroup *group,
+                                 const struct FarlineClient *client,
+                                 const char *queue,
+                                 uint64_t count,
+                                 uint64_t *task);
+
+// Marks this member's task as done, together with its result, which may be of any size, or empty.
+FarlineError farline_group_finish(const struct FarlineGroup *group,
+                                  const struct FarlineClient *client,
+                                  const char *queue,
+                                  uint64_t task,
+                                  const struct FarlineUpdate *update,
+                                  struct FarlineApplied *applied);
+
+// Waits for every member, and ends the group. It does no more work until it is removed.
+FarlineError farline_group_close(const struct FarlineGroup *group, const struct FarlineClient *client);
+
+// Gives up this member's place, which the others learn at once. The client is then no longer fenced.
+FarlineError farline_group_leave(const struct FarlineGroup *group, const struct FarlineClient *client);
+
+// One step of an exchange: sends each parcel to its partition, and receives those for this member's.
+//
+// `has_more` says that this member has further parcels. While the delivery says that anybody has, all must take
+// another step, perhaps with none. A step of about the plan's window is best, but any size works.
+// `keep` is optional. Under that name the parcels also stay in the store, for farline_group_kept.
+FarlineError farline_group_exchange_step(const struct FarlineGroup *group,
+                                         const struct FarlineClient *client,
+                                         const struct FarlineParcel *parcels,
+                                         size_t count,
+                                         bool has_more,
+                                         const char *keep,
+                                         struct FarlineDelivery *delivery);
+
+// Delivers every member's `value`, in the order of their ranks. In a large group they should be small.
+FarlineError farline_group_gather(const struct FarlineGroup *group,
+                                  const struct FarlineClient *client,
+                                  const void *value,
+                                  size_t value_bytes,
+                                  struct FarlineDelivery *delivery);
+
+// Finds the parcels that the last whole exchange to be kept under `name` brought to `partition`.
+FarlineError farline_group_kept(const struct FarlineGroup *group,
+                                const struct FarlineClient *client,
+                                const char *name,
+                                uint32_t partition,
+                                struct FarlineKept **kept);
+
+// Delivers about a window of kept parcels, in the order in which they arrived. The last delivery is empty.
+FarlineError farline_kept_read(const struct FarlineKept *kept,
+                               const struct FarlineClient *client,
+                               struct FarlineDelivery *delivery);
+
+// The parcels stay in the store.
+void farline_kept_free(struct FarlineKept *kept);
+
+// Waits for every member, and drops the kept parcels and the queue of this name.
+FarlineError farline_group_forget(const struct FarlineGroup *group,
+                                  const struct FarlineClient *client,
+                                  const char *name);
 
 // Queues a read. Unless this fails, one completion with `tag` will follow. Operations that are in flight
 // together may take effect in any order.

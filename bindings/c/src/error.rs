@@ -7,8 +7,8 @@ use std::ffi::{CString, c_char};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-/// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL and FARLINE_BUG means that nothing has changed, and
-/// nothing will.
+/// Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL, FARLINE_GROUP_CHANGED and FARLINE_BUG means that nothing has
+/// changed, and nothing will.
 pub type FarlineError = i32;
 /// No error.
 pub const FARLINE_OK: FarlineError = 0;
@@ -44,6 +44,9 @@ pub const FARLINE_LOST: FarlineError = 14;
 pub const FARLINE_PAUSED: FarlineError = 15;
 /// The change did not happen, because `farline stop` is saving the tables in order to end the nodes.
 pub const FARLINE_CLUSTER_STOPPING: FarlineError = 16;
+/// A member of the client's group was lost, or one has come or gone. Join the group again. An update that ends so did
+/// not happen. Of a load, or of an update too large for one step, a part may have.
+pub const FARLINE_GROUP_CHANGED: FarlineError = 17;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
@@ -100,6 +103,7 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Lost { .. } => FARLINE_LOST,
         Error::Paused => FARLINE_PAUSED,
         Error::Stopping => FARLINE_CLUSTER_STOPPING,
+        Error::GroupChanged { .. } => FARLINE_GROUP_CHANGED,
         Error::Io(_) => FARLINE_STOPPED,
         _ => FARLINE_FAILED,
     }

@@ -13,6 +13,8 @@ pub mod bulk;
 pub mod client;
 pub mod cluster;
 pub mod error;
+pub mod group;
+pub mod parcels;
 pub mod pipeline;
 pub mod read;
 pub mod table;

@@ -75,7 +75,7 @@ impl Client {
         self.in_turn(python, |flights| self.interruption.end(work(flights).map_err(exception)))
     }
 
-    fn call<R: Send>(
+    pub fn call<R: Send>(
         &self,
         python: Python<'_>,
         work: impl FnOnce(&mut farline::Client) -> Result<R> + Send,
@@ -109,7 +109,7 @@ impl Client {
     }
 }
 
-fn duration(seconds: f64) -> PyResult<Duration> {
+pub fn duration(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds)
         .map_err(|_| InvalidError::new_err(format!("{seconds} is not a number of seconds to wait")))
 }
@@ -118,7 +118,7 @@ fn json(report: impl serde::Serialize) -> String {
     serde_json::to_string(&report).expect("a report is plain data")
 }
 
-fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<ArrayStep<'a>>> {
+pub fn steps<'a>(given: &'a [Given<'_>]) -> PyResult<Vec<ArrayStep<'a>>> {
     given.iter().map(ArrayStep::new).collect()
 }
 

@@ -7,6 +7,7 @@ mod callback;
 mod client;
 mod error;
 mod flights;
+mod group;
 mod guarded;
 mod local;
 mod lookups;
@@ -27,6 +28,7 @@ mod _native {
         client::{Client, Snapshot},
         error::UpdateId,
         flights::{Read, UpdateArray},
+        group::{Group, Kept},
         local::LocalCluster,
         preparation::Preparation,
         receipt::Receipt,

@@ -6,6 +6,7 @@ machines as one atomic step, which is acknowledged once three machines hold it.
 
 from ._client import Client
 from ._command import restore
+from ._group import Applied, Group, Parcel, View
 from ._local import LocalCluster
 from ._native import UpdateId
 from ._outcomes import OUTCOME, Outcome, PendingUpdates
@@ -21,6 +22,7 @@ from .errors import (
     FailedError,
     FinishedError,
     ForkedError,
+    GroupChangedError,
     IncompleteError,
     InvalidError,
     LostError,
@@ -36,10 +38,11 @@ from .errors import (
 )
 
 __all__ = [
-    "OUTCOME", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters", "Difference",
-    "Error", "FailedError", "Field", "FinishedError", "ForkedError", "IncompleteError", "InvalidError",
-    "LocalCluster", "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "PartialError", "PausedError",
-    "PendingRead", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
-    "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
-    "UnknownError", "Update", "UpdateId", "Verification", "restore",
+    "OUTCOME", "Applied", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters",
+    "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError", "Group",
+    "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError", "NoSuchTableError",
+    "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead", "PendingUpdates",
+    "Restored", "Snapshot", "SnapshotTooOldError", "Status", "StoppingError", "Table", "TableExistsError",
+    "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
+    "View", "restore",
 ]  # fmt: skip

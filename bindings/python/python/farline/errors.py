@@ -10,7 +10,10 @@ if TYPE_CHECKING:
 
 
 class Error(Exception):
-    """Every error but UnknownError, IncompleteError and PartialError means that nothing has changed."""
+    """Every error but UnknownError, IncompleteError and PartialError means that nothing has changed.
+
+    So does a GroupChangedError, unless it says that it is partial.
+    """
 
 
 class InvalidError(Error, ValueError):
@@ -50,6 +53,17 @@ class PausedError(Error):
 
     Whether to send it again is the caller's choice. See `resend_after_pause` of `Client`.
     """
+
+
+class GroupChangedError(Error):
+    """A member of the client's group was lost, or one has come or gone. Join the group again.
+
+    `is_partial` says that the call takes several updates, as a load does, and that some may have happened.
+    """
+
+    def __init__(self, message: str, is_partial: bool = False) -> None:
+        super().__init__(message)
+        self.is_partial = is_partial
 
 
 class SnapshotTooOldError(Error):

@@ -1,0 +1,164 @@
+"""Groups of workers, and the example of docs/groups.md."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from conftest import wait_until
+
+import farline
+
+PAGE = Path(__file__).parents[3] / "docs/groups.md"
+
+
+def together(cluster, name, size, work, **settings):
+    def member(number):
+        with farline.Client(cluster) as client:
+            group = farline.Group(client, name, min_members=size, number=number, **settings)
+            return group.run(lambda view: work(group, client, view))
+
+    with ThreadPoolExecutor(size) as pool:
+        return list(pool.map(member, range(size)))
+
+
+def test_the_example_survives_a_killed_worker_and_a_stopped_one(cluster, client):
+    example = re.search(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)[1]
+    environment = os.environ | {"FARLINE_CLUSTER": os.fspath(cluster)}
+    command = [sys.executable, "-c", example]
+    workers = [subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) for _ in range(3)]
+    killed, stopped, survivor = workers
+    try:
+        group = farline.Group(client, "pagerank", 8, min_members=3)
+        wait_until(lambda: group.committed()[0] >= 2)
+        # Each partition's batch is too large for one update, so this is likely to strike in the midst of one.
+        time.sleep(0.1)
+        killed.kill()
+        stopped.send_signal(signal.SIGSTOP)
+        stage = group.committed()[0]
+        wait_until(lambda: group.committed()[0] > stage + 1)
+        stopped.send_signal(signal.SIGCONT)
+        printed = [worker.communicate(timeout=120)[0] for worker in (stopped, survivor)]
+    finally:
+        for worker in workers:
+            worker.kill()
+            worker.communicate()
+
+    sources, targets = np.random.default_rng(1).integers(50_000, size=(2, 1_200_000))
+    sums, degrees = np.zeros(50_000), np.bincount(sources, minlength=50_000)
+    for _ in range(20):
+        sums = np.bincount(targets, (0.15 + 0.85 * sums[sources]) / degrees[sources], 50_000)
+    assert printed == [b"the first is vertex %d\n" % sums.argmax()] * 2
+    np.testing.assert_allclose(client.export(client.open_table("ranks"))["c"], sums, rtol=1e-12)
+    farline.Group.remove(client, "pagerank")
+    assert "pagerank" not in farline.Group.names(client)
+
+
+def test_collective_calls_take_numbers_and_arrays(cluster, name):
+    def work(group, _client, view):
+        # The last member has no partition, so its sum is a whole number.
+        assert group.all_reduce(sum(0.25 for _ in view.partitions)) == 0.5
+        assert group.all_reduce(view.rank == 1) == 1
+        assert group.all_reduce(np.uint64(2**63 + view.rank), "max") == 2**63 + 2
+        grid = np.arange(6, dtype="i2").reshape(2, 3).T
+        assert np.array_equal(group.all_reduce(grid - view.rank, "min"), grid - 2)
+        assert group.gather(b"x" * view.rank) == [b"", b"x", b"xx"]
+        parcels = ((index % 2, np.arange(index, index + 400)[::2]) for index in range(100))
+        received = []
+        assert group.exchange(parcels, received.append, keep="numbers") == []
+        assert len(received) == 150 * len(view.partitions)
+        firsts = [np.frombuffer(it.bytes, int)[0] for it in group.kept("numbers", 1) if it.sender == 2]
+        assert firsts == list(range(1, 100, 2))
+        group.forget("numbers")
+        group.commit(7, b"state")
+        return group.exchange({0: bytes([view.rank])}), group.committed()
+
+    results = together(cluster, name, 3, work, partitions=2, window_bytes=10_000)
+    assert sorted(results[0][0]) == [farline.Parcel(0, rank, bytes([rank])) for rank in range(3)]
+    assert results[1:] == [([], (7, b"state"))] * 2
+
+
+def test_the_task_of_a_member_that_raises_is_done_by_another(cluster, client, name, graph):
+    total, before, raised = graph.field("total"), client.export(graph)["total"], threading.Event()
+
+    def work(group, _client, view):
+        for task in group.tasks("vertices", 50):
+            if view.members[view.rank] == 0:
+                raised.set()
+                raise KeyError(task)
+            raised.wait()
+            assert group.finish("vertices", task, farline.Update().add(task, total, 1)).now
+
+    with pytest.raises(KeyError):
+        together(cluster, name, 2, work, silence_seconds=600)
+    assert np.array_equal(client.export(graph)["total"] - before, np.arange(1000) < 50)
+
+
+def test_each_kind_of_update_is_fenced_and_run_starts_again(cluster, client, name, graph):
+    update, views = farline.Update().add([1, 2], graph.field("total"), 1), []
+    before = client.export(graph)
+    changes = [
+        lambda: client.update(update),
+        lambda: client.update_each(update),
+        lambda: client.load(graph, 0, np.zeros(5, graph.dtype)),
+        lambda: client.transact(lambda transaction: transaction.add(1, graph.field("total"), 1)),
+    ]
+
+    def work(view):
+        views.append(view)
+        if changes:
+            with farline.Client(cluster) as other:
+                other.drop_table(next(it for it in other.tables() if it.name.startswith(f"{name}/guard")))
+            changes.pop()()
+            pytest.fail("it was not fenced")
+        return "done"
+
+    assert farline.Group(client, name).run(work) == "done"
+    assert [view.generation for view in views] == [1, 2, 3, 4, 5]
+    assert np.array_equal(client.export(graph), before)
+    assert farline.Group(client, name).run(work) is None
+    assert client.update(update)
+
+
+def test_keys_of_different_kinds_are_different_and_bad_input_is_refused(client, name, graph):
+    with farline.Group(client, name, 2) as group:
+        group.join()
+        keys = [1, "1", (1,), (1, 2), (12,), ("1", 2), ((1,), 2), ()]
+        assert all(group.apply(key, farline.Update()).now for key in keys)
+        assert all(group.apply(key, farline.Update()).before for key in [np.int8(1), b"1", (np.uint64(1), 2)])
+        refused = group.apply("other", farline.Update().require(0, graph.field("label"), "==", 9))
+        assert not refused
+        assert refused.condition == 0
+        for mistake in [
+            lambda: group.apply(1.5, farline.Update()),
+            lambda: group.apply(1, None),
+            lambda: group.all_reduce("text"),
+            lambda: group.all_reduce(2**70),
+            lambda: group.all_reduce(1, "mean"),
+            lambda: group.commit(-1),
+            lambda: group.commit(1, "text"),
+            lambda: group.finish("queue", 3),
+            lambda: group.kept("nothing", 0),
+            lambda: group.exchange({0: np.array([None])}),
+            lambda: farline.Group(client, name, 3),
+            lambda: farline.Group(client, "other", -1),
+            lambda: farline.Group(client, "other", policy="grow"),
+        ]:
+            with pytest.raises(farline.InvalidError):
+                mistake()
+
+
+def test_ctrl_c_ends_a_wait_for_the_other_members(client, name):
+    group = farline.Group(client, name, min_members=2)
+    threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]).start()
+    began = time.monotonic()
+    with pytest.raises(KeyboardInterrupt):
+        group.run(lambda _: pytest.fail("it began alone"))
+    assert time.monotonic() - began < 10
