@@ -241,10 +241,19 @@ impl Worker {
                 let mut steps = workload.tables.steps(conditions, additions);
                 self.guard = self.guard.or(scratch).filter(|_| workload.fence.is_some());
                 scratch = self.guard;
-                if let Some((fence, guard)) = workload.fence.as_mut().zip(self.guard) {
-                    steps.push(fence.guard(guard, self.number, additions));
-                }
-                self.engine.update(token, stage.clock(self.id)..deadline, &steps);
+                let guard = workload
+                    .fence
+                    .as_mut()
+                    .zip(self.guard)
+                    .map(|(fence, guard)| fence.guard(guard, self.number, additions));
+                // As in the library, most updates only depend on their guard, and some also add to it.
+                steps.extend(guard.filter(|_| token.serial % 8 == 0));
+                self.engine.update_guarded(
+                    token,
+                    stage.clock(self.id)..deadline,
+                    &steps,
+                    guard.map(|step| step.place),
+                );
                 Some(history::Request::Update {
                     conditions: conditions.clone(),
                     additions: additions.clone(),

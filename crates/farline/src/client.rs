@@ -298,10 +298,9 @@ impl Client {
         let lifetime = self.lifetime(token);
         let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
         self.check_for_mistake(update)?;
-        let steps_max = STEPS_MAX - self.guard.step_count();
-        if update.steps.len() > steps_max {
+        if update.steps.len() > STEPS_MAX {
             return Err(Error::Invalid(format!(
-                "one update tests and changes at most {steps_max} numbers or words"
+                "one update tests and changes at most {STEPS_MAX} numbers or words"
             )));
         }
         self.check_places(update.steps.iter().map(|step| step.place))?;
@@ -313,7 +312,8 @@ impl Client {
             return Err(Error::Paused);
         }
         let began = handover.filter(|handover| handover.is_one_update).map_or(lifetime.start, |it| it.at);
-        driver.engine.update(token, began..lifetime.end, self.guard.attach(&update.steps));
+        let (guard, steps) = (self.guard.place(), self.guard.sign(&update.steps, lifetime.start));
+        driver.engine.update_guarded(token, began..lifetime.end, &steps, guard);
         self.connection.have_watched(driver);
         Ok(())
     }

@@ -1,34 +1,42 @@
-//! The guard: a counter that every update of a client adds to, so that dropping its table fences the client (R14).
+//! The guard: a record that every update of a client depends on, so that dropping its table fences the client (R14).
 
 use crate::{Client, Field, Update};
-use farline_protocol::model::update::Step;
+use farline_protocol::Time;
+use farline_protocol::model::table::Place;
+use farline_protocol::model::update::{STEPS_MAX, Step};
+use std::borrow::Cow;
+use std::time::Duration;
+
+/// To sign every update cost time (journal/groups-of-workers.md).
+const SIGNING_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
 pub(crate) struct Guard {
+    /// Adds one to the guard's counter.
     step: Option<Step>,
-    /// Kept from one update to the next, so that none allocates.
-    guarded: Vec<Step>,
+    next_signing: Time,
 }
 
 impl Guard {
-    /// How many steps it takes of each update.
     #[inline]
-    pub fn step_count(&self) -> usize {
-        self.step.iter().len()
+    pub fn place(&self) -> Option<Place> {
+        self.step.map(|step| step.place)
     }
 
+    /// Now and then an update adds to the counter, which shows others that this client is at work.
     #[inline]
-    pub fn attach<'a>(&'a mut self, steps: &'a [Step]) -> &'a [Step] {
-        let Some(step) = self.step else { return steps };
-        self.guarded.clear();
-        self.guarded.extend_from_slice(steps);
-        self.guarded.push(step);
-        &self.guarded
+    pub fn sign<'a>(&mut self, steps: &'a [Step], now: Time) -> Cow<'a, [Step]> {
+        let Some(step) = self.step.filter(|_| now >= self.next_signing && steps.len() < STEPS_MAX) else {
+            return steps.into();
+        };
+        self.next_signing = now + SIGNING_INTERVAL;
+        [steps, &[step]].concat().into()
     }
 }
 
 impl Client {
-    /// Has every update, load and transaction that is handed over from now on also add one to `counter` of record `id`.
+    /// Has every update, load and transaction that is handed over from now on depend on the table of `counter`. Nothing
+    /// is sent for that. As a sign of life, up to 20 of them a second also add one to `counter` of record `id`.
     ///
     /// Once anybody has dropped that table, none of them happens any more, however long it has been under way. They end with
     /// [`Error::GroupChanged`](crate::Error::GroupChanged). A group of workers (the crate `farline-group`) sets the guard by itself.

@@ -18,7 +18,7 @@ pub struct Pieces {
 }
 
 impl Update {
-    /// The most conditions and changes in one update, of which a guard takes one. Bytes count once for each word that they touch.
+    /// The most conditions and changes in one update. Bytes count once for each word that they touch.
     pub const LENGTH_MAX: usize = STEPS_MAX;
 
     /// How many conditions and changes it has, counted as for [`LENGTH_MAX`](Self::LENGTH_MAX).

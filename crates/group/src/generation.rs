@@ -71,7 +71,7 @@ impl Layout {
 pub struct Generation {
     pub layout: Layout,
     pub guard: Table,
-    /// In a member's record, its beats and guarded updates. In the barrier's, the arrivals.
+    /// In a member's record, its signs of life. In the barrier's, the arrivals.
     pub count: Field<u64>,
     pub calls: Field<u64>,
     pub words: Field<u64>,

@@ -12,7 +12,7 @@ use crate::tables::insist;
 const DONE: u32 = u32::MAX;
 /// The conditions on the entry, which come before the caller's.
 const OWN_CONDITIONS: usize = 2;
-/// With room for those, for the entry's changes and for the guard.
+/// With room for those, and for the entry's changes.
 const WHOLE_MAX: usize = Update::LENGTH_MAX - 16;
 
 pub type Key = [u8; 16];

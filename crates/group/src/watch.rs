@@ -1,6 +1,6 @@
 //! How the loss of a member is found. Each member has a counter in the guard table, and watches that of the next.
 //!
-//! A guarded update adds to the counter, so a busy member needs no beats, nor a second writer's session for them.
+//! Guarded updates add to the counter now and then, so a busy member needs no beats, nor a second writer's session for them.
 //! Silence counts only while the watcher runs and its own counter moves. So a failover, or a stop of the whole
 //! group, loses nobody, and no two clocks are compared.
 

@@ -1,4 +1,4 @@
-//! The fence (R14). In a guarded run, each update also adds to a counter of the scratch table, which workers keep dropping and creating.
+//! The fence (R14). In a guarded run, each update depends on a counter of the scratch table, which workers keep dropping and creating.
 //!
 //! Once a drop has been acknowledged, whatever a read finds missing of the updates that named that table must never appear.
 
@@ -25,7 +25,7 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// Notes an update, and returns the step that guards it.
+    /// Notes an update, and returns a step that adds to its guard.
     pub fn guard(&mut self, guard: Shape, worker: usize, additions: &[(Cell, u64)]) -> Step {
         for &(cell, bit) in additions {
             self.additions.entry(cell).or_default().push(Addition {

@@ -169,11 +169,19 @@ impl ClientEngine {
     /// Carries out an update as one step. Its places must be in range.
     /// `time` runs from when the caller handed it over to its deadline.
     pub fn update(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
+        self.update_guarded(token, time, steps, None);
+    }
+
+    /// The same, but it fails if the table of `guard` is dropped first (R14). Nothing is sent for that, since a drop evicts every writer.
+    pub fn update_guarded(&mut self, token: Token, time: Range<Time>, steps: &[Step], guard: Option<Place>) {
         self.shared.stage_times.note_update();
         let has_lapsed = time.start < self.lapsed_before;
-        match self.refusal(steps.iter().map(|step| step.place)).or(has_lapsed.then_some(Failure::Paused)) {
+        let places = guard.into_iter().chain(steps.iter().map(|step| step.place));
+        match self.refusal(places).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), steps),
+            None => {
+                self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), steps, guard)
+            }
         }
     }
 

@@ -30,6 +30,7 @@ use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stages::{self, Census};
+use crate::model::table::Place;
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
 use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
@@ -77,12 +78,13 @@ pub struct Writer {
 
 impl Writer {
     #[inline]
-    pub fn submit(&mut self, token: Token, time: Range<Time>, steps: &[Step]) {
+    pub fn submit(&mut self, token: Token, time: Range<Time>, steps: &[Step], guard: Option<Place>) {
         self.queues.waiting.push_back(Pending {
             token,
             handed_over: time.start,
             deadline: time.end,
             steps: self.queues.spare_steps.copy(steps),
+            guard,
             load_bytes: load_bytes(steps) as u32,
             losses: 0,
             overdue: false,
@@ -314,7 +316,8 @@ impl Writer {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
-                let failure = view.unusable(pending.steps.iter().map(|step| step.place));
+                let failure = view
+                    .unusable(pending.guard.into_iter().chain(pending.steps.iter().map(|step| step.place)));
                 failure
                     .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
                     .is_none()

@@ -9,6 +9,7 @@ use crate::map::Map;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::model::session_outcome::RequestOutcome;
+use crate::model::table::Place;
 use crate::model::update::{Outcome, Step};
 use crate::wire::forwarding;
 use crate::{HashMap, Time};
@@ -21,6 +22,8 @@ pub struct Pending {
     pub handed_over: Time,
     pub deadline: Time,
     pub steps: Vec<Step>,
+    /// A record that it depends on without touching it. It is never sent once that table has been dropped (R14).
+    pub guard: Option<Place>,
     pub load_bytes: u32,
     /// How often it has found a lock taken.
     pub losses: u8,
