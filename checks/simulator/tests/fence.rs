@@ -5,8 +5,6 @@ use farline_simulator::{
 };
 
 const RUNS_OF_EACH_KIND: usize = 60;
-/// Every update has a guard, and one job in 30 drops that or makes the next.
-const GUARDED: &str = "churn_one_in: 30, is_guarded: true";
 
 fn seeds() -> impl Iterator<Item = u64> + Send {
     [0..1000, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, CRASHING_SEEDS]
@@ -14,11 +12,12 @@ fn seeds() -> impl Iterator<Item = u64> + Send {
         .flat_map(|range| range.take(RUNS_OF_EACH_KIND))
 }
 
+/// The seed's run, in which every update has a guard, and one job in 30 drops that or makes the next.
 fn guarded(seed: u64) -> Report {
     let text = Script::draw(seed).to_string();
     let (before, rest) = text.split_once("churn_one_in:").unwrap();
     let (_, after) = rest.split_once("is_guarded: false").unwrap();
-    run(&format!("{before}{GUARDED}{after}").parse().unwrap(), Detail::Quiet)
+    run(&format!("{before}churn_one_in: 30, is_guarded: true{after}").parse().unwrap(), Detail::Quiet)
 }
 
 fn cores() -> usize {
@@ -40,7 +39,8 @@ fn nor_does_that_of_a_writer_which_wakes_into_a_failover() {
     let summary = sweep(0..60, cores(), 5, |seed| {
         let text = include_str!("pause-and-failover.ron")
             .replace("PAUSE", ["200ms", "600ms", "1s"][seed as usize % 3]);
-        let mut script: Script = text.replace("churn_one_in: 0", GUARDED).parse().unwrap();
+        let mut script: Script =
+            text.replace("churn_one_in: 0", "churn_one_in: 4, is_guarded: true").parse().unwrap();
         script.seed = seed;
         run(&script, Detail::Quiet)
     });

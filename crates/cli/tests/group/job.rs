@@ -159,14 +159,21 @@ fn work(
     }
     if view.stage < 3 {
         begin("claim");
-        while let Some(task) = group.claim(client, "tasks", TASKS + 1)? {
-            let ids = task
-                .checked_sub(1)
-                .map_or(0..LARGE, |small| LARGE + small * SMALL..LARGE + (small + 1) * SMALL);
-            // So that each member gets to its own first task before another does.
-            std::thread::sleep(Duration::from_millis(30));
-            begin(if task == 0 { "large finish" } else { "finish" });
-            assert_eq!(group.finish(client, "tasks", task, &additions(count, ids))?, Applied::Now);
+        for (queue, call) in [("large", "large finish"), ("small", "finish")] {
+            // Nobody gets to a second task before each has its first, so a doomed member is sure to have one.
+            let mut is_first = view.generation == 1;
+            while let Some(task) = group.claim(client, queue, TASKS)? {
+                if std::mem::take(&mut is_first) {
+                    group.barrier(client)?;
+                }
+                let ids = match (queue, task) {
+                    ("small", _) => LARGE + task * SMALL..LARGE + (task + 1) * SMALL,
+                    (_, 0) => 0..LARGE,
+                    _ => 0..0,
+                };
+                begin(call);
+                assert_eq!(group.finish(client, queue, task, &additions(count, ids))?, Applied::Now);
+            }
         }
         group.commit(client, 3, &[])?;
     }
