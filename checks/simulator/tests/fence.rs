@@ -39,8 +39,9 @@ fn nor_does_that_of_a_writer_which_wakes_into_a_failover() {
     let summary = sweep(0..60, cores(), 5, |seed| {
         let text = include_str!("pause-and-failover.ron")
             .replace("PAUSE", ["200ms", "600ms", "1s"][seed as usize % 3]);
+        let text = text.replace("is_local: true", "is_local: false");
         let mut script: Script =
-            text.replace("churn_one_in: 0", "churn_one_in: 4, is_guarded: true").parse().unwrap();
+            text.replace("churn_one_in: 0", "churn_one_in: 15, is_guarded: true").parse().unwrap();
         script.seed = seed;
         run(&script, Detail::Quiet)
     });
