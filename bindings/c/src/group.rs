@@ -292,11 +292,10 @@ pub unsafe extern "C" fn farline_group_commit(
     state: *const c_void,
     state_bytes: usize,
 ) -> FarlineError {
-    // SAFETY: by the header's rules it has that many bytes.
     guard(|| {
-        with(group, client, |group, client| {
-            group.commit(client, stage, unsafe { bytes("state", state, state_bytes) }?)
-        })
+        // SAFETY: by the header's rules it has that many bytes.
+        let state = unsafe { bytes("state", state, state_bytes) }?;
+        with(group, client, |group, client| group.commit(client, stage, state))
     })
 }
 

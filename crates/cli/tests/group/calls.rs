@@ -205,6 +205,25 @@ fn one_member_drains_a_queue_that_the_others_leave_alone() {
     assert_eq!(done[1], Vec::from_iter(0..900));
 }
 
+/// A member that looked every millisecond would make thousands of reads.
+#[test]
+fn a_member_that_waits_for_long_reads_little() {
+    let cluster = common::cluster(Disorder::Mild);
+    counters(&mut common::connect(&cluster), "counts", 1);
+    let plan = Plan { silence: Duration::from_secs(60), ..plan(64, 64) };
+    let reads = together(&cluster, "crowd", &plan, |group, client, view| {
+        let (table, before) = (client.open_table("counts").unwrap(), client.counters().wire_bytes);
+        (0..10).for_each(|_| _ = client.read(&table, &[0]).unwrap());
+        let (midway, one_read) = (client.counters().wire_bytes, (client.counters().wire_bytes - before) / 10);
+        if view.rank == 0 {
+            std::thread::sleep(Duration::from_secs(4));
+        }
+        group.barrier(client).unwrap();
+        (client.counters().wire_bytes - midway) / one_read
+    });
+    assert!(reads.iter().all(|&reads| reads < 300), "{reads:?}");
+}
+
 #[test]
 fn members_that_make_different_calls_are_told_so() {
     let cluster = common::cluster(Disorder::Mild);
