@@ -12,7 +12,7 @@ use std::time::Duration;
 /// A kind that grows with the members to this power, or a higher one, grows too fast. Linear ones vary about 1.
 const POWER_MAX: f64 = 1.3;
 /// Less than this in a phase is too little to show how a kind grows.
-const NOISE: Load = Load { frames: 400, messages: 400, bytes: 100_000 };
+const NOISE: Load = Load { frames: 400, messages: 400, bytes: 20_000 };
 
 /// One kind of traffic in one phase.
 #[derive(Clone, Copy, Debug, Default)]
