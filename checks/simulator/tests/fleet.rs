@@ -3,10 +3,26 @@
 use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Phase};
 use std::time::Duration;
 
+const SMALL: MovesSetup = MovesSetup {
+    members: 16,
+    workers: 2,
+    window: 256,
+    records: 8_000_000,
+    scale: 8,
+    seconds: 2,
+    calm: false,
+};
+
 fn moves(calm: bool) -> Figures {
-    let setup =
-        MovesSetup { members: 16, workers: 2, window: 256, records: 8_000_000, scale: 8, seconds: 2, calm };
-    setup.measure(0, Detail::Quiet).unwrap()
+    MovesSetup { calm, ..SMALL }.measure(0, Detail::Quiet).unwrap()
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_run_that_measures_finds_reads_that_mix_two_states() {
+    let result = farline_verbs::rules::Rule::R6.without(|| SMALL.measure(0, Detail::Quiet));
+    let violation = result.expect_err("nothing was found");
+    assert!(violation.contains("is not from the state that its read was of"), "{violation}");
 }
 
 #[test]
