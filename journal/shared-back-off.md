@@ -51,7 +51,9 @@ their first. Behind a proxy that takes 40 calls a second, 100 clients were not a
 
 Other work shared the host, and in some runs a wait was over 1 s before the fault.
 
-**What it costs.** With eight clients, the longest wait was 0.25 s with it and 0.23 s without. Up to 16 waiting clients ask and wake
+**What it costs.** When the sequencer was killed under eight busy clients, the longest wait was 0.30 to 0.32 s, beside 0.29 to 0.37 s at b1e808a7. With 64 it was at first
+0.38 to 0.41 s, beside 0.33 to 0.34, since a client without a seat that had asked the dead node waited 100 ms to ask the next. It now waits only for its rest, which gives
+0.30 to 0.34 s, beside 0.30 to 0.38. Up to 16 waiting clients ask and wake
 exactly as before. It leaves a file of 256 KiB for each user in `/dev/shm`.
 
 **What is left.** Each new map still costs every writer a join and three questions about clocks. With 1,500 Rust clients on only

@@ -85,7 +85,7 @@ impl Crowd {
             return true;
         }
         if now >= self.next_fetch && self.has_news(view, now) {
-            self.next_fetch = now + RETRY_INTERVAL_MAX;
+            self.next_fetch = now + self.rest;
             return true;
         }
         self.back_off.take_turn(self.subject(Topic::Turns, view), CLIENT_RETRY_INTERVAL, now)
