@@ -56,7 +56,8 @@ Other work shared the host, and in some runs a wait was over 1 s before the faul
 0.30 to 0.34 s, beside 0.30 to 0.38. Up to 16 waiting clients ask and wake
 exactly as before. It leaves a file of 256 KiB for each user in `/dev/shm`.
 
-**What is left.** Each new map still costs every writer a join and three questions about clocks. With 1,500 Rust clients on only
+**What is left.** When 2,000 clients start within 3 s on a busy host, two starts of four still had waits of 2.6 and 4.6 s. At b1e808a7 two of four made no updates at all.
+Each new map still costs every writer a join and three questions about clocks. With 1,500 Rust clients on only
 two cores, in a test build, waits were 2.3 to 5.4 s, the longest when the relay's node crashed. A sequencer's crash took 8.0 s there before.
 
 ## Options that were not built
