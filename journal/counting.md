@@ -59,7 +59,7 @@ The machines are calm and have the full budget. Each worker moves twice a second
 |---|--:|--:|--:|--:|
 | Founding | 1.2, 7 in 2.4 s | 4.6, 82 in 18 s | the same | 20, 1,194 in 81 s |
 | Connecting | 8.1, 95 in 1.4 s | 39, 167 in 3.9 s | 17, 254 in 3.4 s | 96, 159 in 4.2 s |
-| Loading 128 KiB on each | 10, 2 | 25, 7 | 25, 7 | not run to its end |
+| Loading 128 KiB on each | 10, 2 | 25, 7 | 25, 7 | 139, 32 |
 | Barrier | 49, 3 | 176, 14 | 173, 14 | 277, 76 |
 | Moving | 249, 10 | 187, 60, stuck | 316, 22 | 192, 193, stuck |
 | The sequencer's machine crashes | 208, 12 | 226, 86, stuck | 252, 40 | 238, 235, stuck |
