@@ -7,7 +7,7 @@ use farline_protocol::model::update::{STEPS_MAX, Step};
 use std::borrow::Cow;
 use std::time::Duration;
 
-/// To sign every update cost time (journal/groups-of-workers.md).
+/// To sign every update seemed to cost Louvain a few percent (journal/groups-of-workers.md).
 const SIGNING_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
