@@ -69,7 +69,7 @@ def all_steps(only: str) -> list[Step]:
         Step("python", f"{VENVS} {alone} scripts/check-python --installed", [BUILD_PYTHON, flush]),
         Step("c", f"{PLAIN} {alone} bindings/c/tests/run", [build_plain, flush]),
         Step("slurm", f"{PLAIN} {alone} deploy/slurm/test", [build_plain, flush]),
-        Step("known", f"{RELEASED} checks/known/run always", [build_known, flush]),
+        Step("known", f"{RELEASED} checks/known/run always", [build_known, BUILD_PYTHON, flush]),
     ]
 
 
