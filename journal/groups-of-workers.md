@@ -54,8 +54,12 @@ A barrier is one record with counters. A member that waits reads that alone, and
 | wait at the barrier | 367 (335 to 458) |
 | read a record every millisecond | 121 (107 to 134) |
 
-By arithmetic a waiter makes about 90 reads in those 2 s, most of them in the first second, and 15 a second after that. A barrier of 65 that nobody was late for took 18 ms on those four cores.
+By arithmetic a waiter makes about 90 reads in those 2 s, most of them in the first second, and 15 a second after that.
 Sleeping for an eighth would halve the reads and double the lateness. We did not try it.
+
+On those four cores, a barrier that nobody was late for took 1.3 ms with 4 members, 9 to 18 ms with 65, 69 to 117 ms with 256, and 516 ms in one run with 512. That grows faster than the members.
+We guessed that early looks were slowing the late arrivals. A shortest pause five times as long gave 75 ms with 256, and a pause that grows with the number of absent members 93 ms.
+Both are within the spread, so neither was kept. We have not found the cause, which may be only that over a thousand clients shared four cores.
 
 Values are combined in a tree, and parcels take two hops above 96 members, so that nobody reads from every other. That doubles the bytes. It is tested with 100 members, and was not timed.
 Values are combined in the order of ranks, and not of partitions as first planned, since that would have had each member bring a value for each of its partitions.

@@ -79,7 +79,7 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     result.map_err(|error| {
         all.iter().for_each(|all| tables.name_other_runs(all));
         let error = match this.loss.get() {
-            Some(Loss { member, cause }) => anyhow!("part {member} {cause}"),
+            Some(Loss { member, cause }) => anyhow!("part {member} {cause} (group {}parts)", this.prefix),
             None => error,
         };
         match *parts > 1 && (this.loss.get().is_some() || all.is_ok_and(|all| tables.are_gone(&all))) {
