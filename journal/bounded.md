@@ -75,7 +75,7 @@ Two things were not expected.
 - **A move fails to lock up to four times before it is forwarded.** It tests and sets a label, so `is_a_race` takes it for a race, although what it misses is a community's lock.
 
 Both could be tuned. But even at its speed in `contended` the combiner stops near 1.5 million decisions a second, and it would still make cuts late.
-Half of `moves` is 1.8 million on [32 cores](../docs/performance.md), and 3 million on 64 machines. `bounded` was not run on either.
+Half of `moves` is 1.8 million on [32 cores](measured-runs.md), and 3 million on 64 machines. `bounded` was not run on either.
 
 ## What any design must get right
 

@@ -89,7 +89,7 @@ All three runs of C beat all three of the older code, by 15 to 43% at the median
 change did it. C's workers and nodes take 10 to 20% more CPU.
 
 These machines were worse than the earlier ones: five lost a core or more to their hosts. Over five minutes one lost 3.3 of its 8, and
-[the bounds were missed](../docs/performance.md#64-machines-of-8-cores-moves). Cuts then took 38 ms, and that machine's own workers fell ever further behind.
+[the bounds were missed](measured-runs.md#64-machines-of-8-cores-moves). Cuts then took 38 ms, and that machine's own workers fell ever further behind.
 It answered its probes in time, so it was kept. What would help is to give such a node fewer shards, or to drop it for slow cuts as well as for slow probes.
 
 ## Is it still safe?

@@ -7,7 +7,7 @@ with the slowest 1% of moves within 200 ms and of reads within 100 ms.
 The rate was held, and at most the cluster does twice that. The slowest 1% were within their
 bounds for runs of seconds, and **not** over five minutes: these machines lose their network for a second or two
 every minute or two, and one such gap in 300 s is already most of 1%. All the runs are in
-[docs/performance.md](../docs/performance.md). This entry is how we got there.
+[measured-runs.md](measured-runs.md). This entry is how we got there.
 
 The machines are virtual, on a tunnelled network, and shared with others. Every figure is one run, and the same
 settings gave medians from 64 to 82 ms within five minutes, so differences of that size mean nothing.
@@ -106,7 +106,7 @@ what changed, instead of 12 GB; and send a request round a stalled link through 
 
 ## 256 machines
 
-256 of one core each, with etcd on the same machines. We expected the sequencer's cuts to be the wall, as [on 128](../docs/performance.md#128-small-machines).
+256 of one core each, with etcd on the same machines. We expected the sequencer's cuts to be the wall, as [on 128](measured-runs.md#128-small-machines).
 **No move was ever measured.** Four other walls came first, all of them in traffic that we had thought of as rare.
 
 | wall | how it showed | what was done |

@@ -4,7 +4,7 @@
 Design B as first built (`24eb36e`) gave 1.30, 1.54 and 1.51 million.
 
 **Where it ended.** Steps 1 to 4 reached 2.5 million, which was 18 times Redis. Steps 5 to 7 reached 3.6 million, or 25
-times: see [docs/performance.md](../docs/performance.md).
+times: see [measured-runs.md](measured-runs.md).
 
 Rates here are millions of moves a second, on virtual machines of 32 AMD EPYC cores. Each series had another machine,
 and machines differ by more than most steps gain, so compare figures only within a series. "12 × 2,048" is workers by

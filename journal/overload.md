@@ -3,7 +3,7 @@
 **The problem.** Offered twice what it can do, the cluster should keep 90% of its best rate. Two runs of nine kept 84% and
 54%. We blamed the host without proof, and changed the script before the runs that passed. So `scripts/overload` now puts each
 overload between two closed loops, and notes the moves and the stolen time of every second. Its runs are in
-[docs/performance.md](../docs/performance.md#under-overload). Rates here are millions of moves a second.
+[measured-runs.md](measured-runs.md#under-overload). Rates here are millions of moves a second.
 
 ## The host
 

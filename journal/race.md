@@ -11,7 +11,7 @@ A is commit `51cda9f`, and with its remedies `3b51eda`. B is commit `5271301`.
 ## One machine
 
 Medians of three runs, timed alternately on 32 cores, each at its own defaults: 16 workers with windows of 1,024 for A,
-and 12 with 2,800 for B. [docs/performance.md](../docs/performance.md) has every run.
+and 12 with 2,800 for B. [measured-runs.md](measured-runs.md) has every run.
 
 | workload | A, moves/s | B, moves/s | B over A | A, move p99 ms | B, move p99 ms |
 | --- | --: | --: | --: | --: | --: |

@@ -49,7 +49,7 @@ that ran nothing else. The two commits took turns. The first turn was a warm-up,
 
 The median fell by 2%, which is well inside the spread of either commit. The rates mostly follow how long the machine's cores waited for
 its host, and the later commit had the easier turns. So these runs show no cost, but cannot rule out one of several percent.
-Both commits stayed below the 3.6 million of [docs/performance.md](../docs/performance.md).
+Both commits stayed below the 3.6 million of [measured-runs.md](measured-runs.md).
 
 ## Two more
 
