@@ -24,9 +24,14 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [failure-detector.md](failure-detector.md): one measure of lateness in place of 46 timers.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
+- [keeping-and-stopping.md](keeping-and-stopping.md): keeping two checkpoints, stopping without a loss, and what a salvage writes to files.
+- [store-goes-back.md](store-goes-back.md): putting the map back in a configuration store that has gone back or been emptied.
+- [a-thread-for-the-client.md](a-thread-for-the-client.md): why two threads stand in for a program that is away, and what that costs one that polls.
+- [shared-back-off.md](shared-back-off.md): why 1,500 waiting clients kept a failover from ending, and the back-off that a machine's clients share.
 
 **Speed**
 
+- [measured-runs.md](measured-runs.md): every run behind the figures of docs/performance.md, and the earlier ones.
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
 - [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
@@ -34,22 +39,26 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
 - [bounded.md](bounded.md): why size limits run at a fifth of the rate of `moves`, and five designs on paper, of which none is built.
+- [counting.md](counting.md): the walls of 256 and 1,000 machines, and each kind of traffic that grows faster than the cluster.
 
 **Evidence**
 
 - [promises.md](promises.md): every promise, its evidence, and the commit that was checked.
 - [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
+- [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
-- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes of all the bugs below cost together.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 
 **Using it**
 
 - [local-clusters.md](local-clusters.md): a register in a directory, and leaving nothing behind.
 - [errors.md](errors.md): how an error says that a part of a load has happened.
-- [graph-files.md](graph-files.md): misread graphs, lost output and restarted parts.
+- [graph-files.md](graph-files.md): misread graphs, lost output, restarted parts, and files as other programs write them.
+- [connected-communities.md](connected-communities.md): how communities are made connected without gathering the graph.
+- [groups-of-workers.md](groups-of-workers.md): the fence, finding losses, cheap waiting, and updates that happen once.
 - [small-machines.md](small-machines.md): the test command on two cores, and what was tried without root.
 - [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.
 - [watching.md](watching.md): figures for operators, when no node sees an operation go by.
@@ -59,7 +68,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 ## Bugs
 
 One entry for each bug: how it showed, its cause, its fix and test, who found it, and what the fix cost. Those up to 88 have the numbers of the review of 25be620.
-The README lists [those that are open](../README.md#known-issues), and [how-a-node-ends.md](how-a-node-ends.md) every way in which a node can end.
+[docs/known-issues.md](../docs/known-issues.md) lists those that are open, and [how-a-node-ends.md](how-a-node-ends.md) every way in which a node can end.
 
 - [Bug 1: a log line that could not be written ended the node](bugs/bug-01-log-ends-the-node.md)
 - [Bug 2: a log that blocked stopped the cluster](bugs/bug-02-log-blocks-the-node.md)
@@ -168,7 +177,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 107, still open: after a reboot of the last active machines, updates wait for an operator](bugs/bug-107-reboot-of-the-last-active.md)
 - [Bug 108: a client waited for 7.5 s if most nodes that it knows were left behind](bugs/bug-108-most-nodes-left-behind.md)
 - [Bug 111, still open: one stalled connection sets a healthy member aside](bugs/bug-111-stalled-connection-of-a-witness.md)
-- [Bug 115, partly open: a node on a clone passed for the successor of one that still ran](bugs/bug-115-clone-passes-for-a-successor.md)
+- [Bug 115: a node on a clone passed for the successor of one that still ran](bugs/bug-115-clone-passes-for-a-successor.md)
 - [Bug 116: a salvage said that the cluster was serving, while most updates waited](bugs/bug-116-salvage-says-serving.md)
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bugs/bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bugs/bug-restore-from-a-draining-node.md)
@@ -246,11 +255,11 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [Bug 128: in Python, updates that waited for room held up those of healthy shards](bugs/bug-128-parked-updates-fill-the-window.md)
 - [Bug 129: the images of former spares stopped every update, though there was room](bugs/bug-129-images-of-former-spares.md)
 - [Bug 130: closed shards waited for the probation of the member that had room for them](bugs/bug-130-closed-during-probation.md)
-- [Bug 131, open: a checkpoint that was never tidied up after leaves no room for the next](bugs/bug-131-untidied-checkpoint-fills-the-disk.md)
+- [Bug 131: a checkpoint that was never tidied up after leaves no room for the next](bugs/bug-131-untidied-checkpoint-fills-the-disk.md)
 - [Bug 132, open: a cluster with a smaller node refuses its own checkpoint after a change of map](bugs/bug-132-restore-after-shares-change.md)
 - [Bug 133, open: a pinned snapshot ends though no node is lost](bugs/bug-133-snapshot-loses-its-replicas.md)
 - [Bug 134, still open: two machines that can call only each other have healthy members set aside](bugs/bug-134-two-machines-behind-one-firewall.md)
-- [Bug 135, still open: a client that is starved of its core can get `Paused`](bugs/bug-135-starved-client-is-paused.md)
+- [Bug 135: a client that is starved of its core can get `Paused`](bugs/bug-135-starved-client-is-paused.md)
 - [Bug 136: on a starved host, the test network's gates fell behind with calls and never caught up](bugs/bug-136-no-way-back-after-a-cut.md)
 - [A Python thread that waited for a shared client got `Paused` on a crowded core](bugs/bug-new-waiting-thread-yields.md)
 - [A client's `status` showed an old map, on the word of nodes that were left behind](bugs/bug-new-status-from-nodes-left-behind.md)
@@ -258,9 +267,9 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A Python update that waited for its client forgot its first stop, and landed late](bugs/bug-new-first-stop-pushed-out.md)
 - [`farline load` refused good files for their fields' names](bugs/bug-new-load-refuses-good-names.md)
 - [On a busy host, fault tests paused each other's clients](bugs/bug-new-tests-share-a-memory-lock.md)
-- [Bug 137, open: an update is given up though one of its first three holders survives](bugs/bug-137-a-former-holder-survives.md)
-- [Bug 138, open: Ctrl-C does not end `result()` while another thread has the client](bugs/bug-138-ctrl-c-waits-for-a-shared-client.md)
-- [Bug 139, open: behind another thread's callback, a short stop does not count as the first](bugs/bug-139-short-stop-behind-a-callback.md)
+- [Bug 137, now a stated limit: an update is given up though one of its first three holders survives](bugs/bug-137-a-former-holder-survives.md)
+- [Bug 138: Ctrl-C does not end `result()` while another thread has the client](bugs/bug-138-ctrl-c-waits-for-a-shared-client.md)
+- [Bug 139: behind another thread's callback, a short stop does not count as the first](bugs/bug-139-short-stop-behind-a-callback.md)
 - [Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time](bugs/bug-140-starved-host.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
@@ -300,6 +309,7 @@ The README lists [those that are open](../README.md#known-issues), and [how-a-no
 - [A path that could not be looked at passed for absent, and an older checkpoint was restored](bugs/bug-new-unreadable-path-passes-for-absent.md)
 - [`farline up` ended a running cluster that an older build had started](bugs/bug-new-up-ends-an-older-builds-cluster.md)
 - [`farline up` ended a running cluster that it took for a copy](bugs/bug-new-up-takes-a-move-for-a-copy.md)
+- [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
 
 ## Older words
 
@@ -318,6 +328,7 @@ Earlier entries use words that the code and the documents have since replaced wi
 | description; edition | the client's metadata; its version |
 | errand; finding; keeper; walk | job; result; checkpoint store; snapshot scan |
 | vigil; scout; tardiness | stall detector; standby connection; relay health |
+| scout, in the entries on bridges; way; call-back | path probe; path; reverse connection |
 | toucher; crew; janitor | prefaulter; thread pool; reaper |
 | stranger; look; neighbour | unauthenticated connection; poll; local node |
 | `Session`; `crates/fabric` | `ClientEngine`; `crates/verbs` and `crates/transport` |

@@ -250,3 +250,30 @@ so behind a cut it had simply waited. Each rule's lack is now caught in five run
 
 Its author changed its harness twice after runs that failed through the harness's own fault. A reviewer then stopped all nodes for 5.6 s
 and killed a worker unannounced, and it reported both.
+
+## The long runs of later commits
+
+### On separate machines
+
+| Ten machines, with two faulty at a time and two destroyed | Commit | Wrong answers, lost updates | Longest wait |
+|---|---|---|---|
+| Four cores each, under full load | `3b77765` | None | 2.1 s |
+| One core each, overloaded | `3b77765` | None | **6.8 s**, and 7 waits over 5 s |
+
+The second run is outside the envelope, and the witness failed it on time. Load alone removed no member in either.
+
+On one machine, an hour of `farline chaos` at `3b77765` made 1,031 faults beside 28 million operations. It broke no promise, and the longest wait was 2.2 s.
+
+In the simulator, 101,500 new seeds at `3b77765` broke no promise. [Earlier sweeps](failure-detector.md#further-sweeps) each found a few waits of over 5 s, whose causes were fixed, so a further one may find another.
+
+### On one machine, up to b1e808a7
+
+| Check | Commit | Result |
+|---|---|---|
+| The [audit](../checks/audit/verdicts) | Whole at `e35ecf89`, and in part at `0571a789`, `ab2b251f` and `261b07ed` | No history was illegal. Its verdicts name the rows that are broken. |
+| An hour of `farline chaos` | `e35ecf89` | 1,010 faults beside 23 million operations broke no promise. The longest wait was 2.3 s. |
+| 17 more minutes of it | `4f83ca69` | 277 faults beside 6.7 million operations broke no promise. The longest wait was 1.4 s. |
+| 52,000 new seeds whose crashes go on until a salvage is needed | `e35ecf89` | Two failed, and both were mistakes of the simulator: [its audit](bugs/bug-17-whole-records-on-spares.md#the-simulators-count-of-crashes-after-a-copy), and [its operator](salvage.md#the-simulated-operator-repeats-its-order). The longest stall was 3.8 s. |
+| 28,000 more of those | `4f83ca69` | None failed. The longest stall was 3.7 s. |
+
+The protocol did not change from `4f83ca69` to `b1e808a7`, but for its version. 100,000 seeds on one commit were the aim, and there was no time for that.
