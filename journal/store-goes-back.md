@@ -51,3 +51,8 @@ The seeds from 9,000,000,000 take the store down and bring it back one to six ch
 - The rest were the simulator's own: its operator's clock, its idea of the last map after a repair, and runs in which every node that had a map crashed.
 
 After that, 4,000 seeds passed. An operator had to confirm 253 times that crashed members had ended, and 4 times to restart the nodes of a map that had never served.
+
+## A snapshot from between a stop and its restore
+
+At first the founders did not wait in a store that had been cleared on purpose. But a snapshot can hold such a value. With a real etcd, five new nodes then founded a second cluster
+beside a healthy one, in an epoch that the first had used, and new clients found no tables. Founders now wait whatever the store holds, which adds up to 1.5 s to a restore on nodes that have just started.

@@ -117,8 +117,8 @@ impl Bootstrap {
         let mut configuration = store.known.with_founder(&shared.me);
         configuration.proposed = configuration.proposed.max(used);
         if configuration.founders.len() >= self.founders.max(configuration.planned_founders()) {
-            // C10: a store that nobody has cleared may have been emptied under a cluster that is running.
-            if self.may_have_forerunner && configuration.given_up.is_empty() && !store.has_settled() {
+            // C10: under a cluster that is running, the store may have been emptied, or gone back to when it was cleared.
+            if self.may_have_forerunner && !store.has_settled() {
                 return;
             }
             configuration.open_first_map(shared.random.u64(..));

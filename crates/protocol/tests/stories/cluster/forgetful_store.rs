@@ -143,6 +143,26 @@ fn new_nodes_found_no_second_cluster_in_a_store_that_was_emptied() {
     rig.assert_reads(table, 1);
 }
 
+/// The backup is from the time between a stop and its restore.
+#[test]
+fn nor_in_one_that_has_gone_back_to_when_it_was_cleared() {
+    let settings = Settings { founders: 3, may_have_forerunner: true, ..Settings::default() };
+    let mut rig = Rig::with_settings(5, settings);
+    let backup = rig.configuration.cleared(None);
+    rig.configuration = backup.clone();
+    watch(&mut rig, 5);
+    rig.client = farline_protocol::client::ClientEngine::new(1);
+    rig.client.introduce(rig.configuration.addresses());
+    let (table, cluster) = (rig.create(4), rig.map().cluster);
+    rig.add(table);
+    rig.configuration = backup;
+    (6..=8).for_each(|node| rig.start(node));
+    rig.run(1000);
+    watch(&mut rig, 5);
+    assert!(rig.map().cluster == cluster && rig.is_active(8) && troubled(&mut rig).is_empty());
+    rig.assert_reads(table, 1);
+}
+
 #[test]
 fn a_second_cluster_takes_nobodys_records() {
     let (mut rig, table, _) =
