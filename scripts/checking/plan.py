@@ -75,7 +75,7 @@ def all_steps(only: str) -> list[Step]:
 
 def long_steps() -> list[Step]:
     """One follows another, since the models take all the cores, and so does the audit."""
-    models = Step("models", "model/check.sh; model/trailing/check.sh")
+    models = Step("models", "model/check.sh; model/trailing/check.sh; model/lagging/check.sh")
     first = [BUILD_RELEASE, BUILD_PYTHON, models]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
     return [*first, known, Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])]
