@@ -53,6 +53,7 @@ fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> R
     })?;
     println!();
     all.counts.iter().for_each(|(what, times)| println!("{times:>14}  {what}"));
+    println!("\nreads, {}\nmoves, {}", all.stages.read_means(), all.stages.update_means());
     println!("\n    {}\n all{all}", Figures::HEADING);
     Ok(())
 }

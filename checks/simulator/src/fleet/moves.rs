@@ -4,6 +4,7 @@ use super::mover::Tally;
 use super::{Fleet, Machines, ledger};
 use crate::Violation;
 use crate::diary::{Counts, Detail, Listener};
+use farline_protocol::model::stages::StageTimes;
 use hdrhistogram::Histogram;
 use std::fmt;
 use std::time::Duration;
@@ -50,6 +51,8 @@ pub struct Figures {
     moves: u64,
     /// What passed between machines.
     bytes: u64,
+    /// Where the operations spent their time.
+    pub stages: StageTimes,
     /// How often the map changed while it was measured.
     pub changes_of_map: u64,
     /// What was counted and logged meanwhile.
@@ -72,16 +75,16 @@ impl MovesSetup {
             fleet.run_for(IDLE)?;
             fleet.set_window(window as usize, Duration::ZERO);
             fleet.run_for(WARM_UP)?;
-            fleet.take_figures(0);
+            let before = fleet.take_figures(0).stages;
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;
             let figures = fleet.take_figures(self.seconds);
-            fleet.audit().map(|()| figures)
+            fleet.audit().map(|()| Figures { stages: figures.stages - before, ..figures })
         })
     }
 }
 
 impl Fleet {
-    /// The figures of the last `seconds`, which is when they were last taken.
+    /// The figures of the last `seconds`, which is when they were last taken. The stages are those of all time.
     fn take_figures(&mut self, seconds: u32) -> Figures {
         let tally = std::mem::take(&mut self.tally);
         Figures {
@@ -98,6 +101,7 @@ impl Fleet {
                 .map(|it| it.bytes)
                 .sum::<u64>()
                 / 2,
+            stages: self.movers.values().fold(StageTimes::default(), |sum, it| sum + it.engine.stage_times()),
             counts: self.stage.diary.take_counts(),
             tally,
         }
@@ -118,6 +122,7 @@ impl Figures {
         self.seconds += other.seconds;
         self.moves += other.moves;
         self.bytes += other.bytes;
+        self.stages = self.stages + other.stages;
         self.changes_of_map += other.changes_of_map;
         other.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
     }
