@@ -13,10 +13,6 @@ use crate::wire::tags;
 use farline_verbs::Peer;
 use std::collections::VecDeque;
 
-/// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
-/// this many ahead.
-pub const PREFETCH_AHEAD: usize = 4;
-
 /// What the tags of an engine's requests and RPCs say they are for.
 pub mod purpose {
     pub const DESCRIBE: u8 = 1;

@@ -1,11 +1,14 @@
 //! What a caller sees of its operations: their names, their results, and why they fail.
 
-use super::context::PREFETCH_AHEAD;
 use super::fetched::Fetched;
 use crate::model::ids::TableId;
 use crate::model::update::Outcome;
 use crate::wire::message::Response;
 use std::collections::VecDeque;
+
+/// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
+/// this many ahead.
+pub const PREFETCH_AHEAD: usize = 4;
 
 /// The caller's name for an operation, which comes back when it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,8 +10,8 @@ use super::policy::{
 };
 use super::queues::{Pending, Queues};
 use super::request::BatchPart;
-use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
-use crate::client::operation::Failure;
+use crate::client::context::{Shared, View, purpose};
+use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};

@@ -21,9 +21,9 @@ mod window;
 pub use step::CommitStep;
 
 use crate::Time;
-use crate::client::context::{PREFETCH_AHEAD, Shared, View, purpose};
+use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
-use crate::client::operation::{Done, Failure, Token};
+use crate::client::operation::{Done, Failure, PREFETCH_AHEAD, Token};
 use crate::client::pauses::Pauses;
 use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};

@@ -2,7 +2,7 @@
 //!
 //! Updates end by the thousand and then start by the thousand, which is the allocator's worst case.
 
-use crate::client::context::PREFETCH_AHEAD;
+use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::update::Step;
 use farline_verbs::prefetch_all;
 
