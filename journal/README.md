@@ -51,6 +51,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
+- [test-command.md](test-command.md): a test command that is quick and sure.
 
 **Using it**
 
