@@ -180,6 +180,7 @@ fn layouts() -> Vec<String> {
         layout::INBOXES_BYTES,
         layout::OUTCOMES_BYTES,
         layout::batch_offset(writer_id, batch),
+        layout::large_batch_offset(writer_id, batch),
         layout::outcome_offset(writer_id, 100_000),
         control::APPLIED,
         control::CLOSED,
@@ -192,6 +193,7 @@ fn layouts() -> Vec<String> {
         shape.lasting_link(640).0,
         control::ready(writer_id),
         control::acknowledgement(writer_id),
+        control::settled(writer_id),
         control::stages(writer_id),
     ];
     let lock = Lock::held_by(writer, batch);

@@ -14,7 +14,7 @@ pub enum Rule {
     R3,
     /// A batch is ready only when it is in memory on every replica.
     R4,
-    /// A cut closes only when every node has applied it.
+    /// A cut closes only when all but a few members have applied it.
     R5,
     /// A read returns the state of one closed cut.
     R6,
@@ -48,6 +48,20 @@ pub enum Rule {
     C9,
     /// No map follows one that the configuration store has gone back to, or been given back, unless that is the last.
     C10,
+    /// Only a cut with nothing but updates closes before it has settled.
+    D1,
+    /// A replica's answer is used only if that has applied the state which is read.
+    D2,
+    /// A condition is refused without its lock only on a replica that has applied every closed cut.
+    D4,
+    /// A place in an inbox is used again only when its batch has settled.
+    D5,
+    /// An epoch ends with every cut that has yet to settle.
+    D6,
+    /// A salvage with no witness trusts the last cut only if it hears more members than may lag.
+    D7,
+    /// The log, and the combiner's freed locks, are let go of only when their cuts have settled.
+    D8,
 }
 
 impl Rule {
@@ -71,7 +85,10 @@ mod sabotage {
     static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
         use Rule::*;
         let name = std::env::var("FARLINE_WITHOUT").ok()?;
-        let rules = [R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10];
+        let rules = [
+            R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
+            D4, D5, D6, D7, D8,
+        ];
         let rule = rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.
         Some(rule.unwrap_or_else(|| panic!("FARLINE_WITHOUT is {name:?}, which is none of {rules:?}")) as u8)

@@ -131,7 +131,7 @@ fn a_crowd_of_clients_does_not_keep_a_sealed_sequencer_from_recovering() {
     });
     let (mut crowd, base) = (Crowd::new(&name, &map), common::map(cluster.name()).epoch);
     let node = map.members[map.sequencer().index()].id;
-    let sealed = crowd.ask(&Request::Seal { node, cluster: map.cluster, base, epoch });
+    let sealed = crowd.ask(&Request::Seal { node, cluster: map.cluster, base, epoch, known: map.began });
     assert!(matches!(sealed, Response::Sealed(_)), "{sealed:?}");
 
     (0..COMMANDS / COMMANDS_PER_BURST).for_each(|_| crowd.command(COMMANDS_PER_BURST));

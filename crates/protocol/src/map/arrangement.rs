@@ -9,6 +9,9 @@ use std::net::SocketAddr;
 
 /// How many machines hold each record.
 pub const COPIES: usize = 3;
+/// One active member in so many may lag, once they are on so many machines.
+const MEMBERS_PER_LAGGARD: usize = 8;
+const LAGGING_FROM_MACHINES: usize = 5000;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,7 +141,7 @@ impl Placement {
         as_old.next().filter(|_| as_old.next().is_none()).map(|(&member, _)| member)
     }
 
-    /// The replicas that apply every cut before it closes, the primary first.
+    /// The replicas that apply every cut before it settles, the primary first.
     #[inline]
     pub fn serving(&self) -> &[MemberIndex] {
         &self.holders[..self.since.len()]
@@ -204,7 +207,7 @@ impl Map {
         &self.shards[shard.index()]
     }
 
-    /// The member at which a shard is read and locked.
+    /// The member at which a shard is locked, and usually read.
     #[inline]
     pub fn primary(&self, shard: ShardId) -> MemberIndex {
         self.placement(shard).holders[0]
@@ -225,6 +228,13 @@ impl Map {
     /// on serving the state before it.
     pub fn makes_cuts(&self) -> bool {
         self.witnesses().len() == COPIES && self.unsealed.is_empty()
+    }
+
+    /// R5: how many of the active members may have yet to apply a cut when it closes. With fewer than five machines
+    /// nearly every update needs them all, so nothing would be gained.
+    pub fn lagging_max(&self) -> usize {
+        let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
+        if may_lag { self.active().count().div_ceil(MEMBERS_PER_LAGGARD) } else { 0 }
     }
 
     /// C9: whether a read of the latest state counts only if the configuration store still has this map. That is so

@@ -8,8 +8,10 @@ pub const WRITERS_MAX: usize = 2048;
 pub const MEMBERS_MAX: usize = 1024;
 /// The writer id of the combiner.
 pub const COMBINER_ID: WriterId = WriterId(0);
-/// The most batches that one writer has under way.
+/// The most batches of one writer whose cuts have yet to close.
 pub const BATCHES_IN_FLIGHT: usize = 8;
+/// The most cuts that have closed, and that some active member has yet to apply.
+pub const LAGGING_CUTS_MAX: usize = 64;
 /// The most updates that one writer has with the combiner.
 pub const FORWARDED_MAX: usize = 8192;
 /// A writer forwards no further update while those with the combiner have this many steps, of 24 bytes each.

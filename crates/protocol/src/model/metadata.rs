@@ -125,10 +125,26 @@ pub struct Advance {
 pub struct Cut {
     /// One more than the cut before.
     pub number: CutNumber,
+    /// The last cut that every active member had applied when this one was made.
+    pub settled: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
     /// What else happens in it.
     pub events: Vec<Event>,
+}
+
+impl Cut {
+    /// D1: whether it has nothing but batches and the combiner's outcomes.
+    pub(crate) fn has_only_updates(&self) -> bool {
+        self.events.iter().all(|event| matches!(event, Event::Decided(..)))
+    }
+
+    /// A measure of the size of such a cut. An entry takes some six bytes.
+    pub(crate) fn entries(&self) -> usize {
+        let outcomes =
+            |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
+        self.advances.len() + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
+    }
 }
 
 /// A restore that has taken the place of the tables.

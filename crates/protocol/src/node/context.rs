@@ -197,6 +197,8 @@ pub struct Duty {
     pub serves: bool,
     /// It is the primary.
     pub leads: bool,
+    /// Readers may come to it, so it keeps the recent versions.
+    pub is_read: bool,
     /// It keeps it for the shard's followers, or for want of a third replica.
     pub logs: bool,
 }
@@ -215,6 +217,8 @@ pub struct Role {
     pub me: MemberIndex,
     pub is_active: bool,
     pub takes_updates: bool,
+    /// How many members may lag.
+    pub lagging_max: usize,
     /// Of how many shards it has a replica.
     pub shard_count: u64,
     /// The shards that it logs.
@@ -227,9 +231,11 @@ pub struct Role {
 
 impl Role {
     pub fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
+        let lagging_max = map.lagging_max();
         let duty = |placement: &Placement| Duty {
             serves: placement.serving().contains(&me),
             leads: placement.holders[0] == me,
+            is_read: placement.holders[0] == me || (lagging_max > 0 && placement.serving().contains(&me)),
             logs: placement.holders.contains(&me) && placement.is_logged(),
         };
         let duties: Vec<_> = map.shards.iter().map(duty).collect();
@@ -237,6 +243,7 @@ impl Role {
             me,
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
+            lagging_max,
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
             spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),

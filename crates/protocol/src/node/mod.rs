@@ -176,6 +176,11 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
+    /// For those who audit it: the same for the edits that wait in its inboxes.
+    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
+        self.replica.replay_posted(place, slot);
+    }
+
     /// For those who audit it: its image of the slot at `place`, if it has one.
     pub fn image(&self, place: Place) -> Option<Vec<u64>> {
         self.replica.image(place)
@@ -309,7 +314,7 @@ impl Node {
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
-            Request::FetchImages(cut) => return Ok(replica.fetch_images(shared.now, rpc, cut)),
+            Request::FetchImages(cut) => return Ok(replica.fetch_images(rpc, cut)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
             Request::TakeRescued { epoch, edition, first, pages } => {
@@ -345,11 +350,11 @@ impl Node {
             Request::Seal { node, .. } | Request::Salvage { node, .. } if node != shared.me.id => {
                 Response::NotNow("the node has restarted".into())
             }
-            Request::Seal { cluster, base, epoch, .. } => {
+            Request::Seal { cluster, base, epoch, known, .. } => {
                 replica.seal(shared, cluster, base, epoch)?;
-                Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica))))
+                Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica), known)))
             }
-            Request::Settle { epoch, last, metadata } => replica.settle(epoch, last, metadata.map(|it| *it)),
+            Request::Settle { epoch, cuts, metadata } => replica.settle(epoch, cuts, metadata.map(|it| *it)),
             Request::Open(opened) => {
                 self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done

@@ -3,6 +3,7 @@
 //! They come from sockets and from the configuration store, and the code that uses them indexes and counts freely.
 //! All but a cut and the endings are checked as they are decoded, so that a malformed one never exists.
 
+use crate::HashMap;
 use crate::map::{COPIES, Configuration, Map, Opened, Placement};
 use crate::model::ids::MemberIndex;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
@@ -13,7 +14,7 @@ use crate::model::table::{Shape, TableEntry};
 use crate::wire::log::LogResponse;
 use crate::wire::message::ClientMetadata;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A parcel has twelve bits for a shard.
 const SHARD_BITS_MAX: u8 = 12;
@@ -62,7 +63,7 @@ impl Configuration {
 impl Opened {
     /// Whether every epoch before its map ended before that began.
     pub(crate) fn is_sound(&self) -> bool {
-        self.endings.iter().flat_map(|ending| &ending.last).all(|cut| cut.number <= self.map.began)
+        self.endings.iter().flat_map(|ending| &ending.tail).all(|cut| cut.number <= self.map.began)
     }
 }
 
@@ -154,11 +155,16 @@ impl Metadata {
 
     /// Whether a sequencer with this metadata could have made `cut` next.
     pub(crate) fn can_take(&self, cut: &Cut, map: &Map) -> bool {
+        self.can_take_after(&VecDeque::new(), cut, map)
+    }
+
+    /// The same, if it had made the `earlier` cuts first. By D1 those change no table and no session.
+    pub(crate) fn can_take_after(&self, earlier: &VecDeque<Cut>, cut: &Cut, map: &Map) -> bool {
+        let advanced = earlier.iter().flat_map(|cut| &cut.advances).map(|it| (it.writer_id, it.batch));
+        let advanced: HashMap<_, _> = advanced.collect();
         let advances_are_sound = cut.advances.iter().all(|advance| {
-            let last = self
-                .sessions
-                .get(&advance.writer_id)
-                .map(|(_, session_outcome)| session_outcome.last_batch.0);
+            let applied = self.sessions.get(&advance.writer_id).map(|(_, outcome)| &outcome.last_batch);
+            let last = advanced.get(&advance.writer_id).or(applied).map(|batch| batch.0);
             last.is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
         });
         // What the cut's earlier events have changed.
@@ -196,6 +202,9 @@ impl Metadata {
             | Event::Stop(_)
             | Event::Ordered(_) => true,
         };
-        cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)
+        cut.number.0 == self.cut.0 + 1 + earlier.len() as u64
+            && earlier.iter().all(Cut::has_only_updates)
+            && advances_are_sound
+            && cut.events.iter().all(can_happen)
     }
 }

@@ -7,7 +7,7 @@
 //! forwarded see `forwarding`; only on the sequencer
 //! ```
 //!
-//! Each batch in flight has a place of its own in the inbox, with the heading at its start. A node
+//! Each batch that has yet to settle has a place of its own in the inbox, with the heading at its start. A node
 //! that a batch does not concern finds an older heading there, and old entries are never read as one.
 
 use crate::index::Index;
@@ -15,7 +15,7 @@ use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, ShardId, TableId, WriterId};
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, STEPS_MAX, Span, Step};
-use crate::wire::layout::{self, BATCH_BYTES, CONTROL, INBOXES};
+use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use zerocopy::IntoBytes;
@@ -24,6 +24,10 @@ const HEADING_WORDS: usize = 4;
 const HEADING_BYTES: usize = 8 * HEADING_WORDS;
 const ENTRY_BYTES: usize = 14;
 const EDIT_BYTES: usize = 3;
+/// Between batches, the inboxes keep about this much in their places, and as much in the large ones. Touching a page
+/// afresh costs more than keeping it.
+const KEPT_BYTES: u64 = 128 << 20;
+const KEPT_OF_A_PLACE_BYTES_MIN: u64 = 16 << 10;
 const NO_EDIT: u32 = u32::MAX;
 /// An edit is summed with an earlier one only if that is among the record's last so many. That only saves room, and
 /// with no limit one update could take time in the square of its steps.
@@ -32,7 +36,7 @@ const EDITS_SEARCHED_MAX: usize = 32;
 // A step becomes an entry with one edit at worst, or is forwarded and frees a lock.
 const _: () = assert!(
     HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES + 8 * crate::wire::forwarding::STEP_WORDS + 8)
-        <= BATCH_BYTES as usize
+        <= LARGE_PLACE_BYTES as usize
 );
 
 /// A writer's place in the cluster, from joining to eviction.
@@ -201,6 +205,11 @@ impl Posts {
             .map(|(member, _)| member)
     }
 
+    /// Whether any member's part goes in a large place.
+    pub fn is_large(&self) -> bool {
+        self.by_member.iter().any(|bytes| bytes.len() as u64 > PLACE_BYTES)
+    }
+
     /// WRITEs a member's part to its inbox, and flushes.
     pub fn post(
         &self,
@@ -209,8 +218,12 @@ impl Posts {
         batch: BatchNumber,
         request: &mut WorkRequest,
     ) {
-        let bytes = &self.by_member[member.index()];
-        assert!(bytes.len() as u64 <= BATCH_BYTES, "a batch would overrun its place in the inbox");
+        let mut bytes = &self.by_member[member.index()][..];
+        assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
+        if bytes.len() as u64 > PLACE_BYTES {
+            request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch), bytes);
+            bytes = &bytes[..HEADING_BYTES];
+        }
         request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
     }
 }
@@ -241,20 +254,33 @@ pub struct Posted {
     entries_offset: u64,
     pub entry_bytes: usize,
     forwarding_words: usize,
+    is_large: bool,
 }
 
 impl Posted {
     /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
-        let offset = layout::batch_offset(writer.writer_id, batch);
-        let [incarnation, number, entry_bytes, forwarding_words, ..] = inboxes.read_line(offset);
-        let fits = entry_bytes.div_ceil(8).saturating_add(forwarding_words)
-            <= BATCH_BYTES / 8 - HEADING_WORDS as u64;
-        ([incarnation, number] == [writer.incarnation.0, batch.0] && fits).then_some(Posted {
+        let place = layout::batch_offset(writer.writer_id, batch);
+        let [incarnation, number, entry_bytes, forwarding_words, ..] = inboxes.read_line(place);
+        let words =
+            entry_bytes.div_ceil(8).saturating_add(forwarding_words).saturating_add(HEADING_WORDS as u64);
+        let is_large = words > PLACE_BYTES / 8;
+        let offset = if is_large { layout::large_batch_offset(writer.writer_id, batch) } else { place };
+        let is_found = [incarnation, number] == [writer.incarnation.0, batch.0];
+        (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
             entries_offset: offset + HEADING_BYTES as u64,
             entry_bytes: entry_bytes as usize,
             forwarding_words: forwarding_words as usize,
+            is_large,
         })
+    }
+
+    /// Whether a later batch of the same writer has taken this one's place, which D5 forbids until this one has settled.
+    pub fn is_overwritten(inboxes: &Region, writer: Session, batch: BatchNumber) -> bool {
+        let [incarnation, number, ..] = inboxes.read_line(layout::batch_offset(writer.writer_id, batch));
+        incarnation == writer.incarnation.0
+            && number > batch.0
+            && (number - batch.0).is_multiple_of(PLACES as u64)
     }
 
     /// Appends the entries to `words`, and returns where they are among its bytes.
@@ -264,11 +290,14 @@ impl Posted {
         8 * start..8 * start + self.entry_bytes
     }
 
-    /// Gives back the pages of its place beyond `kept_bytes`, if it reaches that far.
-    pub fn discard_beyond(self, inboxes: &Region, kept_bytes: u64) {
+    /// Gives back the pages of its place beyond the share of one of so many `writers`, if it reaches that far.
+    pub fn discard_excess(self, inboxes: &Region, writers: usize) {
+        let (places, place_bytes) =
+            if self.is_large { (LARGE_PLACES, LARGE_PLACE_BYTES) } else { (PLACES, PLACE_BYTES) };
+        let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
         if (self.entry_bytes + 8 * self.forwarding_words) as u64 > kept_bytes {
             let start = self.entries_offset - HEADING_BYTES as u64;
-            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + BATCH_BYTES);
+            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + place_bytes);
         }
     }
 

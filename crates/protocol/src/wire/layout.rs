@@ -2,12 +2,19 @@
 
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
-use crate::model::limits::{BATCHES_IN_FLIGHT, FORWARDED_MAX, WRITERS_MAX};
+use crate::model::limits::{FORWARDED_MAX, WRITERS_MAX};
 use farline_verbs::{Key, LINE_BYTES, RegionId};
 use std::ops::Range;
 
-/// The room for one batch in an inbox. Only what is written costs memory.
-pub const BATCH_BYTES: u64 = 6 << 20;
+/// How many places a writer has in each inbox. Only what is written costs memory.
+pub const PLACES: usize = 32;
+/// The room in each.
+pub const PLACE_BYTES: u64 = 384 << 10;
+/// A batch that needs more leaves only its heading there, and goes in one of so many large places.
+pub const LARGE_PLACES: usize = 6;
+/// The room in each of those.
+pub const LARGE_PLACE_BYTES: u64 = 6 << 20;
+const INBOX_BYTES: u64 = PLACES as u64 * PLACE_BYTES + LARGE_PLACES as u64 * LARGE_PLACE_BYTES;
 
 /// Small words by which nodes and writers tell each other how far they have come. See [`control`].
 pub const CONTROL: RegionId = RegionId(0);
@@ -19,7 +26,7 @@ pub const HISTORY: RegionId = RegionId(2);
 pub const OUTCOMES: RegionId = RegionId(3);
 
 /// The size of [`INBOXES`].
-pub const INBOXES_BYTES: u64 = (WRITERS_MAX * BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES;
+pub const INBOXES_BYTES: u64 = WRITERS_MAX as u64 * INBOX_BYTES;
 /// The size of [`OUTCOMES`].
 pub const OUTCOMES_BYTES: u64 = 8 * (WRITERS_MAX * FORWARDED_MAX) as u64;
 
@@ -29,15 +36,20 @@ pub fn table_region(table: TableId) -> RegionId {
     RegionId(table.0)
 }
 
-/// Where a batch goes in [`INBOXES`].
+/// A batch's place in [`INBOXES`].
 pub fn batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
-    (writer_id.index() * BATCHES_IN_FLIGHT + batch.index() % BATCHES_IN_FLIGHT) as u64 * BATCH_BYTES
+    inbox_range(writer_id).start + (batch.index() % PLACES) as u64 * PLACE_BYTES
+}
+
+/// Its large place.
+pub fn large_batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
+    inbox_range(writer_id).end - (LARGE_PLACES - batch.index() % LARGE_PLACES) as u64 * LARGE_PLACE_BYTES
 }
 
 /// All of a writer id's places in [`INBOXES`].
 pub fn inbox_range(writer_id: WriterId) -> Range<u64> {
-    let start = batch_offset(writer_id, BatchNumber(0));
-    start..start + BATCHES_IN_FLIGHT as u64 * BATCH_BYTES
+    let start = writer_id.index() as u64 * INBOX_BYTES;
+    start..start + INBOX_BYTES
 }
 
 /// Where a writer's outcome of a given number goes in [`OUTCOMES`].
@@ -53,7 +65,7 @@ pub mod control {
 
     /// The last cut that this node has applied.
     pub const APPLIED: u64 = 0;
-    /// On the sequencer: the last cut that every node has applied.
+    /// On the sequencer: the last cut that has closed.
     pub const CLOSED: u64 = 8;
     /// On the sequencer: until when that will do for the latest state. See [`readable_until`].
     pub const READABLE_UNTIL: u64 = 16;
@@ -91,10 +103,15 @@ pub mod control {
         STAGES + LINE_BYTES * u64::from(writer_id.0)
     }
 
-    /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer
-    /// the outcomes issued to it.
+    /// For a writer: its last batch in a cut that this node knows to have closed, on the sequencer
+    /// the outcomes issued to it, and then its [`settled`] word.
     pub fn acknowledgement(writer_id: WriterId) -> u64 {
         ACKNOWLEDGEMENTS + LINE_BYTES * u64::from(writer_id.0)
+    }
+
+    /// For a writer: its last batch in a cut that this node knows to have settled.
+    pub fn settled(writer_id: WriterId) -> u64 {
+        acknowledgement(writer_id) + 16
     }
 
     /// What the sequencer writes at [`acknowledgement`].

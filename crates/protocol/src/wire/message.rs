@@ -76,14 +76,16 @@ pub enum Request {
         base: Epoch,
         /// The epoch that has been proposed.
         epoch: Epoch,
+        /// The coordinator has no need of the cuts up to this one.
+        known: CutNumber,
     },
     /// From a coordinator: keep this, in order to be active if the epoch opens.
     Settle {
         /// The epoch that has been proposed.
         epoch: Epoch,
-        /// For an active member: the last cut of the old epoch.
-        last: Option<Cut>,
-        /// For any other node: the metadata after that cut.
+        /// For an active member: the cuts of the old epoch that it lacks.
+        cuts: Vec<Cut>,
+        /// For any other node: the metadata after the last cut.
         metadata: Option<Box<Metadata>>,
     },
     /// The configuration store has recorded this map.
@@ -371,6 +373,12 @@ pub struct CutMessage {
     pub cut: Cut,
 }
 
+impl CutMessage {
+    pub(crate) fn new(map: &Map, cut: Cut) -> CutMessage {
+        CutMessage { cluster: map.cluster, epoch: map.epoch, cut }
+    }
+}
+
 /// A monitor's heartbeat, with what it has to tell every member.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
@@ -439,7 +447,9 @@ pub struct Sealed {
     /// This says whether it has been sealed.
     pub status: Status,
     /// The last cut of that epoch that it has stored or applied.
-    pub last: Option<Cut>,
+    pub last: Option<CutNumber>,
+    /// Those that it holds, and that the coordinator does not know.
+    pub cuts: Vec<Cut>,
 }
 
 /// Why a command was turned down.

@@ -4,6 +4,7 @@ pub mod forwarding;
 pub mod layout;
 pub mod log;
 pub mod message;
+pub(crate) mod occupancy;
 pub mod remnants;
 pub mod snapshot;
 pub mod version;

@@ -4,10 +4,11 @@ use crate::{BEGAN, CLUSTER, SHAPE, map, member, table};
 use farline_protocol::Time;
 use farline_protocol::map::{Configuration, Map, Opened};
 use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, WriterId};
-use farline_protocol::model::limits::BATCHES_IN_FLIGHT;
 use farline_protocol::model::metadata::{Advance, Cut, Event, Metadata};
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
-use farline_protocol::wire::layout::{self, BATCH_BYTES, CONTROL, INBOXES, control};
+use farline_protocol::wire::layout::{
+    self, CONTROL, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES, control,
+};
 use farline_protocol::wire::message::{self, Command, CutMessage, Request, Response};
 use farline_verbs::{Memory, Outbox, Tag};
 use std::sync::Arc;
@@ -68,7 +69,13 @@ impl Newcomer {
 
     fn seal(&mut self, epoch: Epoch, base: &Arc<Map>) {
         self.open(base);
-        let seal = Request::Seal { node: member(ME).id, cluster: CLUSTER, base: base.epoch, epoch };
+        let seal = Request::Seal {
+            node: member(ME).id,
+            cluster: CLUSTER,
+            base: base.epoch,
+            epoch,
+            known: base.began,
+        };
         self.rpc(&message::encode(&seal));
     }
 
@@ -87,7 +94,11 @@ impl Newcomer {
         let mut metadata = Metadata::new(CLUSTER);
         metadata.record(&Event::Create(table()));
         metadata.cut = BEGAN;
-        self.rpc(&message::encode(&Request::Settle { epoch, last: None, metadata: Some(metadata.into()) }));
+        self.rpc(&message::encode(&Request::Settle {
+            epoch,
+            cuts: Vec::new(),
+            metadata: Some(metadata.into()),
+        }));
     }
 
     fn open(&mut self, map: &Arc<Map>) {
@@ -217,7 +228,7 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
     else {
         panic!("a sealed node took a cut");
     };
-    assert_eq!([&first.last, &again.last], [&Some(cut(next)); 2]);
+    assert_eq!([&first.cuts, &again.cuts], [&[cut(next)]; 2]);
 }
 
 #[test]
@@ -229,7 +240,11 @@ fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the
     let mut acknowledgement_after = |batch: Option<u64>, events| {
         number = number.next();
         let advance = batch.map(|batch| Advance { writer_id, batch: BatchNumber(batch), outcomes_taken: 0 });
-        newcomer.offer_cut(Cut { number, advances: Vec::from_iter(advance), events }, new.epoch, CLUSTER);
+        newcomer.offer_cut(
+            Cut { number, advances: Vec::from_iter(advance), events, settled: BEGAN },
+            new.epoch,
+            CLUSTER,
+        );
         assert_eq!(newcomer.serves(&new), Some(number));
         control.load(control::acknowledgement(writer_id))
     };
@@ -279,20 +294,22 @@ fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
     );
     let inboxes = Arc::clone(newcomer.memory.registry().region(INBOXES).expect("it has settled"));
     let ends = |writer_id| {
-        let places = (0..BATCHES_IN_FLIGHT as u64)
-            .map(move |batch| layout::batch_offset(writer_id, BatchNumber(batch)));
-        places.flat_map(|start| [start, start + BATCH_BYTES - 8])
+        let batches = |places| (0..places as u64).map(BatchNumber);
+        let small = batches(PLACES).map(move |batch| (layout::batch_offset(writer_id, batch), PLACE_BYTES));
+        let large = batches(LARGE_PLACES)
+            .map(move |it| (layout::large_batch_offset(writer_id, it), LARGE_PLACE_BYTES));
+        small.chain(large).flat_map(|(start, bytes)| [start, start + bytes - 8])
     };
     sessions.into_iter().flat_map(ends).for_each(|offset| inboxes.store(offset, 1));
     let words_kept =
         || sessions.map(|writer_id| ends(writer_id).filter(|&offset| inboxes.load(offset) == 1).count());
 
     newcomer.apply_cut(BEGAN.next().next(), vec![Event::Evict(sessions[1])]);
-    assert_eq!(words_kept(), [2 * BATCHES_IN_FLIGHT, 0, 2 * BATCHES_IN_FLIGHT]);
+    assert_eq!(words_kept(), [2 * (PLACES + LARGE_PLACES), 0, 2 * (PLACES + LARGE_PLACES)]);
     newcomer.seal(maps[2].epoch, &maps[1]);
     assert_eq!(
         words_kept(),
-        [2 * BATCHES_IN_FLIGHT, 0, 2 * BATCHES_IN_FLIGHT],
+        [2 * (PLACES + LARGE_PLACES), 0, 2 * (PLACES + LARGE_PLACES)],
         "it may yet have to log them"
     );
     newcomer.open(&Arc::new(Map { began: BEGAN.next().next(), ..Map::clone(&maps[2]) }));

@@ -21,6 +21,7 @@ use crate::model::stages::StageTimes;
 use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
+use crate::wire::occupancy::Occupancy;
 use crate::wire::tags;
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub struct Work<F> {
     pub is_under_way: bool,
     /// Whether it waits for outcomes.
     pub is_forwarded: bool,
+    /// Whether its next batch waits for an earlier one to settle.
+    pub awaits_settling: bool,
     /// Finds when it first stopped with any of the updates that the sequencer may take or has, if it did.
     pub first_stop: F,
 }
@@ -50,6 +53,7 @@ pub struct Acknowledgements {
     pub ready_bytes: usize,
     /// The last batch whose cut has closed.
     pub closed: BatchNumber,
+    pub occupancy: Occupancy,
     pub statistics: Statistics,
     outcomes_issued: u64,
     outcomes_taken: u64,
@@ -102,7 +106,8 @@ impl Acknowledgements {
 
     pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
         match (part, words) {
-            (POLL, [closed, outcomes_issued, outcomes @ ..]) => {
+            (POLL, [closed, outcomes_issued, settled, outcomes @ ..]) => {
+                self.occupancy.settle(BatchNumber(*settled));
                 outcomes
                     .iter()
                     .for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
@@ -112,7 +117,8 @@ impl Acknowledgements {
                 self.polling = false;
                 self.plan_poll(shared.now);
             }
-            (POLL_LOCAL, &[closed]) => {
+            (POLL_LOCAL, &[closed, settled]) => {
+                self.occupancy.settle(BatchNumber(settled));
                 self.local_firsts += u64::from(closed > self.closed.0);
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
@@ -166,7 +172,7 @@ impl Acknowledgements {
         view: &View,
         outbox: &mut Outbox,
         session: Session,
-        Work { is_under_way, is_forwarded, first_stop }: Work<impl FnOnce() -> Option<Time>>,
+        Work { is_under_way, is_forwarded, awaits_settling, first_stop }: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.pulse.date_reading(now);
@@ -193,7 +199,7 @@ impl Acknowledgements {
         if let Some(local_node) = view.local_node.filter(|_| is_waiting) {
             self.poll_locally(shared, local_node, outbox, key, session.writer_id);
         }
-        if is_forwarded || (is_waiting && !self.relies_on_local_node(shared)) {
+        if is_forwarded || awaits_settling || (is_waiting && !self.relies_on_local_node(shared)) {
             self.poll(shared, view.sequencer(), outbox, key, session.writer_id);
         }
         let has_begun = (self.polling || self.polling_locally) && self.announced_wait < self.ready;
@@ -263,7 +269,7 @@ impl Acknowledgements {
         self.polling = true;
         let mut request =
             outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
-        request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
+        request.read(CONTROL, 3, [control::acknowledgement(writer_id)]);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);
@@ -285,7 +291,8 @@ impl Acknowledgements {
             self.polling_locally = true;
             self.polled_locally = shared.now;
             let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
-            outbox.request(local_node, key, tag).read(CONTROL, 1, [control::acknowledgement(writer_id)]);
+            let words = [control::acknowledgement(writer_id), control::settled(writer_id)];
+            outbox.request(local_node, key, tag).read(CONTROL, 1, words);
         }
     }
 }

@@ -102,7 +102,7 @@ pub struct Batch {
     fanout: Fanout,
     /// The updates that it takes to the combiner.
     pub forwarding: Vec<u64>,
-    posts: Posts,
+    pub posts: Posts,
 }
 
 impl Batch {

@@ -69,6 +69,8 @@ pub struct Writer {
     queues: Queues,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
+    /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
+    unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
     acknowledgements: Acknowledgements,
     pub hidden_pauses: HiddenPauses,
@@ -140,7 +142,8 @@ impl Writer {
         shared.is_view_stale |=
             self.batches.front().is_some_and(|batch| now > batch.started + VIEW_STALE_AFTER);
         shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
-        shared.is_view_stale |= !self.queues.forwarded.is_empty() && self.acknowledgements.is_stalled(now);
+        let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
+        shared.is_view_stale |= awaits_news && self.acknowledgements.is_stalled(now);
         self.queues.retain_unsent(|pending| {
             let late = pending.deadline <= passed;
             if late {
@@ -267,6 +270,7 @@ impl Writer {
         self.first_of_epoch = first_of_epoch;
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.last_batch = BatchNumber(0);
+        self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);
         self.acknowledgements = self.acknowledgements.renewed(shared);
@@ -344,8 +348,11 @@ impl Writer {
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
             batch.report(shared, &mut self.queues);
+            self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
+        let settled = self.acknowledgements.occupancy.settled();
+        while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }
@@ -368,6 +375,7 @@ impl Writer {
             if batch.stage == Stage::Locking && batch.is_answered() {
                 let conflicts = shared.counters.lock_conflicts;
                 batch.decide_and_post(shared, view, outbox, session, &mut self.queues);
+                self.acknowledgements.occupancy.note(batch.number, &batch.posts);
                 if batch.lacked_assurance {
                     lateness.compare_clocks(shared, view, outbox);
                 }
@@ -395,6 +403,7 @@ impl Writer {
         let work = Work {
             is_under_way: !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
+            awaits_settling: self.awaits_settling(),
             first_stop: || pauses.first_stop(now, || handovers.min()),
         };
         self.steps_begun.extend(self.acknowledgements.drive(shared, view, outbox, session, work));
@@ -405,8 +414,20 @@ impl Writer {
         (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
             && self.is_worth_a_batch()
             && self.batches.len() < BATCHES_IN_FLIGHT
-            && self.under_way_bytes() < self.window.bytes()
+            && self.has_room()
             && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
+    }
+
+    /// D5: a batch keeps its place in the inboxes, and its part of the window, until it has settled.
+    fn has_room(&self) -> bool {
+        let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
+        self.under_way_bytes() + unsettled_bytes < self.window.bytes()
+            && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
+    }
+
+    /// With a batch under way, it hears of that anyway.
+    fn awaits_settling(&self) -> bool {
+        self.batches.is_empty() && self.queues.updates() > 0 && !self.has_room()
     }
 
     /// A batch costs the same messages however small it is, so a few updates wait for company while

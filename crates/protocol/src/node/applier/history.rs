@@ -1,6 +1,6 @@
 //! Older versions of records, in three rings that readers fetch from one-sidedly.
 //!
-//! Every version that a primary replaces goes in the recent ring, which serves reads that take milliseconds.
+//! On a replica that is read, every version that is replaced goes in the recent ring, which serves reads that take milliseconds.
 //! A version that belongs to a pinned snapshot goes in the pinned ring as well, on every replica. That ring takes each record
 //! at most once for each such state, so it lasts far longer, and the way back through it is short.
 //! The lasting ring does the same for the snapshots that programs ask for, so that exports do not use those up.

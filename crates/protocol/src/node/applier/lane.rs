@@ -99,7 +99,7 @@ impl Lane {
         region.read_settled(record.offset, slot);
         let _held_until_written =
             work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
-        self.history.save((store, record.offset), slot, duty.leads, *pinned, work.cut);
+        self.history.save((store, record.offset), slot, duty.is_read, *pinned, work.cut);
         for edits in self.plan.edits(record) {
             inbox::apply_edits(self.plan.bytes(), edits, record_words, slot);
         }

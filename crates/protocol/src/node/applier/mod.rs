@@ -3,28 +3,31 @@
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
 //! `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the log
-//! into the followers.
+//! into the followers. `tail` holds the cuts that have yet to settle.
 
 mod history;
 mod lane;
 mod plan;
 mod replay;
+mod tail;
 
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId};
-use crate::model::limits::BATCHES_IN_FLIGHT;
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, WriterId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
 use crate::wire::inbox::{self, Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
 use crate::wire::log::Chunk;
-use farline_verbs::{Memory, Region};
+use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
 use plan::{CutWork, Plan};
 use std::io;
 use std::sync::Arc;
+use tail::Tail;
 use zerocopy::IntoBytes;
 
 /// A smaller cut is over before another thread has woken.
@@ -32,9 +35,6 @@ const SHARED_FROM_BYTES: usize = 16 << 10;
 
 /// The same for the log, whose entries need no planning.
 const SHARED_REPLAY_FROM_BYTES: usize = 64 << 10;
-
-/// Between batches, the inboxes keep about this much in all. Touching a page afresh costs more than keeping it.
-const INBOXES_KEPT_BYTES: usize = 128 << 20;
 
 /// How far the planning of the next cut has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,30 +56,21 @@ pub struct Applier {
     lanes: Vec<Lane>,
     thread_pool: Option<Arc<dyn ThreadPool>>,
     step_records: usize,
-    /// The last cut of this epoch that it has applied.
-    last_cut: Option<Cut>,
-    /// The cut after that, if it has come.
-    next_cut: Option<Cut>,
-    /// C2: whether that one can no longer be lost, and so is being applied.
-    is_committed: bool,
+    pub tail: Tail,
     preparation: Preparation,
     /// Those of its batches that concern this node.
     batches: Vec<(Incarnation, Posted)>,
+    has_lost_a_batch: bool,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
 }
 
-/// Those of the next cut's batches that concern this node, in order.
-fn batches(
-    metadata: &Metadata,
-    inboxes: &Region,
-    advances: &[Advance],
-) -> impl Iterator<Item = (Incarnation, Posted)> {
+/// The next cut's batches, in order.
+fn batches(metadata: &Metadata, advances: &[Advance]) -> impl Iterator<Item = (Session, BatchNumber)> {
     advances.iter().flat_map(move |advance| {
         let (incarnation, session_outcome) = &metadata.sessions[&advance.writer_id];
         let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
-        let numbers = (session_outcome.last_batch.0 + 1..=advance.batch.0).map(BatchNumber);
-        numbers.filter_map(move |number| Some((writer.incarnation, Posted::find(inboxes, writer, number)?)))
+        (session_outcome.last_batch.0 + 1..=advance.batch.0).map(move |number| (writer, BatchNumber(number)))
     })
 }
 
@@ -105,93 +96,132 @@ impl Applier {
             control,
             inboxes,
             memory: memory.clone(),
-            last_cut: None,
-            next_cut: None,
-            is_committed: false,
+            tail: Tail::default(),
             preparation: Preparation::Unplanned,
             batches: Vec::new(),
+            has_lost_a_batch: false,
             grants_keys: false,
         })
-    }
-
-    /// The last cut of this epoch that it holds, applied or not.
-    pub fn latest_cut(&self) -> Option<&Cut> {
-        self.next_cut.as_ref().or(self.last_cut.as_ref())
     }
 
     /// Keeps a cut of this epoch without applying it, and returns whether it has that cut now. Garbage is
     /// passed over, since a cut that ended one node would end them all.
     pub fn store(&mut self, role: &Role, cut: Cut) -> bool {
-        if cut.number <= self.next_cut.as_ref().map_or(self.metadata.cut, |next| next.number) {
+        if cut.number <= self.tail.unapplied.back().map_or(self.metadata.cut, |latest| latest.number) {
             return true;
         }
-        let follows = cut.number > role.map.began && self.metadata.can_take(&cut, &role.map);
-        if follows {
-            self.issue_acknowledgements();
-            self.next_cut = Some(cut);
+        if !self.tail.can_take(&cut, &self.metadata, &role.map) {
+            return false;
+        }
+        // R5: a cut is made only when the last has closed, so its coming is news of that for the writers beside this node.
+        let tells = role.me != role.map.sequencer();
+        self.tail
+            .latest()
+            .filter(|_| tells)
+            .into_iter()
+            .for_each(|last| self.tell(last, control::acknowledgement));
+        while let Some(settled) = self.tail.take_settled(&cut) {
+            if tells && settled.number <= cut.settled {
+                self.tell(&settled, control::settled);
+            }
+        }
+        if self.tail.unapplied.is_empty() {
             self.preparation = Preparation::JustStored;
         }
-        follows
+        self.tail.unapplied.push_back(cut);
+        true
     }
 
-    /// R5: a cut is made only when the last has closed, so its coming is news of that for the writers
-    /// beside this node.
-    fn issue_acknowledgements(&self) {
-        for &Advance { writer_id, .. } in self.last_cut.iter().flat_map(|cut| &cut.advances) {
+    /// Writes each writer's last batch in `cut` to its `word`.
+    fn tell(&self, cut: &Cut, word: fn(WriterId) -> u64) {
+        for &Advance { writer_id, batch, .. } in &cut.advances {
             if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
-                self.control.store(control::acknowledgement(writer_id), session_outcome.last_batch.0);
+                // A cut that has been applied may have given the writer id to another.
+                let is_applied = cut.number <= self.metadata.cut;
+                let batch = if is_applied { batch.min(session_outcome.last_batch) } else { batch };
+                self.control.store(word(writer_id), batch.0);
             }
         }
     }
 
-    /// Lets [`step`](Self::step) apply the stored cut, if it has this number.
+    /// Lets [`step`](Self::step) apply the stored cuts up to this one.
     pub fn commit(&mut self, number: CutNumber) {
-        if self.next_cut.as_ref().is_some_and(|cut| cut.number == number) {
-            self.is_committed = true;
-        }
+        self.tail.commit(number);
     }
 
     /// Plans the stored cut while the witnesses' responses are on their way. That changes no replica, so C2 allows it.
     pub fn plan_ahead(&mut self, shared: &mut Shared, role: &Role) {
-        let Some(cut) = self.next_cut.take_if(|_| !self.is_committed) else { return };
+        let is_applying = self.is_applying();
+        let Some(cut) = self.tail.unapplied.pop_front_if(|_| !is_applying) else { return };
         match self.preparation {
             // What this node has to say about the cut goes out first.
             Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
             Preparation::Unplanned => self.step_lanes(role, &cut, 0),
             Preparation::Planned => {}
         }
-        self.next_cut = Some(cut);
+        self.tail.unapplied.push_front(cut);
     }
 
     fn find_batches(&mut self, advances: &[Advance]) {
         self.batches.clear();
-        self.batches.extend(batches(&self.metadata, &self.inboxes, advances));
+        for (writer, batch) in batches(&self.metadata, advances) {
+            match Posted::find(&self.inboxes, writer, batch) {
+                Some(posted) => self.batches.push((writer.incarnation, posted)),
+                None => self.has_lost_a_batch |= Posted::is_overwritten(&self.inboxes, writer, batch),
+            }
+        }
         self.lanes.iter_mut().for_each(|lane| lane.done = None);
     }
 
     /// Shows `visit` all that has been posted to this node of a `cut` that it could take next.
     pub fn for_each_entry(&self, cut: &Cut, mut visit: impl FnMut(inbox::Entry)) {
         let mut words = Vec::new();
-        for (_, posted) in batches(&self.metadata, &self.inboxes, &cut.advances) {
+        let posted = |(writer, batch)| Posted::find(&self.inboxes, writer, batch);
+        for posted in batches(&self.metadata, &cut.advances).filter_map(posted) {
             words.clear();
             let range = posted.copy_entries(&self.inboxes, &mut words);
             inbox::entries(words.as_bytes(), range).for_each(&mut visit);
         }
     }
 
-    pub fn is_applying(&self) -> bool {
-        self.is_committed
+    /// For those who audit it: applies to `slot` the edits of `place` that wait in its inboxes, in batches of any cut to come.
+    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
+        for (&writer_id, &(incarnation, ref session_outcome)) in &self.metadata.sessions {
+            let numbers = (session_outcome.last_batch.0 + 1..).take(layout::PLACES).map(BatchNumber);
+            let writer = Session { writer_id, incarnation };
+            for posted in numbers.filter_map(|batch| Posted::find(&self.inboxes, writer, batch)) {
+                let mut words = Vec::new();
+                let range = posted.copy_entries(&self.inboxes, &mut words);
+                inbox::entries(words.as_bytes(), range)
+                    .filter(|entry| (entry.table, entry.offset) == (place.table, place.offset))
+                    .for_each(|entry| {
+                        inbox::apply_edits(words.as_bytes(), entry.edits, place.record_words(), slot)
+                    });
+            }
+        }
     }
 
-    /// Applies some more of the committed cut, and returns whether that finished it. Going in steps keeps the
+    pub fn is_applying(&self) -> bool {
+        self.tail.has_committed_cut()
+    }
+
+    /// Applies some more of the next committed cut, and returns whether that finished it. Going in steps keeps the
     /// node responding while a large cut is under way.
     pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
-        let Some(cut) = self.next_cut.take_if(|_| self.is_committed) else { return Ok(false) };
+        let is_applying = self.is_applying();
+        let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) else { return Ok(false) };
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         self.step_lanes(role, &cut, self.step_records);
+        // Where nobody may lag, it is a writer's garbage, which would end every holder.
+        if self.has_lost_a_batch && role.lagging_max > 0 && Rule::D5.holds() {
+            return Err(io::Error::other(format!(
+                "a batch of cut {} was overwritten in its inbox",
+                cut.number
+            )));
+        }
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
         if !self.lanes.iter().all(Lane::is_finished) {
-            self.next_cut = Some(cut);
+            self.tail.unapplied.push_front(cut);
             shared.wake = shared.now;
             return Ok(false);
         }
@@ -199,9 +229,9 @@ impl Applier {
             shared.totals.slots_applied += plan.records().len() as u64;
             shared.hottest.note(shared.now, plan.sample(role));
         }
-        // No writer uses one of these places again before this cut has closed.
-        let kept_bytes = INBOXES_KEPT_BYTES / (BATCHES_IN_FLIGHT * self.metadata.sessions.len().max(1));
-        self.batches.iter().for_each(|(_, posted)| posted.discard_beyond(&self.inboxes, kept_bytes as u64));
+        // No writer uses one of these places again before this cut has settled.
+        let writers = self.metadata.sessions.len();
+        self.batches.iter().for_each(|(_, posted)| posted.discard_excess(&self.inboxes, writers));
         cut.advances.iter().for_each(|&advance| self.metadata.advance(advance));
         for event in &cut.events {
             self.change_keys(role, event);
@@ -216,8 +246,11 @@ impl Applier {
         }
         self.start_scans(shared, role, &cut);
         self.control.store(control::APPLIED, cut.number.0);
-        self.last_cut = Some(cut);
-        self.is_committed = false;
+        self.tail.applied.push_back(cut);
+        self.preparation = Preparation::Unplanned;
+        if self.is_applying() {
+            shared.wake = shared.now;
+        }
         Ok(true)
     }
 
@@ -288,7 +321,7 @@ impl Applier {
         match *event {
             Event::Join(writer_id, writer) if self.grants_keys => {
                 // The last writer with this id left its acknowledgement.
-                self.control.store(control::acknowledgement(writer_id), 0);
+                self.control.write_words(control::acknowledgement(writer_id), &[0; LINE_WORDS]);
                 self.memory.grant(role.map.writer_key(writer));
             }
             Event::Evict(writer_id) => {
@@ -300,20 +333,20 @@ impl Applier {
         }
     }
 
-    /// Forgets an epoch whose last cut has been applied. A stored cut beyond that one is lost.
+    /// Forgets an epoch whose last cut has been applied. The stored cuts beyond that one are lost.
     pub fn end_epoch(&mut self) {
-        assert!(!self.is_committed, "a cut that is being applied is finished before its epoch ends");
+        assert!(!self.is_applying(), "a cut that is being applied is finished before its epoch ends");
         self.metadata
             .sessions
             .keys()
             .for_each(|&writer_id| self.inboxes.discard(layout::inbox_range(writer_id)));
-        self.last_cut = None;
-        if let Some(lost) = self.next_cut.take() {
+        self.has_lost_a_batch = false;
+        for lost in std::mem::take(&mut self.tail).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
         }
     }
 
-    /// C7: only a primary fills the recent ring, so a node that comes to lead a shard has no earlier state of it.
+    /// C7 and D3: only a replica that is read fills the recent ring, so one that comes to be read has no earlier state.
     pub fn forget_recent_versions(&mut self, up_to: CutNumber) {
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_recent(up_to));
     }

@@ -40,7 +40,7 @@ enum State {
         since: Option<Duration>,
     },
     Held,
-    /// A batch will free it, and it must not be taken for held until that batch's cut has closed.
+    /// A batch will free it, and it must not be taken for held until that batch's cut has settled.
     Leaving,
     /// This place in the list is free.
     Vacant,
@@ -225,8 +225,12 @@ impl Holdings {
         }
     }
 
-    pub fn cut_closed(&mut self, last_batch: BatchNumber) {
+    pub fn poll_now(&mut self) {
         (self.next_poll, self.polls) = (Time::ZERO, 0);
+    }
+
+    /// The batches up to this one have freed their locks everywhere.
+    pub fn forget_freed(&mut self, last_batch: BatchNumber) {
         while let Some((_, index)) = self.leaving.pop_front_if(|(batch, _)| *batch <= last_batch) {
             let holding = &mut self.all[index.0 as usize];
             assert_eq!(holding.state, State::Leaving, "a lock that is being freed is not used meanwhile");

@@ -16,9 +16,11 @@ use crate::model::metadata::Metadata;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::inbox::{Changes, Posts, Session};
+use crate::wire::occupancy::Occupancy;
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
 use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
 use holdings::Holdings;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -49,6 +51,7 @@ pub struct Combiner {
     posting: VecDeque<Posting>,
     last_batch: BatchNumber,
     closed_batch: BatchNumber,
+    occupancy: Occupancy,
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
     decides_until: Time,
@@ -65,6 +68,7 @@ impl Combiner {
             posting: VecDeque::new(),
             last_batch: BatchNumber(0),
             closed_batch: BatchNumber(0),
+            occupancy: Occupancy::default(),
             is_behind: false,
             decides_until: Time::MAX,
         }
@@ -138,7 +142,21 @@ impl Combiner {
             "a cut has a batch that is still being posted"
         );
         self.closed_batch = last_batch;
-        self.holdings.cut_closed(last_batch);
+        if !Rule::D8.holds() {
+            self.holdings.forget_freed(last_batch);
+        }
+        self.look_at_locks();
+    }
+
+    /// D8: until then, a primary that lags would show it its own word in a lock that it has freed, and a stale slot.
+    pub fn cut_settled(&mut self, last_batch: BatchNumber) {
+        self.occupancy.settle(last_batch);
+        self.holdings.forget_freed(last_batch);
+    }
+
+    /// A cut may have handed it some.
+    pub fn look_at_locks(&mut self) {
+        self.holdings.poll_now();
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
@@ -166,6 +184,7 @@ impl Combiner {
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
+            && self.occupancy.has_place_for(self.last_batch.next())
             && shared.now < self.decides_until
         {
             self.start_batch(shared, role, metadata);
@@ -211,6 +230,7 @@ impl Combiner {
         self.last_batch = number;
         let mut posts = Posts::default();
         posts.encode(&role.map, self.me, number, &self.changes, &[]);
+        self.occupancy.note(number, &posts);
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
         self.posting.push_back(Posting {
             number,

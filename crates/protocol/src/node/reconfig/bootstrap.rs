@@ -29,7 +29,7 @@ fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
 /// Has the store record that the cluster is in use, when this node is its sequencer and a cut has closed.
 pub fn record_use(shared: &mut Shared, replica: &mut Replica, store: &mut ConfigStore) {
     let Some(cluster) = replica.map().filter(|map| map.makes_cuts()).map(|map| map.cluster) else { return };
-    let is_ready = |it: &mut Sequencer| it.closed_in_epoch().is_some() && !it.is_in_use(shared, cluster);
+    let is_ready = |it: &mut Sequencer| it.settled_in_epoch().is_some() && !it.is_in_use(shared, cluster);
     if !replica.sequencer().is_some_and(is_ready) {
         return;
     }

@@ -467,14 +467,14 @@ impl Reconfiguration {
             return detector.rest(now);
         }
         detector.judge(shared);
-        detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.closed_in_epoch()));
+        detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
         if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
             let floors = replica.sequencer().and_then(|sequencer| {
                 sequencer.throttle(view.log_percent() >= 100);
                 shared.strain.note_log(shared.now, view.log_percent());
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
-                Some(view.survey(&heard).floors(sequencer.closed_in_epoch()?))
+                Some(view.survey(&heard).floors(sequencer.settled_in_epoch()?))
             });
             let stall = self
                 .stall

@@ -8,7 +8,7 @@ use super::rescue::Rescue;
 use super::selection::View;
 use crate::Time;
 use crate::map::{Ending, Inventory, Map, Opened, Remains, Succession, Survey};
-use crate::model::ids::{Epoch, MemberIndex, NodeId};
+use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::{Edition, Rescued};
 use crate::node::context::{Shared, purpose};
@@ -30,6 +30,14 @@ pub fn announce(outbox: &mut Outbox, opened: &Arc<Opened>, nodes: impl IntoItera
         let peer = outbox.peer(address);
         outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), message);
     }
+}
+
+/// D6: the last of the `cuts` after `began`, and those before it that had yet to settle when it was made. By C2 a cut that
+/// anybody has applied is stored on every witness, and one of those has reported.
+fn find_tail<'a>(began: CutNumber, cuts: impl Iterator<Item = &'a Cut>) -> Vec<Cut> {
+    let cuts: BTreeMap<_, _> = cuts.map(|cut| (cut.number, cut)).collect();
+    let settled = cuts.last_key_value().map_or(began, |(_, last)| last.settled.max(began));
+    cuts.into_values().filter(|cut| cut.number > settled).cloned().collect()
 }
 
 /// How a proposal stands.
@@ -86,8 +94,8 @@ pub struct Proposal {
     /// The members that an operator has given up, and with them the last replica of some shard.
     given_up: Vec<NodeId>,
     participants: BTreeMap<NodeId, Participant>,
-    /// The old epoch's last cut, if it made any, and the metadata after it. Once found, they stay.
-    ending: Option<(Option<Cut>, Metadata)>,
+    /// The old epoch's tail, and the metadata after it. Once found, they stay.
+    ending: Option<(Vec<Cut>, Metadata)>,
     rescue: Option<Rescue>,
     /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
     unopposed_at: Time,
@@ -164,8 +172,9 @@ impl Proposal {
         let participant = |node: usize| &self.participants[&detector.nodes[node].member.id];
         let are_all_sealed = nodes().filter(is_unsealed).all(|node| !chosen[node]);
         let (cluster, base, epoch) = (self.base.map.cluster, self.base.map.epoch, self.epoch);
+        let known = replica.tail().last().map_or(self.base.map.began, |cut| cut.number);
         let seal = |node: usize| {
-            (node, Request::Seal { node: detector.nodes[node].member.id, cluster, base, epoch })
+            (node, Request::Seal { node: detector.nodes[node].member.id, cluster, base, epoch, known })
         };
         // Sealing an active member stops the cuts, so the others come first: one of them may be slow to respond, and may
         // have to be sent the names of the rescued records.
@@ -185,11 +194,10 @@ impl Proposal {
         if outsiders.is_empty() || is_hurried {
             requests.extend(unsealed_active().map(seal));
         }
-        // C2: a cut that anybody has applied is stored on every witness, and one of them is among those chosen.
         let find_ending = || {
-            let cuts = reports.iter().flatten().filter_map(|sealed| sealed.last.as_ref());
-            let last = cuts.filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
-            replica.metadata_after(last).map(|metadata| (last.cloned(), metadata))
+            let reported = reports.iter().flatten().flat_map(|sealed| &sealed.cuts);
+            let tail = find_tail(self.base.map.began, replica.tail().chain(reported));
+            replica.metadata_after(&tail).map(|metadata| (tail, metadata))
         };
         // Only active members report a cut. So the others can be sent the metadata right behind their seals.
         if is_hurried && unsealed_active().all(|node| !chosen[node]) {
@@ -200,7 +208,7 @@ impl Proposal {
                     && participant.is_some_and(|it| it.sealing.is_some() && it.serial.is_none())
                 {
                     let metadata = Some(metadata.clone().into());
-                    requests.push((node, Request::Settle { epoch, last: None, metadata }));
+                    requests.push((node, Request::Settle { epoch, cuts: Vec::new(), metadata }));
                 }
             }
         }
@@ -211,34 +219,34 @@ impl Proposal {
                 let metadata = replica
                     .metadata()
                     .and_then(|old| old.after_unknown_cuts(self.base.map.began, self.base.map.shard_bits()));
-                self.ending = metadata.map(|metadata| (None, metadata));
+                self.ending = metadata.map(|metadata| (Vec::new(), metadata));
             } else if self.ending.is_none() {
                 self.ending = find_ending();
             }
-            let Some((last, metadata)) = &self.ending else { return Stage::Failed };
-            let number = |cut: &Option<Cut>| cut.as_ref().map(|cut| cut.number);
+            let Some((tail, metadata)) = &self.ending else { return Stage::Failed };
+            let (last, knows_last_cut) = (tail.last(), view.knows_last_cut(&chosen));
             let mut are_all_settled = true;
             for node in nodes().filter(|&node| chosen[node]) {
                 let participant = participant(node);
                 let report = reports[node].expect("all that are chosen have been sealed");
-                let has_metadata = view.is_active(node) && report.status.has_metadata;
-                if participant.is_settled || (has_metadata && number(&report.last) >= number(last)) {
+                let has_metadata = view.is_active(node) && report.status.has_metadata && knows_last_cut;
+                if participant.is_settled || (has_metadata && report.last >= last.map(|cut| cut.number)) {
                     continue;
                 }
                 are_all_settled = false;
                 if !has_metadata && !participant.can_settle(&metadata.rescued) {
                     requests.extend(participant.tell(epoch, &metadata.rescued).map(|it| (node, it)));
                 } else if participant.serial.is_none() {
-                    let (last, metadata) = if has_metadata {
-                        (last.clone(), None)
+                    let (cuts, metadata) = if has_metadata {
+                        (tail.iter().filter(|cut| Some(cut.number) > report.last).cloned().collect(), None)
                     } else {
-                        (None, Some(metadata.clone().into()))
+                        (Vec::new(), Some(metadata.clone().into()))
                     };
-                    requests.push((node, Request::Settle { epoch, last, metadata }));
+                    requests.push((node, Request::Settle { epoch, cuts, metadata }));
                 }
             }
             if are_all_settled {
-                let is_last_empty = last.as_ref().is_some_and(|cut| cut.advances.is_empty());
+                let is_last_empty = last.is_some_and(|cut| cut.advances.is_empty());
                 let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
                 let newcomers = (survey.map.members.len()..chosen.len()).filter(|&node| chosen[node]);
                 let newcomers = Vec::from_iter(newcomers.map(|node| &detector.nodes[node].member));
@@ -268,7 +276,7 @@ impl Proposal {
                 }
                 if are_all_told {
                     let opened =
-                        self.draw(&view, &chosen, survey, (salvaged, &remains), last.clone(), metadata);
+                        self.draw(&view, &chosen, survey, (salvaged, &remains), tail.clone(), metadata);
                     stage = Stage::Drawn(Arc::new(opened));
                 }
             }
@@ -303,7 +311,7 @@ impl Proposal {
         chosen: &[bool],
         survey: Survey,
         (salvaged, remains): (Map, &[Remains]),
-        last: Option<Cut>,
+        tail: Vec<Cut>,
         metadata: &Metadata,
     ) -> Opened {
         let is_left = |member: &MemberIndex| chosen[member.index()];
@@ -346,7 +354,7 @@ impl Proposal {
         }
         succession.members = view.members(chosen, |cause| succession.trailing(cause));
         let map = succession.draw();
-        let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, last, &map) };
+        let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, tail, &map) };
         self.base.followed_by(map, ending)
     }
 }

@@ -7,6 +7,7 @@ use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
+use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -138,16 +139,22 @@ impl<'a> View<'a> {
             |node: usize| chosen[node].then(|| self.statuses[node].map_or(&NOTHING, |it| &it.inventory));
         let survey = Survey::new(self.map(), (0..self.map().members.len()).map(inventory).collect());
         // A replica is of no use unless somebody knows which tables there are.
-        if self.knows_last_cut(chosen) { survey } else { Survey { last: CutNumber::END, ..survey } }
+        if self.knows_last_cut(chosen) {
+            return survey;
+        }
+        let is_last_in_doubt = self.map().active().any(|member| chosen[member.index()]);
+        Survey { last: CutNumber::END, is_last_in_doubt, ..survey }
     }
 
-    /// Whether any of the `chosen` members knows how far the cuts have come, and what they add up to.
+    /// Whether the `chosen` members know how far the cuts have come, and what they add up to. D7: with no witness, they
+    /// must be more than may have lagged.
     pub fn knows_last_cut(&self, chosen: &[bool]) -> bool {
-        let knows = |node: usize| {
-            self.is_active(node)
-                || (!self.map().makes_cuts() && self.statuses[node].is_some_and(|it| it.has_metadata))
-        };
-        (0..self.map().members.len()).any(|node| chosen[node] && knows(node))
+        let (map, is_chosen) = (self.map(), |member: &MemberIndex| chosen[member.index()]);
+        let has_metadata =
+            |member: MemberIndex| self.statuses[member.index()].is_some_and(|it| it.has_metadata);
+        map.witnesses().iter().any(is_chosen)
+            || map.active().filter(is_chosen).count() > if Rule::D7.holds() { map.lagging_max() } else { 0 }
+            || (!map.makes_cuts() && map.indexes().filter(is_chosen).any(has_metadata))
     }
 
     pub fn machines(&self, chosen: &[bool]) -> usize {

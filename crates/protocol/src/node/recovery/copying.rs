@@ -12,6 +12,7 @@ use super::install::install;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
 use crate::model::ids::{CutNumber, ShardId};
+use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::Place;
@@ -132,10 +133,11 @@ impl Copier {
         (tables, in_place): (&Tables, &InPlace),
         outbox: &mut Outbox,
     ) {
-        // A source may be one cut ahead of this node, and a salvage could still lose that cut.
-        let is_ahead = |words: &Vec<u64>| {
-            words.iter().skip(1).step_by(LINE_WORDS).any(|&stamp| stamp == metadata.cut.next().0)
-        };
+        // A source may be ahead of this node, and a salvage could still lose those cuts. A lost record may bear any stamp.
+        let ahead = metadata.cut.0 + 1
+            ..=metadata.cut.0 + 1 + if role.lagging_max > 0 { LAGGING_CUTS_MAX as u64 } else { 0 };
+        let is_ahead =
+            |words: &Vec<u64>| words.iter().skip(1).step_by(LINE_WORDS).any(|stamp| ahead.contains(stamp));
         if self.response.iter().flatten().any(is_ahead) {
             return;
         }

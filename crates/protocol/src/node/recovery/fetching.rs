@@ -1,6 +1,7 @@
 //! Gets a spare the images that it lacks of the records which the next cut will change (C8).
 //!
-//! Nobody stores that cut meanwhile. So the serving replicas are all at the one before, and their slots stand still.
+//! Nobody stores that cut meanwhile. No cut that has yet to settle changes such a record, or the spare would have
+//! an image of it (D8). So its slot stands still, even on a replica that lags.
 //! Every update waits for this, and so a second source is asked as soon as the first is slow.
 
 use super::foresight::{Foresight, imaged, read_slots};

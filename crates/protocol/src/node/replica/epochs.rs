@@ -21,33 +21,37 @@ use std::io;
 use std::sync::Arc;
 
 impl Membership {
-    fn finish_cut(&mut self, shared: &mut Shared) -> io::Result<()> {
+    fn finish_cuts(&mut self, shared: &mut Shared) -> io::Result<()> {
         while self.applier.is_applying() {
             self.step(shared)?;
         }
         Ok(())
     }
 
-    /// Applies and logs the last cut of its epoch from its inboxes (C5), and returns the last cut that it has had.
+    /// Applies and logs the tail of its epoch from its inboxes (C5), and returns the last cut that it has had.
     fn end_epoch(&mut self, shared: &mut Shared, ending: Option<&Ending>) -> io::Result<CutNumber> {
-        let applier = &mut self.applier;
         let mut without_events = None;
-        if let Some(Ending { last: Some(last), has_events, .. }) = ending.filter(|_| self.role.is_active) {
-            let had = applier.latest_cut().map(|cut| cut.number);
-            let previewed = self.previewed.take().filter(|cut| cut.number == last.number);
-            if had < Some(last.number) && !has_events && previewed.is_none() {
-                without_events = Some(applier.metadata.clone());
+        for (ending, cut) in ending
+            .filter(|_| self.role.is_active)
+            .into_iter()
+            .flat_map(|it| it.tail.iter().map(move |cut| (it, cut)))
+        {
+            if self.applier.tail.latest().is_none_or(|had| had.number < cut.number)
+                && cut.number > self.applier.metadata.cut
+            {
+                tracing::info!(cut = %cut.number, "applying the last cut of an epoch that ended without this node");
+                let previewed = self.previewed.take_if(|previewed| previewed.number == cut.number);
+                if ending.abridged.contains(&cut.number) && previewed.is_none() {
+                    without_events.get_or_insert_with(|| self.applier.metadata.clone());
+                }
+                self.applier.store(&self.role, previewed.unwrap_or_else(|| cut.clone()));
             }
-            if had < Some(last.number) {
-                tracing::info!(cut = %last.number, "applying the last cut of an epoch that ended without this node");
-            }
-            applier.store(&self.role, previewed.unwrap_or_else(|| last.clone()));
-            applier.commit(last.number);
-            self.finish_cut(shared)?;
+            self.applier.commit(cut.number);
+            self.finish_cuts(shared)?;
         }
         self.applier.end_epoch();
         let applied = self.applier.metadata.cut;
-        // It would be wrong to pass that off as the metadata after the cut.
+        // It would be wrong to pass that off as the metadata after the tail.
         if let Some(before) = without_events {
             self.applier.metadata = before;
         }
@@ -72,7 +76,8 @@ impl Replica {
             }
         }
         membership.applier.grants_keys = false;
-        membership.finish_cut(shared)
+        membership.applier.tail.stop_after_this_cut();
+        membership.finish_cuts(shared)
     }
 
     /// Stops taking part in the epoch `base`, for the sake of a later one.
@@ -85,14 +90,14 @@ impl Replica {
         Ok(())
     }
 
-    /// Its response to a seal.
-    pub fn report(&self, status: Status) -> Sealed {
-        let active = self.membership.as_ref().filter(|membership| membership.role.is_active);
-        Sealed { status, last: active.and_then(|membership| membership.applier.latest_cut().cloned()) }
+    /// Its response to a seal, for a coordinator that has the cuts up to the one that is `known`.
+    pub fn report(&self, status: Status, known: CutNumber) -> Sealed {
+        let cuts = self.tail().filter(|cut| cut.number > known).cloned().collect();
+        Sealed { status, last: self.tail().last().map(|cut| cut.number), cuts }
     }
 
-    /// Takes what it lacks in order to be active in `epoch`: the `last` cut of the old one, or else the `metadata`.
-    pub fn settle(&mut self, epoch: Epoch, last: Option<Cut>, metadata: Option<Metadata>) -> Response {
+    /// Takes what it lacks in order to be active in `epoch`: some `cuts` of the old one, or else the `metadata`.
+    pub fn settle(&mut self, epoch: Epoch, cuts: Vec<Cut>, metadata: Option<Metadata>) -> Response {
         if !self.is_sealed_for(epoch) {
             return not_now("a later step has come first");
         }
@@ -104,7 +109,8 @@ impl Replica {
             return Response::Done;
         }
         let active = self.membership.as_mut().filter(|membership| membership.role.is_active);
-        match active.zip(last).map(|(membership, last)| membership.applier.store(&membership.role, last)) {
+        let store = |it: &mut Membership| cuts.into_iter().map(|cut| it.applier.store(&it.role, cut)).min();
+        match active.and_then(store) {
             Some(true) => Response::Done,
             _ => not_now("that cut does not follow from what the node has applied"),
         }
@@ -176,9 +182,10 @@ impl Replica {
         for ending in missed {
             self.begin_metadata(&mut applier.metadata, ending.epoch);
             // No writer could join without this node, so that cut has only events.
-            let takes = |cut: &&Cut| ending.has_events && applier.metadata.can_take(cut, &role.map);
-            if let Some(cut) = ending.last.as_ref().filter(|cut| cut.advances.is_empty()).filter(takes) {
-                applier.metadata.take(cut);
+            for cut in ending.tail.iter().filter(|cut| cut.advances.is_empty()) {
+                if !ending.abridged.contains(&cut.number) && applier.metadata.can_take(cut, &role.map) {
+                    applier.metadata.take(cut);
+                }
             }
         }
         self.begin_metadata(&mut applier.metadata, role.map.epoch);
@@ -186,12 +193,12 @@ impl Replica {
             // No cut can pin this state, and nothing changes it in this epoch.
             applier.metadata.pin_all();
         }
-        let empty = endings.iter().flat_map(|ending| &ending.last).filter(|cut| cut.advances.is_empty());
+        let empty = endings.iter().flat_map(|ending| &ending.tail).filter(|cut| cut.advances.is_empty());
         empty.for_each(|cut| log.note_empty(cut.number));
         log.begin(&role);
         applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
-        let led_before = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).leads);
-        if role.map.shard_ids().any(|shard| role.duty(shard).leads && !led_before(shard)) && Rule::C7.holds()
+        let was_read = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).is_read);
+        if role.map.shard_ids().any(|shard| role.duty(shard).is_read && !was_read(shard)) && Rule::C7.holds()
         {
             applier.forget_recent_versions(role.map.began);
         }
@@ -208,9 +215,17 @@ impl Replica {
         handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
         images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
         shared.time_cuts_under(&role.map);
-        let closed = role.map.began;
-        self.membership =
-            Some(Membership { role, applier, log, images, recovery, serving: None, closed, previewed: None });
+        let settled = role.map.began;
+        self.membership = Some(Membership {
+            role,
+            applier,
+            log,
+            images,
+            recovery,
+            serving: None,
+            settled,
+            previewed: None,
+        });
         Ok(())
     }
 

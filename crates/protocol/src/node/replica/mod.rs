@@ -47,6 +47,8 @@ struct Serving {
     /// The sequencer's RPCs, each of which gets its response when its cut has been applied.
     awaiting: Vec<(RpcId, CutNumber)>,
     fetcher: Fetcher,
+    /// The cut for which it is to fetch images, once it has applied the one before.
+    next_to_image: Option<Cut>,
     /// The RPCs that get their response when that is done.
     awaiting_images: Vec<RpcId>,
 }
@@ -60,8 +62,8 @@ struct Membership {
     images: Images,
     recovery: Recovery,
     serving: Option<Serving>,
-    /// The last cut that the sequencer's probes have shown to be closed, or else the last before this epoch.
-    closed: CutNumber,
+    /// The last cut that the sequencer's probes have shown to be settled, or else the last before this epoch.
+    settled: CutNumber,
     /// The last cut of this epoch that was too large for the configuration store.
     previewed: Option<Cut>,
 }
@@ -92,9 +94,10 @@ fn not_now(reason: &str) -> Response {
 }
 
 impl Membership {
-    /// Applies some more of the committed cut, if there is one.
-    fn step(&mut self, shared: &mut Shared) -> io::Result<()> {
-        if self.applier.step(shared, &self.role)? {
+    /// Applies some more of the committed cut, if there is one, and returns whether that finished it.
+    fn step(&mut self, shared: &mut Shared) -> io::Result<bool> {
+        let is_finished = self.applier.step(shared, &self.role)?;
+        if is_finished {
             let cut = self.applier.metadata.cut;
             let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
             let chunks = Vec::from_iter(chunks);
@@ -102,7 +105,7 @@ impl Membership {
             self.images.in_place.advance(cut);
             self.log.append(&self.role, cut, chunks.into_iter());
         }
-        Ok(())
+        Ok(is_finished)
     }
 
     /// What counts against its budget for the log.
@@ -110,11 +113,9 @@ impl Membership {
         self.log.bytes + self.images.bytes()
     }
 
-    /// The last cut that every active member is known to have, so that not even a salvage can lose it. A cut is made
-    /// only when the one before has closed (R5).
+    /// The last cut that every active member is known to have, so that not even a salvage can lose it.
     fn last_safe_cut(&self) -> CutNumber {
-        let before_latest = self.applier.latest_cut().map(|cut| CutNumber(cut.number.0 - 1));
-        self.closed.max(before_latest.unwrap_or_default())
+        self.settled.max(self.applier.tail.latest().map_or(self.settled, |cut| cut.settled))
     }
 }
 
@@ -160,7 +161,7 @@ impl Replica {
     /// The last cut that it has made, stored or applied.
     pub fn latest_cut(&self) -> Option<CutNumber> {
         let applier = &self.membership.as_ref()?.applier;
-        Some(applier.latest_cut().map_or(applier.metadata.cut, |cut| cut.number))
+        Some(applier.tail.latest().map_or(applier.metadata.cut, |cut| cut.number))
     }
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
@@ -306,7 +307,7 @@ impl Replica {
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
         if is_news && applier.tables_changed_in > safe {
-            return not_now("the tables have changed in a cut that has yet to close");
+            return not_now("the tables have changed in a cut that has yet to settle");
         }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
@@ -324,9 +325,9 @@ impl Replica {
     /// what it has, and must keep it.
     pub fn trim(&mut self, floors: &Floors) {
         if !self.is_sealed()
-            && let Some(Membership { role, log, images, closed, .. }) = &mut self.membership
+            && let Some(Membership { role, log, images, settled, .. }) = &mut self.membership
         {
-            *closed = floors.closed.max(*closed);
+            *settled = floors.settled.max(*settled);
             log.trim(role, floors);
             images.trim(floors);
             if log.bytes + images.bytes() >= self.settings.log_bytes / 2 {
@@ -347,6 +348,10 @@ impl Replica {
         }
     }
 
+    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
+        self.membership.iter().for_each(|membership| membership.applier.replay_posted(place, slot));
+    }
+
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         if let purpose::COPY | purpose::LOG = label.purpose {
             self.membership.iter_mut().for_each(|membership| membership.recovery.on_response(label, words));
@@ -362,13 +367,19 @@ impl Replica {
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) -> io::Result<()> {
         let is_sealed = self.is_sealed();
         let Some(membership) = &mut self.membership else { return Ok(()) };
-        membership.step(shared)?;
+        let has_finished_a_cut = membership.step(shared)?;
         // Well before half, at which members are replaced for the sake of the log.
         let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
         let Membership { role, applier, images, recovery, serving, .. } = membership;
-        if let Some(Serving { sequencer, awaiting, fetcher, awaiting_images }) = serving {
+        if let Some(Serving { sequencer, awaiting, fetcher, next_to_image, awaiting_images }) = serving {
+            if let Some(cut) = next_to_image.take_if(|cut| cut.number <= applier.metadata.cut.next())
+                && !fetcher.begin(shared.now, role, applier, images, &cut)
+            {
+                let refusal = not_now("that cut does not follow from what the node has applied");
+                awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &refusal));
+            }
             fetcher.drive(shared, role, applier, images, outbox);
-            if fetcher.is_done() {
+            if next_to_image.is_none() && fetcher.is_done() {
                 awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &Response::Done));
             }
             for (rpc, _) in awaiting.extract_if(.., |(_, cut)| *cut <= applier.metadata.cut) {
@@ -379,8 +390,9 @@ impl Replica {
             }
             applier.plan_ahead(shared, role);
         }
-        // The tables must stand still while a cut is half applied, and a cut should not wait for this.
-        if !applier.is_applying() {
+        // The tables must stand still while a cut is half applied, and a cut should not wait for this. But a member
+        // that lags may never be without one.
+        if has_finished_a_cut || !applier.is_applying() {
             recovery.drive(shared, role, is_sealed, applier, &images.in_place, outbox)?;
             applier.tables.discard_some(shared, |shard| !images.in_place.terms(shard).is_empty());
             // A stand-in that is being handed images goes by where its own are.
@@ -405,13 +417,14 @@ impl Replica {
         }
         applier.control.store(control::APPLIED, role.map.began.0);
         applier.grants_keys = true;
-        let is_sequencer = role.map.sequencer() == role.me;
+        let opened = self.opened.as_deref().filter(|_| role.map.sequencer() == role.me);
         let sequencer =
-            is_sequencer.then(|| Sequencer::new(shared, role, applier, &self.memory)).transpose()?;
+            opened.map(|it| Sequencer::new(shared, role, it, applier, &self.memory)).transpose()?;
         *serving = Some(Serving {
             sequencer,
             awaiting: Vec::new(),
             fetcher: Fetcher::default(),
+            next_to_image: None,
             awaiting_images: Vec::new(),
         });
         self.memory.grant(role.map.member_key());
@@ -420,15 +433,22 @@ impl Replica {
         Ok(())
     }
 
-    /// The metadata as it will be after the epoch's `last` cut, if this node has all the cuts before that.
-    pub fn metadata_after(&self, last: Option<&Cut>) -> Option<Metadata> {
+    /// The cuts of its epoch that it holds, if it is active.
+    pub fn tail(&self) -> impl Iterator<Item = &Cut> {
+        self.membership.iter().filter(|it| it.role.is_active).flat_map(|it| it.applier.tail.cuts())
+    }
+
+    /// The metadata as it will be after the epoch's `tail`, if this node has all the cuts before that.
+    pub fn metadata_after(&self, tail: &[Cut]) -> Option<Metadata> {
         let Membership { role, applier, .. } = self.membership.as_ref()?;
         let mut metadata = applier.metadata.clone();
-        if let Some(cut) = last.filter(|cut| metadata.can_take(cut, &role.map)) {
-            metadata.take(cut);
+        for cut in tail {
+            if metadata.can_take(cut, &role.map) {
+                metadata.take(cut);
+            }
         }
         // That packs the sessions' outcomes, so that it fits in a message.
         metadata.evict_all();
-        (metadata.cut == last.map_or(role.map.began, |cut| cut.number)).then_some(metadata)
+        (metadata.cut == tail.last().map_or(role.map.began, |cut| cut.number)).then_some(metadata)
     }
 }

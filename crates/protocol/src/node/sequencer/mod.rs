@@ -1,6 +1,6 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
 //!
-//! This file drafts a cut, opens it and closes it. `sessions` watches the writers and takes their batches, `commands` carries
+//! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, `commands` carries
 //! out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
 
 mod acknowledgements;
@@ -14,9 +14,10 @@ pub use commands::would_take_restore;
 use super::applier::Applier;
 use super::combiner::Combiner;
 use crate::Time;
+use crate::map::Opened;
 use crate::model::ids::CutNumber;
 use crate::model::limits::COMBINER_ID;
-use crate::model::metadata::Metadata;
+use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{IDLE_CUT_INTERVAL, SILENCE_LIMIT};
 use crate::wire::layout::control;
@@ -32,7 +33,6 @@ use std::sync::Arc;
 
 #[derive(Debug)]
 struct OpenCut {
-    spreading: Spreading,
     made: Time,
     owed: Vec<(RpcId, Owed)>,
 }
@@ -46,15 +46,17 @@ pub struct Sequencer {
     sessions: Sessions,
     commands: Commands,
     acknowledgements: Acknowledgements,
+    spreading: Spreading,
     open: Option<OpenCut>,
-    /// The last cut that has closed, if that is of this epoch.
-    closed: Option<CutNumber>,
+    /// The last cut that has settled, if that is of this epoch.
+    settled: Option<CutNumber>,
 }
 
 impl Sequencer {
     pub fn new(
         shared: &Shared,
         role: &Role,
+        opened: &Opened,
         applier: &Applier,
         memory: &Memory,
     ) -> std::io::Result<Sequencer> {
@@ -68,8 +70,9 @@ impl Sequencer {
             sessions: Sessions::new(shared.now, role, applier),
             commands: Commands::new(role, applier),
             acknowledgements,
+            spreading: Spreading::new(role, opened),
             open: None,
-            closed: None,
+            settled: None,
         })
     }
 
@@ -92,9 +95,9 @@ impl Sequencer {
         self.sessions.count() as u64
     }
 
-    /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
-    pub fn closed_in_epoch(&self) -> Option<CutNumber> {
-        self.closed
+    /// The last cut that has settled, if that is of this epoch. Every serving replica has applied it.
+    pub fn settled_in_epoch(&self) -> Option<CutNumber> {
+        self.settled
     }
 
     /// Whether the configuration store is known to record that `cluster` is in use.
@@ -104,7 +107,10 @@ impl Sequencer {
 
     /// Why updates wait, if a cut has been open for longer than any should.
     pub fn stall(&self, now: Time) -> Option<String> {
-        self.open.as_ref().filter(|open| now > open.made + SILENCE_LIMIT).map(|open| open.spreading.holdup())
+        self.open
+            .as_ref()
+            .filter(|open| now > open.made + SILENCE_LIMIT)
+            .and_then(|_| self.spreading.holdup())
     }
 
     /// Says whether some member's log is full. Dropping any of it could lose updates, so they wait instead.
@@ -125,7 +131,7 @@ impl Sequencer {
         match label.purpose {
             purpose::POST | purpose::LOCK => self.combiner.on_response(shared, label, words),
             purpose::ADDRESS_SPACE | purpose::CONFIRMATION => self.commands.on_response(shared, label, words),
-            _ => self.open.iter_mut().for_each(|open| open.spreading.on_response(shared, label, words)),
+            _ => self.spreading.on_response(shared, label, words),
         }
     }
 
@@ -135,20 +141,19 @@ impl Sequencer {
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
-        if let Some(open) = self.open.take_if(|open| open.spreading.is_applied(applier)) {
-            self.close(shared, role, open);
-        }
+        self.settle(shared, role);
+        self.close(shared, role, applier);
+        self.settle(shared, role);
         if self.open.is_none() {
             self.open = self.open_next(shared, role);
         }
         let readable_until = self.sessions.readable_until(shared.now);
         self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
-        let is_first = self.is_before_first_cut(role);
-        if let Some(open) = &mut self.open {
-            open.spreading.drive(shared, role, applier, outbox);
-            if is_first && let Some(cut) = open.spreading.being_applied() {
-                self.commands.describe_meanwhile(shared, role, outbox, &self.metadata, cut, open.made);
-            }
+        self.spreading.drive(shared, role, applier, outbox);
+        if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())
+            && self.is_before_first_cut(role)
+        {
+            self.commands.describe_meanwhile(shared, role, outbox, &self.metadata, cut, open.made);
         }
         self.commands.drive(shared, role, outbox);
         self.sessions.log_evictions_if_due(shared.now);
@@ -168,7 +173,7 @@ impl Sequencer {
 
     /// Whether this epoch makes cuts, and has yet to close one.
     fn is_before_first_cut(&self, role: &Role) -> bool {
-        self.closed.is_none() && role.map.makes_cuts()
+        self.settled.is_none() && role.map.makes_cuts()
     }
 
     /// Drafts the next cut, and opens it if there is any call for one.
@@ -178,35 +183,50 @@ impl Sequencer {
         self.sessions.take_batches(shared, &mut draft);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
-        let cut = draft.cut;
-        // The log of earlier epochs can go only when a cut has closed in this one.
+        let cut = Cut { settled: self.settled.unwrap_or(role.map.began), ..draft.cut };
+        // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;
         (has_work || (self.sessions.count() > 0 && shared.is_due(idle_until))).then(|| {
             self.metadata.cut = cut.number;
             shared.strain.note_cut_made(shared.now);
-            OpenCut { spreading: Spreading::new(shared, role, cut), made: shared.now, owed }
+            self.spreading.open(shared, role, cut);
+            OpenCut { made: shared.now, owed }
         })
     }
 
-    fn close(&mut self, shared: &mut Shared, role: &Role, OpenCut { spreading, made, owed }: OpenCut) {
-        let cut = spreading.into_cut();
+    /// Closes the open cut, if it may. Its updates are then acknowledged, and reads return its state.
+    fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
+        let is_first = self.settled.is_none();
+        let Some(cut) = self.spreading.close(role, applier, is_first) else { return };
+        let OpenCut { made, owed } = self.open.take().expect("only the open cut closes");
         shared.totals.cuts.note(shared.now - made);
         shared.strain.note_cut_closed(shared.now);
         shared.cut_delays.charge(shared.clock.now);
-        if self.closed.is_none() {
+        if is_first {
             // The first cut also waits for the replicas that are catching up.
             shared.cut_delays.forgive();
         }
-        self.closed = Some(cut.number).filter(|_| role.map.makes_cuts());
         // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
         self.control.store(control::CLOSED, cut.number.0);
-        self.acknowledgements.issue(&cut, &self.metadata, &mut self.sessions);
+        self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
-        self.sessions.cut_closed(shared.now, made, &cut);
+        self.sessions.cut_closed(shared.now, made, cut);
         for (rpc, owed) in owed {
             let response = owed.pay(shared.now, role, &self.metadata, &mut self.sessions);
             shared.respond(rpc, &response);
+        }
+    }
+
+    /// Lets go of what the cuts needed that every active member has now applied.
+    fn settle(&mut self, shared: &Shared, role: &Role) {
+        while let Some(cut) = self.spreading.take_settled() {
+            self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
+            self.acknowledgements.settle(&mut self.sessions);
+            self.sessions.cut_settled(shared.now);
+            let combiners = cut.advances.iter().filter(|advance| advance.writer_id == COMBINER_ID);
+            combiners.for_each(|advance| self.combiner.cut_settled(advance.batch));
+            self.combiner.look_at_locks();
         }
     }
 }

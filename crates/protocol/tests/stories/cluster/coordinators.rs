@@ -79,7 +79,7 @@ fn a_change_that_was_left_half_done_is_finished_though_its_reason_has_gone() {
     let table = rig.create(4);
     let (node, cluster, base) = (rig.host(5).id, rig.map().cluster, rig.map().epoch);
     (rig.configuration.proposed, rig.configuration.coordinator) = (base.next(), member(2).id);
-    rig.ask(Some(5), &Request::Seal { node, cluster, base, epoch: base.next() });
+    rig.ask(Some(5), &Request::Seal { node, cluster, base, epoch: base.next(), known: Default::default() });
     rig.add(table);
     rig.run_until_calm();
 }

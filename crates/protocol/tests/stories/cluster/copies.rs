@@ -64,14 +64,20 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
         };
         let closed = rig.host(1).node.latest_cut().expect("it is a member");
         for node in [1, 2, 4] {
-            rig.ask(Some(node), &probe(Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() })));
+            rig.ask(
+                Some(node),
+                &probe(Some(Floors { settled: closed, shards: Vec::new(), condensable: Vec::new() })),
+            );
         }
         rig.hold(|message| matches!(message.request(), Some(Request::Log(_))));
         rig.run_until(100, |rig| rig.is_holding());
         if is_sealed {
             rig.cut_off_from_store = vec![1, 2, 4];
             let node = rig.host(4).id;
-            rig.ask(Some(4), &Request::Seal { node, cluster, base: epoch, epoch: epoch.next() });
+            rig.ask(
+                Some(4),
+                &Request::Seal { node, cluster, base: epoch, epoch: epoch.next(), known: Default::default() },
+            );
             rig.release();
             rig.run(500);
             let Response::Status(status) = rig.ask(Some(4), &probe(None)) else { panic!("it responds") };

@@ -142,7 +142,7 @@ fn the_inboxes_do_not_keep_the_pages_of_a_large_batch_when_there_are_many_writer
     rig.add(table);
     let registry = rig.hosts[&2].memory.registry();
     let (inboxes, start) =
-        (registry.region(INBOXES).unwrap(), layout::batch_offset(WriterId(1), BatchNumber(2)));
+        (registry.region(INBOXES).unwrap(), layout::large_batch_offset(WriterId(1), BatchNumber(2)));
     let is_used = |offset: u64| inboxes.read_line(start + offset) != [0; 8];
     assert_eq!([is_used(0), is_used(256 << 10)], [true, false]);
 }

@@ -113,7 +113,9 @@ fn committed(queue_ms: u64, cut_ms: u64) -> usize {
                     Vec::new()
                 }
                 Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
-                    vec![ready.iter().rfind(|(closes_ms, _)| *closes_ms <= now_ms).map_or(0, |it| it.1), 0]
+                    let closed =
+                        ready.iter().rfind(|(closes_ms, _)| *closes_ms <= now_ms).map_or(0, |it| it.1);
+                    vec![closed, 0, closed]
                 }
                 action => vec![0; action.response_words()],
             };

@@ -69,12 +69,13 @@ fn time_commit(client: &mut Client, at_sequencer: u32, at_local_node: u32) -> (u
                 ready = ready.filter(|&(known, _)| known == batch).or(Some((batch, now)));
                 Vec::new()
             }
-            Action::Read { offsets, words } if offsets == [control::acknowledgement(WRITER_ID)] => {
+            Action::Read { offsets, words } if offsets[0] == control::acknowledgement(WRITER_ID) => {
                 let (batch, since) = ready.expect("it looks only when it waits");
                 // Only the sequencer is asked for the count of outcomes too.
-                asks_sequencer |= words == 2;
+                asks_sequencer |= words == 3;
                 let delay = if words == 1 { at_local_node } else { at_sequencer };
-                [batch - u64::from(now < since + delay), 0][..words].to_vec()
+                let closed = batch - u64::from(now < since + delay);
+                if words == 1 { vec![closed; 2] } else { vec![closed, 0, closed] }
             }
             action => vec![0; action.response_words()],
         });

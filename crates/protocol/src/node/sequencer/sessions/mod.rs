@@ -39,9 +39,10 @@ pub struct Sessions {
     evictions: Evictions,
     /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
     standing: BTreeSet<Incarnation>,
-    /// A clock that runs only while cuts advance.
+    /// A clock that runs only while cuts settle.
     running: Duration,
     last_closed_at: Time,
+    last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
     first_of_epoch: Incarnation,
@@ -59,6 +60,7 @@ impl Sessions {
             standing: BTreeSet::new(),
             running: Duration::ZERO,
             last_closed_at: now,
+            last_settled_at: now,
             is_throttled: false,
             first_of_epoch: applier.metadata.next_incarnation,
         }
@@ -167,11 +169,15 @@ impl Sessions {
 
     pub fn cut_closed(&mut self, now: Time, made: Time, cut: &Cut) {
         self.room.note_cut(now - made);
-        self.running += (now - self.last_closed_at).min(CUT_TIME_MAX);
         self.last_closed_at = now;
         if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
             self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
         }
+    }
+
+    pub fn cut_settled(&mut self, now: Time) {
+        self.running += (now - self.last_settled_at).min(CUT_TIME_MAX);
+        self.last_settled_at = now;
     }
 
     /// Gives a new incarnation a writer id, or says why not. It has `previous` for its last, which has been evicted.
