@@ -41,6 +41,8 @@ pub struct View {
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
+    /// How many members may lag.
+    pub lagging_max: usize,
     pub takes_updates: bool,
     pub has_closed_shards: bool,
     /// Whether any table has lost records.

@@ -4,6 +4,7 @@
 //! operations. The commit path is all inside `read` and `commit`; `rpcs` keeps the view fresh, and after a salvage
 //! `names` completes it.
 
+mod closed_bound;
 mod commit;
 mod context;
 mod crowd;
@@ -415,7 +416,9 @@ impl ClientEngine {
             .find(|member| Some(&member.machine) == self.machine.as_ref());
         let local_node = local.map(|member| outbox.direct_peer(member.address));
         let (takes_updates, has_closed_shards) = (map.takes_updates(), map.has_closed_shards());
+        let lagging_max = map.lagging_max();
         let view = self.view.insert(View {
+            lagging_max,
             metadata,
             peers,
             local_node,

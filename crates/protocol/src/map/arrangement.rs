@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 pub const COPIES: usize = 3;
 /// One active member in so many may lag, once they are on so many machines.
 const MEMBERS_PER_LAGGARD: usize = 8;
-const LAGGING_FROM_MACHINES: usize = 5000;
+const LAGGING_FROM_MACHINES: usize = 5;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -176,9 +176,9 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
-    /// For those who audit it: the same for the edits that wait in its inboxes.
-    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
-        self.replica.replay_posted(place, slot);
+    /// For those who audit it: what each entry for `place` that waits in its inboxes would make of a record of zeros.
+    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
+        self.replica.posted_changes(place)
     }
 
     /// For those who audit it: its image of the slot at `place`, if it has one.

@@ -10,17 +10,19 @@ use super::policy::{
 };
 use super::queues::{Pending, Queues};
 use super::request::BatchPart;
+use crate::client::closed_bound::ClosedBound;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex};
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Outcome, Span, failed_condition, is_a_race};
 use crate::wire::fanout::Fanout;
 use crate::wire::inbox::{Changes, Posts, Session};
-use crate::wire::layout;
+use crate::wire::layout::{self, CONTROL, control};
 use crate::{HashMap, Time};
+use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
 
 const NOT_LOCKED: u32 = u32::MAX;
@@ -49,6 +51,8 @@ struct Wanted {
     found: Lock,
     /// Whether the copy is of one committed version. Under the lock, the plain fields are anyway.
     is_untorn: bool,
+    /// The last cut that its primary had applied before that.
+    applied: CutNumber,
     /// Whether an update that commits depends on the lock.
     needed: bool,
 }
@@ -80,6 +84,8 @@ pub struct Batch {
     is_assured: bool,
     /// Whether it would have refused an update if that had been known.
     pub lacked_assurance: bool,
+    /// D4: where members may lag, the sequencer, and a cut with all that was acknowledged before the batch began.
+    lagging: Option<(MemberIndex, ClosedBound)>,
     pub stage: Stage,
     /// What it puts in a lock word.
     lock: Lock,
@@ -170,6 +176,7 @@ impl Batch {
                     is_read: false,
                     found: Lock::FREE,
                     is_untorn: false,
+                    applied: CutNumber::END,
                     needed: false,
                 });
             }
@@ -193,8 +200,23 @@ impl Batch {
         }
         self.slots.resize(words, 0);
         self.lock = Lock::held_by(session.incarnation, self.number);
+        let may_lag = view.lagging_max > 0 && Rule::D4.holds();
+        self.lagging = may_lag.then(|| (view.map().sequencer(), ClosedBound::new(view.lagging_max)));
         self.unanswered = self.fanout.parts().len();
         (0..self.unanswered).for_each(|index| self.request_locks(view, outbox, session, index));
+        // The primaries may be too few to show how far they should be. That matters only once a lock has been missed.
+        if self.lagging.is_some()
+            && (1..=view.lagging_max).contains(&self.unanswered)
+            && self.admitted.iter().any(|update| update.pending.losses > 0)
+        {
+            self.ask_what_has_closed(view, outbox, session);
+            self.unanswered += 1;
+        }
+    }
+
+    fn ask_what_has_closed(&self, view: &View, outbox: &mut Outbox, session: Session) {
+        let (key, tag) = (view.map().writer_key(session.incarnation), BatchPart::Closed.tag(self.serial));
+        outbox.request(view.sequencer(), key, tag).read(CONTROL, 1, [control::CLOSED]);
     }
 
     #[inline]
@@ -205,6 +227,9 @@ impl Batch {
             outbox.request(view.peer(part.member), key, BatchPart::Lock(index).tag(self.serial));
         let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
         request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
+        if self.lagging.is_some() {
+            request.read(CONTROL, 2, [control::APPLIED]).fence();
+        }
         let read = || part.items.iter().map(|&item| &self.wanted[item as usize]).filter(|it| it.is_read);
         let Some(lines) = read().next().map(|wanted| wanted.lines) else { return };
         // The response is the same either way, but usually one offset for each record will do.
@@ -248,6 +273,7 @@ impl Batch {
                 BatchPart::Lock(index) => self.request_locks(view, outbox, session, index),
                 BatchPart::Post(member) => self.post(view, outbox, session, member),
                 BatchPart::GiveBack(index) => self.give_back(view, outbox, session, index),
+                BatchPart::Closed => self.ask_what_has_closed(view, outbox, session),
                 BatchPart::FreeStale => unreachable!("it is never repeated"),
             }
         }
@@ -256,10 +282,22 @@ impl Batch {
     pub fn on_response(&mut self, request: BatchPart, words: &[u64]) {
         assert!(self.unanswered > 0, "a batch got more responses than it made requests");
         self.unanswered -= 1;
+        if let (BatchPart::Closed, Some((_, bound))) = (request, &mut self.lagging) {
+            bound.note_closed(CutNumber(words[0]));
+        }
         let BatchPart::Lock(index) = request else { return };
         assert_eq!(self.stage, Stage::Locking, "a lock's response came after the batch was decided");
         let part = &self.fanout.parts()[index];
         let (found, mut rest) = words.split_at(part.items.len());
+        let mut applied = CutNumber::END;
+        if let Some((sequencer, bound)) = &mut self.lagging {
+            applied = CutNumber(rest[0]);
+            bound.note_applied(part.member, applied);
+            if part.member == *sequencer {
+                bound.note_closed(CutNumber(rest[1]));
+            }
+            rest = &rest[2..];
+        }
         for (&index, &found) in part.items.iter().zip(found) {
             let wanted = &mut self.wanted[index as usize];
             let lines;
@@ -267,6 +305,7 @@ impl Batch {
             // A CAS that is repeated may find that the first one had landed.
             wanted.found = if Lock(found).wanted() == self.lock.wanted() { Lock::FREE } else { Lock(found) };
             wanted.is_untorn = wanted.is_read && slot::stamp(lines).is_some();
+            wanted.applied = applied;
             self.slots[wanted.start as usize..][..lines.len()].copy_from_slice(lines);
         }
     }
@@ -386,11 +425,12 @@ impl Batch {
         let uses = &self.uses[update.first_use as usize..][..steps.len()];
         let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
         // One false condition on one committed version is reason enough. But without the lock that is a read,
-        // and may lack the update of a holder that stopped long ago.
+        // and may lack the update of a holder that stopped long ago. Nor may a primary that lags be believed (D4).
+        let closed = self.lagging.as_ref().map_or(CutNumber(0), |(_, bound)| bound.get());
         let failed = |trusts_reads: bool| {
             failed_condition(steps, |step| {
                 let wanted = wanted(step);
-                (wanted.found == Lock::FREE || (wanted.is_untorn && trusts_reads))
+                (wanted.found == Lock::FREE || (wanted.is_untorn && trusts_reads && wanted.applied >= closed))
                     .then(|| &self.slots[wanted.slot_start(steps[step].span)..])
             })
         };

@@ -18,6 +18,8 @@ pub enum BatchPart {
     GiveBack(usize),
     /// Frees a lock of an earlier epoch.
     FreeStale,
+    /// Asks the sequencer which cut has closed.
+    Closed,
 }
 
 impl BatchPart {
@@ -29,6 +31,7 @@ impl BatchPart {
             BatchPart::Post(member) => (1, member.index()),
             BatchPart::GiveBack(index) => (2, index),
             BatchPart::FreeStale => (3, 0),
+            BatchPart::Closed => (3, 1),
         };
         assert!(index < 1 << INDEX_BITS, "a batch has more requests than its tags can number");
         tags::tag(purpose::BATCH, serial, kind << INDEX_BITS | index)
@@ -42,7 +45,8 @@ impl BatchPart {
             0 => BatchPart::Lock(index),
             1 => BatchPart::Post(MemberIndex(index as u16)),
             2 => BatchPart::GiveBack(index),
-            _ => BatchPart::FreeStale,
+            _ if index == 0 => BatchPart::FreeStale,
+            _ => BatchPart::Closed,
         }
     }
 }

@@ -1,12 +1,15 @@
 //! Reads. All that are waiting go in one round, which fetches each record once and never waits for a
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
 //! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
-//! `outages` keeps those that need a member which does not serve.
+//! `outages` keeps those that need a member which does not serve. `replicas` says where each shard is read, and `laggards`
+//! where else.
 
 mod added;
+mod laggards;
 mod outages;
 mod pace;
 mod policy;
+mod replicas;
 mod request;
 mod round;
 mod vigil;
@@ -34,6 +37,7 @@ use policy::{
     ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
     STALLED_TRIP, pause_after,
 };
+use replicas::Replicas;
 use request::Read;
 use round::{Progress, Round};
 use smallvec::SmallVec;
@@ -69,6 +73,7 @@ pub struct Reader {
     spare_rounds: Vec<Round>,
     spare_buffers: VecDeque<Arc<Buffer>>,
     added: Added,
+    replicas: Replicas,
     /// No later read can be of an earlier state than this.
     closed: CutNumber,
     /// The end of the last pause after a fault.
@@ -173,6 +178,7 @@ impl Reader {
         self.pinning.iter_mut().for_each(|pinning| pinning.rpc = None);
         self.waiting.extend(self.vigil.end().chain(self.outages.end()));
         self.lateness.restart();
+        self.replicas = Replicas::default();
         // The node at fault may have been dropped, so this pause ends, and the next is short again.
         self.paused_until = Time::ZERO;
         self.rounds_withheld = self.rounds_withheld.min(ALL_ROUNDS_IN_FLIGHT - ROUNDS_IN_FLIGHT);
@@ -212,6 +218,8 @@ impl Reader {
         if label.purpose == purpose::ROUND {
             if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
                 round.on_response(shared, &mut self.lateness, label.part, result);
+            } else if result.is_ok() {
+                self.replicas.on_late_response(tags::tag(label.purpose, label.serial, label.part));
             }
         } else if label.purpose == purpose::CLOCK {
             self.lateness.on_response(shared, label, result);
@@ -236,9 +244,10 @@ impl Reader {
             let chosen = self.waiting.iter_mut().rev().filter(|read| read.chosen);
             chosen.take_while(|read| read.asked.is_none()).for_each(|read| read.asked = Some(shared.now));
         }
+        self.replicas.choose(shared.now, view);
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
-            let progress = round.advance(shared, &mut self.lateness, view, outbox);
+            let progress = round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox);
             round.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
             match progress {
                 Progress::UnderWay => index += 1,
@@ -261,7 +270,7 @@ impl Reader {
             }
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
-            if self.outages.keep_from(view.map(), &mut self.waiting) {
+            if self.outages.keep_from(view.map(), &self.replicas, &mut self.waiting) {
                 continue;
             }
             if self.waiting[0].at.is_some_and(|at| at.epoch > view.map().epoch) {
@@ -270,13 +279,14 @@ impl Reader {
                 break;
             }
             let Some(reads_max) = self.room(shared, updates) else { break };
+            self.replicas.choose(shared.now, view);
             // R13: the round will need this, so the two travel together.
             if self.waiting[0].at.is_none() && !self.lateness.has_comparison() {
                 self.lateness.compare_clocks(shared, view, outbox);
             }
             let mut round = self.gather(shared, view, reads_max);
             self.pace.note_round(shared.now, round.reads.len());
-            match round.advance(shared, &mut self.lateness, view, outbox) {
+            match round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, view, round, end),
             }
@@ -343,9 +353,11 @@ impl Reader {
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
         let kind @ (at, _) = self.waiting[0].kind();
         self.bring_forward(reads_max);
-        round.begin(shared, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
+        round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
         self.added.forget();
-        let fits = |read: &&Read| read.kind() == kind && round.add(read, view.map(), &mut self.added);
+        let fits = |read: &&Read| {
+            read.kind() == kind && round.add(read, view.map(), &self.replicas, &mut self.added)
+        };
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();
         round.take_reads(self.waiting.drain(..count));
         round.prepare(view.map());
@@ -382,7 +394,10 @@ impl Reader {
             Progress::Broken(member) => {
                 self.queue_again(&mut round);
                 self.outages.note(shared.now, member);
-                self.outages.keep_from(view.map(), &mut self.waiting);
+                // No request has this tag.
+                self.replicas.avoid(member, tags::tag(purpose::OUTAGE, 0, 0), shared.now);
+                self.replicas.choose(shared.now, view);
+                self.outages.keep_from(view.map(), &self.replicas, &mut self.waiting);
                 self.pause_after_fault(shared.now);
             }
         }

@@ -4,6 +4,7 @@
 //! rounds would keep those members busy, and so hold up the very change of map that they wait for.
 
 use super::policy::{ROUND_RECORDS, pause_after};
+use super::replicas::Replicas;
 use super::request::Read;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
@@ -42,13 +43,13 @@ impl Outages {
     }
 
     /// Takes the reads that need such a member out of the queue, as far as a round could reach. Returns whether there were any.
-    pub fn keep_from(&mut self, map: &Map, waiting: &mut VecDeque<Read>) -> bool {
+    pub fn keep_from(&mut self, map: &Map, replicas: &Replicas, waiting: &mut VecDeque<Read>) -> bool {
         if self.is_empty() {
             return false;
         }
         let (before, mut others) = (waiting.len(), Vec::new());
         for read in waiting.drain(..before.min(ROUND_RECORDS)) {
-            match self.0.iter_mut().find(|(member, _)| read.needs(map, **member)) {
+            match self.0.iter_mut().find(|(member, _)| read.needs(map, replicas, **member)) {
                 Some((_, outage)) => outage.reads.push(read),
                 None => others.push(read),
             }

@@ -42,6 +42,20 @@ pub const WAIT_FOR_CLOCK_MAX: Duration = Duration::from_secs(2);
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 
+/// How often the replicas are chosen anew.
+pub const CHOICE_INTERVAL: Duration = Duration::from_millis(100);
+/// A member's usual response time is a mean over about so many responses.
+pub const RESPONSE_MEMORY: u32 = 16;
+/// What is left of it at each choice, if the member has not been heard since the last.
+pub const FORGETTING: f64 = 0.98;
+/// A replica is passed over if it takes longer than the quickest by one part in so many, and by this much besides.
+pub const QUICKER_RATIO: u32 = 2;
+pub const QUICKER_BY: Duration = Duration::from_micros(500);
+/// The last few requests of a first trip are late when they take longer than the rest by one part in so many, and by
+/// this much besides.
+pub const LATE_RATIO: u32 = 2;
+pub const LATE_BY: Duration = Duration::from_millis(1);
+
 /// Keeps a long read from filling the agents' queues ahead of everybody else.
 pub const UNANSWERED_WORDS_MAX: usize = 1 << 19;
 pub const UNTIMED_TRIPS: u32 = 6;

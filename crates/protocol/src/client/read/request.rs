@@ -1,5 +1,6 @@
 //! One read, from when the caller hands it over until its records are delivered.
 
+use super::replicas::Replicas;
 use crate::Time;
 use crate::client::operation::Token;
 use crate::map::Map;
@@ -34,8 +35,11 @@ impl Read {
     }
 
     /// Whether a round must ask this member for it.
-    pub fn needs(&self, map: &Map, member: MemberIndex) -> bool {
+    pub fn needs(&self, map: &Map, replicas: &Replicas, member: MemberIndex) -> bool {
         let source = |place: &Place| {
+            if self.at.is_none_or(|at| at.pinned.is_none()) {
+                return replicas.of(place.shard);
+            }
             let pinned = self.at.filter(|at| at.pinned.is_some_and(|pin| pin.covers(place.table)));
             pinned.and_then(|at| map.replica_since(place.shard, at.cut)).unwrap_or(map.primary(place.shard))
         };

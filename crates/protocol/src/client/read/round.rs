@@ -1,14 +1,16 @@
 //! One round of reads: a first trip for the slots, and more only for those that were changing.
 //!
-//! R6: the round's state is the least of the sequencer's `closed` and of `applied` on each node that
-//! it asks. A slot with a later stamp is followed back through its older versions to that state.
+//! R6: the round's state is a closed cut, and no older than the last that had closed when it began (`closed_bound`). A slot
+//! with a later stamp is followed back through its older versions to that state.
 
 use super::added::Added;
+use super::laggards::Laggards;
 use super::policy::{
     ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, PAUSE_AFTER_FAULT, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
     SHORT_READ_RECORDS, SLOW_TRIP, SLOW_TRIPS_MAX, STALLED_TRIP, UNANSWERED_WORDS_MAX, UNTIMED_TRIPS,
     WAIT_FOR_CLOCK_MAX,
 };
+use super::replicas::Replicas;
 use super::request::Read;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
@@ -54,15 +56,32 @@ struct Unsettled {
     member: MemberIndex,
     /// Where the record goes in the buffer.
     start: u32,
-    /// The stamp and links of the version last fetched, or `None` if that was torn.
-    seen: Option<(u64, u64)>,
+    seen: Seen,
+    /// D2: what that replica had applied. Nothing is made of what was seen until the state is known to be no later.
+    applied: CutNumber,
+}
+
+/// What came of a record when it was last fetched.
+#[derive(Clone, Copy, Debug)]
+enum Seen {
+    /// Its replica lagged, or was late.
+    Nothing,
+    Torn,
+    Version {
+        stamp: u64,
+        links: u64,
+    },
 }
 
 impl Unsettled {
     /// What it needs, if the round's state is at most `state`.
     fn need(&self, state: CutNumber) -> Option<Fetch> {
-        let Some((stamp, _)) = self.seen else { return Some(Fetch::Again) };
-        (stamp > state.0 && Rule::R6.holds()).then_some(Fetch::Back)
+        match self.seen {
+            _ if self.applied < state => None,
+            Seen::Nothing => Some(Fetch::Elsewhere),
+            Seen::Torn => Some(Fetch::Again),
+            Seen::Version { stamp, .. } => (stamp > state.0 && Rule::R6.holds()).then_some(Fetch::Back),
+        }
     }
 }
 
@@ -70,6 +89,8 @@ impl Unsettled {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fetch {
     First,
+    /// Slots whose replica lagged or was late, from another.
+    Elsewhere,
     /// Slots that arrived torn.
     Again,
     /// Older versions.
@@ -121,6 +142,7 @@ pub struct Round {
     failed: Vec<usize>,
     next_try: Time,
     unsettled: Vec<Unsettled>,
+    laggards: Laggards,
     /// The records whose older versions no serving replica has, in order.
     without_versions: Vec<(TableId, u64)>,
     buffer: Buffer,
@@ -129,7 +151,14 @@ pub struct Round {
 
 impl Round {
     /// No state that it can find is earlier than the one that is `known`.
-    pub fn begin(&mut self, shared: &mut Shared, at: Option<Snapshot>, known: Assurance, buffer: Buffer) {
+    pub fn begin(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        at: Option<Snapshot>,
+        known: Assurance,
+        buffer: Buffer,
+    ) {
         assert!(self.reads.is_empty(), "a round is reused only when all its reads have left it");
         self.started = shared.now;
         self.at = at;
@@ -138,12 +167,14 @@ impl Round {
         self.floor = at.map_or(known.closed, |at| at.cut);
         self.assurances = [known; 2];
         self.unread_word = None;
-        self.state = at.map_or(CutNumber(u64::MAX), |at| at.cut);
+        self.state = at.map_or(CutNumber::END, |at| at.cut);
         self.buffer.entries.clear();
         self.unsettled.clear();
         self.without_versions.clear();
         (self.trips, self.slow_trips, self.timed_from) = (0, 0, shared.now);
         self.laps = 0;
+        // A cut that pins has settled by the time that anybody hears of it (D1).
+        self.laggards.begin(if at.is_some_and(|at| at.pinned.is_some()) { 0 } else { view.lagging_max });
         self.begin_trip(shared);
     }
 
@@ -175,7 +206,7 @@ impl Round {
 
     /// Adds a read's records, if there is room for them.
     #[inline]
-    pub fn add(&mut self, read: &Read, map: &Map, added: &mut Added) -> bool {
+    pub fn add(&mut self, read: &Read, map: &Map, replicas: &Replicas, added: &mut Added) -> bool {
         let first = self.buffer.entries.len();
         if first > 0 && first + read.places.len() > ROUND_RECORDS {
             return false;
@@ -189,7 +220,7 @@ impl Round {
             match looks_for_repeats.then(|| added.find_or_note(place, entry)).flatten() {
                 Some(first) => self.repeats.push((entry, first)),
                 None if is_pinned => self.add_pinned(map, place, entry),
-                None => self.fanout.push(map.primary(place.shard), place, place.offset, entry),
+                None => self.fanout.push(replicas.of(place.shard), place, place.offset, entry),
             }
         }
         true
@@ -275,6 +306,15 @@ impl Round {
         self.fetches[request] == Some(Fetch::First) && self.at.is_none()
     }
 
+    fn asks_how_far(&self, request: usize) -> bool {
+        let is_new_to_replica = matches!(self.fetches[request], Some(Fetch::First | Fetch::Elsewhere));
+        self.finds_state(request) || (is_new_to_replica && self.laggards.most > 0)
+    }
+
+    fn unanswered_requests(&self) -> impl Iterator<Item = usize> {
+        (0..self.fetches.len()).filter(|&request| self.fetches[request].is_some())
+    }
+
     fn ring(&self, place: Place) -> Ring {
         let pin = self.at.and_then(|at| at.pinned);
         pin.filter(|pin| pin.covers(place.table)).map_or(Ring::Recent, Pin::ring)
@@ -284,24 +324,96 @@ impl Round {
         &mut self,
         shared: &mut Shared,
         lateness: &mut Lateness,
+        replicas: &mut Replicas,
         view: &View,
         outbox: &mut Outbox,
     ) -> Progress {
+        let (took, is_usual_size) = (shared.now - self.started, self.buffer.entries.len() <= ROUND_RECORDS);
+        self.laggards
+            .untimed
+            .drain(..)
+            .filter(|_| is_usual_size)
+            .for_each(|member| replicas.note(member, took));
         loop {
             if let Some(end) = self.end.take() {
                 return end;
             }
+            if !shared.is_due(self.laggards.resumes_at) {
+                return Progress::UnderWay;
+            }
             self.post(shared, view, outbox);
             if self.awaits_comparison(shared.now, lateness) {
                 return Progress::UnderWay;
-            } else if self.unanswered == 0 {
-                self.plan_next_trip(shared, view.map());
+            } else if self.unanswered == 0 || self.leave_the_late(shared, replicas, view) {
+                self.plan_next_trip(shared, replicas, view);
             } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
-                self.hurry(shared, view.map());
+                self.hurry(shared, replicas, view);
             } else {
                 return Progress::UnderWay;
             }
         }
+    }
+
+    /// Ends the first trip without its last few requests, if those are late and other replicas have their records. Returns
+    /// whether it has. Nearly every round makes a second trip anyway, and most of its reads need none.
+    fn leave_the_late(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) -> bool {
+        let (map, most) = (view.map(), self.laggards.most);
+        let are_few_left = self.unanswered <= most.max(self.fetches.len() * most / view.peers.len());
+        let has_only_first_requests = self.trips + self.laps == 0 && self.posted == self.lap_end;
+        // C3: the witnesses must answer all the same.
+        let is_needed = |request| self.at.is_none() && map.witnesses().contains(&self.member(request));
+        if !are_few_left
+            || !has_only_first_requests
+            || self.unanswered == self.posted
+            || self.buffer.entries.len() > ROUND_RECORDS
+            || self.unanswered_requests().any(is_needed)
+            || !shared.is_due(self.laggards.late_at(self.started..shared.now))
+        {
+            return false;
+        }
+        let requests = Vec::from_iter(self.unanswered_requests());
+        let late = Vec::from_iter(requests.iter().map(|&request| self.member(request)));
+        let has_others = |part: &Part| {
+            let shape = view.metadata.table(part.place.table).map(|entry| entry.shape);
+            let has_other =
+                |&offset| shape.and_then(|it| replicas.other(view, it.occupant(offset).0, &late)).is_some();
+            part.offsets.iter().all(has_other)
+        };
+        if !requests.iter().filter_map(|&request| self.part(request)).all(has_others) {
+            return false;
+        }
+        for (request, member) in requests.into_iter().zip(late) {
+            replicas.avoid(member, tags::tag(purpose::ROUND, self.serial, request), self.started);
+            self.fetches[request] = None;
+            self.pass_over(request);
+        }
+        true
+    }
+
+    /// Has the records of a request fetched from other replicas.
+    fn pass_over(&mut self, request: usize) {
+        let Some(part) = request.checked_sub(self.probes.len()).map(|index| &self.fanout.parts()[index])
+        else {
+            return;
+        };
+        self.laggards.pass_over(part.member);
+        self.unsettled.extend(part.items.iter().zip(&part.offsets).map(|(&start, &offset)| Unsettled {
+            place: Place { offset, ..part.place },
+            member: part.member,
+            start,
+            seen: Seen::Nothing,
+            applied: CutNumber::END,
+        }));
+    }
+
+    /// D2. The state must be final.
+    fn pass_over_laggards(&mut self, now: Time, replicas: &mut Replicas) {
+        while let Some(request) = self.laggards.take_lagging(self.state) {
+            // It has cost its records a second trip.
+            replicas.note(self.member(request), 2 * (now - self.started) / (self.trips + 1));
+            self.pass_over(request);
+        }
+        self.unsettled.retain(|record| record.applied >= self.state);
     }
 
     /// R13: without a comparison of the clocks, all its reads would be put off, and their records fetched again.
@@ -333,7 +445,7 @@ impl Round {
             view.map().reader_key(),
             tags::tag(purpose::ROUND, self.serial, index),
         );
-        if self.finds_state(index) {
+        if self.asks_how_far(index) {
             request.read(CONTROL, 3, [control::APPLIED]).fence();
         }
         let Some(part) = self.part(index) else { return };
@@ -386,14 +498,17 @@ impl Round {
             }
         };
         self.unanswered -= 1;
-        if self.finds_state(index) {
-            let (applied, closed, readable_until) = (CutNumber(words[0]), CutNumber(words[1]), words[2]);
-            let is_sequencer = self.member(index) == self.sequencer;
-            self.state = self.state.min(if is_sequencer { closed } else { applied });
-            if is_sequencer {
-                self.assurances[1] = lateness.assure(self.started, closed, readable_until);
-                let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
-                self.unread_word = needs_comparison.then_some(readable_until);
+        let mut applied = CutNumber::END;
+        if self.asks_how_far(index) {
+            if self.finds_state(index) {
+                self.note_progress(lateness, self.member(index), [words[0], words[1], words[2]]);
+            }
+            if self.laggards.most > 0 && Rule::D2.holds() {
+                applied = CutNumber(words[0]);
+                self.laggards.note_answer(index, applied);
+            }
+            if self.laggards.most > 0 && self.fetches[index] == Some(Fetch::First) {
+                self.laggards.untimed.push(self.member(index));
             }
             words = &words[3..];
         }
@@ -435,9 +550,29 @@ impl Round {
                     place,
                     member: part.member,
                     start,
-                    seen: stamp.map(|stamp| (stamp, links)),
+                    seen: stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links }),
+                    applied,
                 });
             }
+        }
+    }
+
+    /// Takes the first words of a member's control region, in the trip that finds the state.
+    fn note_progress(
+        &mut self,
+        lateness: &mut Lateness,
+        member: MemberIndex,
+        [applied, closed, readable_until]: [u64; 3],
+    ) {
+        self.laggards.bound.note_applied(member, CutNumber(applied));
+        if member == self.sequencer {
+            self.laggards.bound.note_closed(CutNumber(closed));
+            self.assurances[1] = lateness.assure(self.started, CutNumber(closed), readable_until);
+        }
+        self.state = self.laggards.bound.get();
+        if member == self.sequencer {
+            let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
+            self.unread_word = needs_comparison.then_some(readable_until);
         }
     }
 
@@ -461,13 +596,17 @@ impl Round {
 
     /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
     /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
-    fn hurry(&mut self, shared: &mut Shared, map: &Map) {
-        self.follow_up();
-        if self.fetches[..self.lap_end].iter().all(Option::is_none) {
+    fn hurry(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
+        let is_lap_over = self.fetches[..self.lap_end].iter().all(Option::is_none);
+        if is_lap_over || self.laps > 0 {
+            self.pass_over_laggards(shared.now, replicas);
+        }
+        self.follow_up(shared.now, replicas, view);
+        if is_lap_over {
             self.laps += 1;
             self.lap_end = self.fetches.len();
             self.put_off_late_reads();
-            self.deliver_settled(shared, Snapshot::new(map, self.state, None));
+            self.deliver_settled(shared, Snapshot::new(view.map(), self.state, None));
         }
     }
 
@@ -489,13 +628,22 @@ impl Round {
     }
 
     /// Adds requests for the records that are known to need them.
-    fn follow_up(&mut self) {
+    fn follow_up(&mut self, now: Time, replicas: &Replicas, view: &View) {
         let (mut unsettled, state) = (std::mem::take(&mut self.unsettled), self.state);
-        for fetch in [Fetch::Again, Fetch::Back] {
-            for Unsettled { place, member, start, seen } in
+        for fetch in [Fetch::Elsewhere, Fetch::Again, Fetch::Back] {
+            for Unsettled { mut place, mut member, start, seen, .. } in
                 unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
             {
-                let offset = seen.map_or(place.offset, |(_, links)| self.ring(place).offset_in(links));
+                let mut offset = place.offset;
+                match (seen, view.metadata.table(place.table)) {
+                    (Seen::Version { links, .. }, _) => offset = self.ring(place).offset_in(links),
+                    (Seen::Nothing, Some(table)) => {
+                        // A request has records of many shards, and keeps only their offsets.
+                        place.shard = table.shape.occupant(offset).0;
+                        member = self.laggards.next_replica(self.started..now, view, replicas, place.shard);
+                    }
+                    _ => {}
+                }
                 if fetch == Fetch::Back
                     && self.without_versions.binary_search(&(place.table, place.offset)).is_ok()
                 {
@@ -508,15 +656,16 @@ impl Round {
         self.unsettled = unsettled;
     }
 
-    fn plan_next_trip(&mut self, shared: &mut Shared, map: &Map) {
+    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
         assert!(
             self.fetches.iter().all(Option::is_none),
             "a trip is over only when every request has returned"
         );
         self.floor = self.state;
+        self.pass_over_laggards(shared.now, replicas);
         self.put_off_late_reads();
         self.unsettled.retain(|record| record.need(self.floor).is_some());
-        let snapshot = self.at.unwrap_or(Snapshot::new(map, self.state, None));
+        let snapshot = self.at.unwrap_or(Snapshot::new(view.map(), self.state, None));
         if self.unsettled.is_empty() || self.reads.is_empty() {
             self.end = Some(Progress::Complete(snapshot));
             return;
@@ -524,7 +673,7 @@ impl Round {
         self.trips += std::mem::take(&mut self.laps).max(1);
         let trips_are_long = shared.now >= self.started + LONG_TRIP * self.trips;
         self.begin_trip(shared);
-        self.follow_up();
+        self.follow_up(shared.now, replicas, view);
         if trips_are_long && self.trips <= UNTIMED_TRIPS && self.reads.len() > 1 {
             self.deliver_settled(shared, snapshot);
         }
@@ -532,6 +681,8 @@ impl Round {
             self.slow_trips += u32::from(shared.now > self.timed_from + SLOW_TRIP);
             self.timed_from = shared.now;
         }
+        // To wait for a replica is no step along a version chain.
+        self.timed_from = self.timed_from.max(self.laggards.resumes_at);
         let has_had_its_trips = self.trips > UNTIMED_TRIPS || self.slow_trips >= SLOW_TRIPS_MAX;
         if shared.now > self.timed_from + VERSION_CHAIN_MAX
             || (has_had_its_trips && self.is_overdue(shared.now))
@@ -555,8 +706,7 @@ impl Round {
     /// Delivers the reads that wait for no request, from a copy of the buffer. Nearly every round has
     /// some hot record, and most of its reads have none.
     fn deliver_settled(&mut self, shared: &mut Shared, snapshot: Snapshot) {
-        let unanswered = (0..self.fetches.len()).filter(|&request| self.fetches[request].is_some());
-        let parts = unanswered.filter_map(|request| self.part(request));
+        let parts = self.unanswered_requests().filter_map(|request| self.part(request));
         let mut unsettled: Vec<u32> = parts.flat_map(|part| &part.items).copied().collect();
         unsettled.sort_unstable();
         let is_settled = |(read, first): &mut (Read, usize)| {

@@ -14,6 +14,8 @@ mod tail;
 use crate::map::Base;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, WriterId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::session_outcome::SessionOutcome;
+use crate::model::slot;
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
@@ -173,32 +175,37 @@ impl Applier {
         self.lanes.iter_mut().for_each(|lane| lane.done = None);
     }
 
-    /// Shows `visit` all that has been posted to this node of a `cut` that it could take next.
-    pub fn for_each_entry(&self, cut: &Cut, mut visit: impl FnMut(inbox::Entry)) {
+    /// Shows `visit` all that has been posted to this node of the batches up to these, and the bytes that have its edits.
+    pub fn for_each_entry(&self, advances: &[Advance], mut visit: impl FnMut(&[u8], inbox::Entry)) {
         let mut words = Vec::new();
         let posted = |(writer, batch)| Posted::find(&self.inboxes, writer, batch);
-        for posted in batches(&self.metadata, &cut.advances).filter_map(posted) {
+        for posted in batches(&self.metadata, advances).filter_map(posted) {
             words.clear();
             let range = posted.copy_entries(&self.inboxes, &mut words);
-            inbox::entries(words.as_bytes(), range).for_each(&mut visit);
+            inbox::entries(words.as_bytes(), range).for_each(|entry| visit(words.as_bytes(), entry));
         }
     }
 
-    /// For those who audit it: applies to `slot` the edits of `place` that wait in its inboxes, in batches of any cut to come.
-    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
-        for (&writer_id, &(incarnation, ref session_outcome)) in &self.metadata.sessions {
-            let numbers = (session_outcome.last_batch.0 + 1..).take(layout::PLACES).map(BatchNumber);
-            let writer = Session { writer_id, incarnation };
-            for posted in numbers.filter_map(|batch| Posted::find(&self.inboxes, writer, batch)) {
-                let mut words = Vec::new();
-                let range = posted.copy_entries(&self.inboxes, &mut words);
-                inbox::entries(words.as_bytes(), range)
-                    .filter(|entry| (entry.table, entry.offset) == (place.table, place.offset))
-                    .for_each(|entry| {
-                        inbox::apply_edits(words.as_bytes(), entry.edits, place.record_words(), slot)
-                    });
-            }
-        }
+    /// What each entry for `place` that waits in its inboxes would make of a record of zeros.
+    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
+        let mut records = Vec::new();
+        let as_far_as_may_be = |(&writer_id, (_, outcome)): (_, &(_, SessionOutcome))| Advance {
+            writer_id,
+            batch: BatchNumber(outcome.last_batch.0 + layout::PLACES as u64),
+            outcomes_taken: 0,
+        };
+        self.for_each_entry(
+            &Vec::from_iter(self.metadata.sessions.iter().map(as_far_as_may_be)),
+            |bytes, entry| {
+                if (entry.table, entry.offset) == (place.table, place.offset) {
+                    let (mut record, mut slot) = (vec![0; place.record_words()], vec![0; place.slot_words()]);
+                    inbox::apply_edits(bytes, entry.edits, record.len(), &mut slot);
+                    slot::unpack(&slot, &mut record);
+                    records.push(record);
+                }
+            },
+        );
+        records
     }
 
     pub fn is_applying(&self) -> bool {

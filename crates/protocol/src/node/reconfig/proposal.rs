@@ -328,6 +328,8 @@ impl Proposal {
             inventory
                 .copies
                 .retain(|copy| !(stands_in(copy.shard) && salvaged.primary(copy.shard) == member));
+            // D7: no log leads to a cut that has leapt.
+            inventory.log.retain(|_| !survey.is_last_in_doubt);
             Some(inventory)
         };
         let mut inventories: Vec<_> = salvaged.indexes().zip(&survey.inventories).map(revised).collect();
@@ -338,6 +340,7 @@ impl Proposal {
             survey: Survey {
                 map: &salvaged,
                 inventories: inventories.iter().map(Option::as_ref).collect(),
+                is_last_in_doubt: false,
                 ..survey
             },
             previous_epoch: self.base.previous_epoch(),

@@ -68,7 +68,7 @@ impl Fetcher {
         }
         (self.cut, self.told_at) = (cut.number, now);
         self.missing.clear();
-        applier.for_each_entry(cut, |entry| {
+        applier.for_each_entry(&cut.advances, |_, entry| {
             let Some(at) = imaged(role, &applier.tables, &entry) else { return };
             match (self.foresight.take(at), images.keep_for(cut.number, role.map.began, at)) {
                 (_, true) => {}

@@ -348,8 +348,8 @@ impl Replica {
         }
     }
 
-    pub fn replay_posted(&self, place: Place, slot: &mut [u64]) {
-        self.membership.iter().for_each(|membership| membership.applier.replay_posted(place, slot));
+    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
+        self.membership.iter().flat_map(|membership| membership.applier.posted_changes(place)).collect()
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {

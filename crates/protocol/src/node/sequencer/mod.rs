@@ -26,6 +26,7 @@ use crate::wire::tags::Label;
 use acknowledgements::Acknowledgements;
 use commands::{Commands, Owed};
 use draft::Draft;
+use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use sessions::Sessions;
 use spreading::Spreading;
@@ -97,7 +98,9 @@ impl Sequencer {
 
     /// The last cut that has settled, if that is of this epoch. Every serving replica has applied it.
     pub fn settled_in_epoch(&self) -> Option<CutNumber> {
+        // D8
         self.settled
+            .map(|it| if Rule::D8.holds() { it } else { CutNumber(self.control.load(control::CLOSED)) })
     }
 
     /// Whether the configuration store is known to record that `cluster` is in use.

@@ -11,6 +11,11 @@ pub fn stores_an_update(message: &Message) -> bool {
     matches!(message.request(), Some(Request::Store(it)) if !it.cut.advances.is_empty())
 }
 
+/// Freezes one more of five members than may lag.
+pub fn hold_the_cut_up(rig: &mut Rig) {
+    [4, 5].into_iter().for_each(|node| rig.freeze(node));
+}
+
 /// Ends the client just as its update gets into a cut, and starts another. No map can change.
 fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
     rig.add(table);
@@ -47,7 +52,7 @@ fn a_read_waits_for_a_dead_writers_update_that_a_slow_failover_holds_up() {
     for has_read_before in [false, true] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
-        writer_dies(&mut rig, table, |rig| rig.freeze(5));
+        writer_dies(&mut rig, table, hold_the_cut_up);
         let died_ms = rig.now_ms;
         // A short stall holds no read up.
         while has_read_before && rig.now_ms < died_ms + 1500 {
@@ -83,7 +88,7 @@ fn the_2_s_count_from_the_first_stop_of_a_writer_that_goes_on_and_then_dies() {
             let stopped_ms = rig.now_ms;
             stop_the_writer(&mut rig, stops_ms);
             rig.run_until(200, |rig| rig.wire.iter().any(stores_an_update));
-            rig.freeze(5);
+            hold_the_cut_up(&mut rig);
             replace_the_client(&mut rig);
             rig.assert_reads(table, 1);
             rig.run(stopped_ms + PROMISED_MS - rig.now_ms);
@@ -175,7 +180,7 @@ fn reads_go_on_while_a_cut_with_no_update_is_held_up() {
     let table = rig.create(4);
     rig.add(table);
     rig.cut_off_from_store = (1..=5).collect();
-    rig.freeze(5);
+    hold_the_cut_up(&mut rig);
     for _ in 0..10 {
         rig.run(1000);
         rig.assert_reads(table, 1);

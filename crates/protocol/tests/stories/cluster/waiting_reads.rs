@@ -50,7 +50,7 @@ fn reads_that_wait_for_an_overdue_cut_fetch_nothing_meanwhile() {
     rig.cut_off_from_store = (1..=5).collect();
     rig.begin_adding(table, 0..4);
     rig.run_until(100, |rig| rig.wire.iter().any(unseen_updates::stores_an_update));
-    rig.freeze(5);
+    unseen_updates::hold_the_cut_up(&mut rig);
     unseen_updates::replace_the_client(&mut rig);
     rig.run(2000);
     begin_reading(&mut rig, table, 0..4, None);
@@ -63,11 +63,12 @@ fn reads_that_wait_for_an_overdue_cut_fetch_nothing_meanwhile() {
 
 #[test]
 fn a_read_that_needs_a_dead_member_leaves_the_others_alone_and_holds_no_other_read_up() {
-    let mut rig = Rig::with_many_shards(5);
+    // With four machines, only primaries are read.
+    let mut rig = Rig::with_many_shards(4);
     let table = rig.create(1000);
-    rig.cut_off_from_store = (1..=5).collect();
-    let victim = (1..=5).find(|node| !rig.witnesses().contains(node)).expect("there are three witnesses");
-    let others = Vec::from_iter((1..=5).filter(|&node| node != victim));
+    rig.cut_off_from_store = (1..=4).collect();
+    let victim = (1..=4).find(|node| !rig.witnesses().contains(node)).expect("there are three witnesses");
+    let others = Vec::from_iter((1..=4).filter(|&node| node != victim));
     rig.crash(victim);
     begin_reading(&mut rig, table, 0..1000, None);
     assert!(slots_asked(&mut rig, 2000, &others) < 1000);

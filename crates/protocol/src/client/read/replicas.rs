@@ -1,0 +1,107 @@
+//! Which replica of each shard is read: the primary, unless another has lately been much quicker.
+//!
+//! The primaries are spread evenly, and if all readers went to the very quickest machines, those would be so no longer.
+//! No promise depends on any of this.
+
+use super::policy::{CHOICE_INTERVAL, FORGETTING, QUICKER_BY, QUICKER_RATIO, RESPONSE_MEMORY};
+use crate::Time;
+use crate::client::context::View;
+use crate::model::ids::{MemberIndex, ShardId};
+use crate::timing::SILENCE_LIMIT;
+use farline_verbs::Tag;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Pace {
+    /// The mean time that it has lately taken to respond.
+    usual: Duration,
+    /// Whether it has done so since the last choice.
+    is_fresh: bool,
+    /// A request that a round has stopped waiting for, and when it was sent.
+    overdue: Option<(Tag, Time)>,
+}
+
+impl Pace {
+    fn cost(&self) -> Duration {
+        if self.overdue.is_some() { SILENCE_LIMIT + self.usual } else { self.usual }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Replicas {
+    /// By shard.
+    chosen: Vec<MemberIndex>,
+    /// By member.
+    paces: Vec<Pace>,
+    /// The members whose overdue requests have ended since it was last told the time.
+    returned: Vec<MemberIndex>,
+    next_choice: Time,
+    has_news: bool,
+}
+
+impl Replicas {
+    #[inline]
+    pub fn of(&self, shard: ShardId) -> MemberIndex {
+        self.chosen[shard.index()]
+    }
+
+    /// The quickest serving replica that is not among those `passed_over`.
+    pub fn other(&self, view: &View, shard: ShardId, passed_over: &[MemberIndex]) -> Option<MemberIndex> {
+        let others = view.map().placement(shard).serving().iter().filter(|it| !passed_over.contains(it));
+        others.copied().min_by_key(|member| self.paces[member.index()].cost())
+    }
+
+    pub fn note(&mut self, member: MemberIndex, took: Duration) {
+        let Pace { usual, is_fresh, .. } = &mut self.paces[member.index()];
+        *usual =
+            if usual.is_zero() { took } else { (*usual * (RESPONSE_MEMORY - 1) + took) / RESPONSE_MEMORY };
+        *is_fresh = true;
+    }
+
+    /// Has the member left alone until the request with this tag has ended, or for a second.
+    pub fn avoid(&mut self, member: MemberIndex, tag: Tag, sent: Time) {
+        self.paces[member.index()].overdue.get_or_insert((tag, sent));
+        self.has_news = true;
+    }
+
+    /// Takes the response to a request that no round waits for. A member that fails it is left alone for the whole second.
+    pub fn on_late_response(&mut self, tag: Tag) {
+        let is_awaited = |pace: &Pace| pace.overdue.is_some_and(|(overdue, _)| overdue == tag);
+        self.returned.extend(self.paces.iter().position(is_awaited).map(|index| MemberIndex(index as u16)));
+    }
+
+    /// To be called in each turn, before anything is asked of it.
+    pub fn choose(&mut self, now: Time, view: &View) {
+        let map = view.map();
+        if self.chosen.is_empty() {
+            self.chosen.extend(map.shard_ids().map(|shard| map.primary(shard)));
+            self.paces.resize(map.members.len(), Pace::default());
+        }
+        while let Some(member) = self.returned.pop() {
+            let overdue = self.paces[member.index()].overdue.take();
+            overdue.into_iter().for_each(|(_, sent)| self.note(member, now - sent));
+            self.has_news = true;
+        }
+        if view.lagging_max == 0 || !(self.has_news || now >= self.next_choice) {
+            return;
+        }
+        self.has_news = false;
+        if now >= self.next_choice {
+            self.next_choice = now + CHOICE_INTERVAL;
+            for pace in &mut self.paces {
+                pace.overdue.take_if(|(_, sent)| now >= *sent + SILENCE_LIMIT);
+                // Or a member that nobody asks would never be found to have recovered.
+                if !std::mem::take(&mut pace.is_fresh) {
+                    pace.usual = pace.usual.mul_f64(FORGETTING);
+                }
+            }
+        }
+        let cost = |member: &MemberIndex| self.paces[member.index()].cost();
+        for (chosen, placement) in self.chosen.iter_mut().zip(&map.shards) {
+            let serving = placement.serving().iter();
+            let least = serving.clone().map(cost).min().unwrap_or_default();
+            let will_do = |member: &&MemberIndex| cost(member) <= least + least / QUICKER_RATIO + QUICKER_BY;
+            *chosen = *serving.clone().find(will_do).expect("the quickest will do");
+        }
+    }
+}
