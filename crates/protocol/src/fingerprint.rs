@@ -87,6 +87,7 @@ const FINGERPRINTS: &[&str] = &[
     "3bf74a1cbead4b6c",
     "09669f6097b16d45",
     "5a29cc273147978d",
+    "b474105f8d951baa",
 ];
 
 #[test]
