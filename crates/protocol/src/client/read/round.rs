@@ -359,11 +359,12 @@ impl Round {
     fn leave_the_late(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) -> bool {
         let (map, most) = (view.map(), self.laggards.most);
         let are_few_left = self.unanswered <= most.max(self.fetches.len() * most / view.peers.len());
-        let has_only_first_requests = self.trips + self.laps == 0 && self.posted == self.lap_end;
+        let has_only_first_requests = self.trips + self.laps == 0 && self.fetches.len() == self.lap_end;
         // C3: the witnesses must answer all the same.
         let is_needed = |request| self.at.is_none() && map.witnesses().contains(&self.member(request));
         if !are_few_left
             || !has_only_first_requests
+            || self.posted < self.lap_end
             || self.unanswered == self.posted
             || self.buffer.entries.len() > ROUND_RECORDS
             || self.unanswered_requests().any(is_needed)
