@@ -31,7 +31,8 @@ pub struct Shortfall {
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
-    /// Whether all that are left trail. Unless the map made no cuts, they cannot tell which updates they have missed.
+    /// Whether all that are left trail, or may have lagged. Unless the map made no cuts, they cannot tell which updates
+    /// they have missed.
     pub only_trailing_are_left: bool,
 }
 
@@ -162,7 +163,7 @@ impl Survey {
             shard_count: map.shards.len(),
             missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member))
                 || !map.unsealed.is_empty(),
-            only_trailing_are_left: !map.active().any(is_left),
+            only_trailing_are_left: !map.has_every_cut(is_left),
         }
     }
 }

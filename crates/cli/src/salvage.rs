@@ -109,9 +109,11 @@ fn print_shortfall(shortfall: &Shortfall) {
         println!("It takes updates again by itself if one comes back, or is restarted where it ran.");
         println!("A restart does not count after a reboot, in a new container, or on another machine.");
     } else if is_total {
-        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
         println!(
-            "EVERY record would be lost, and so would the tables that were created since they began to trail."
+            "Only nodes that trail or may lag are left, and they cannot tell which updates they have missed."
+        );
+        println!(
+            "EVERY record would be lost, and so would the tables that were created since they fell behind."
         );
     } else {
         println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());

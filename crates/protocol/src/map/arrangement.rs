@@ -2,6 +2,7 @@
 
 use super::loss::Loss;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
+use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -235,6 +236,14 @@ impl Map {
     pub fn lagging_max(&self) -> usize {
         let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
         if may_lag { self.active().count().div_ceil(MEMBERS_PER_LAGGARD) } else { 0 }
+    }
+
+    /// D7: whether one of the members that are left is sure to have every cut that has closed. With no witness among
+    /// them, it takes more active ones than may lag.
+    pub fn has_every_cut(&self, is_left: impl Fn(MemberIndex) -> bool) -> bool {
+        let may_lag = if Rule::D7.holds() { self.lagging_max() } else { 0 };
+        self.witnesses().iter().copied().any(&is_left)
+            || self.active().filter(|&it| is_left(it)).count() > may_lag
     }
 
     /// C9: whether a read of the latest state counts only if the configuration store still has this map. That is so

@@ -7,7 +7,6 @@ use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
-use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -146,14 +145,12 @@ impl<'a> View<'a> {
         Survey { last: CutNumber::END, is_last_in_doubt, ..survey }
     }
 
-    /// Whether the `chosen` members know how far the cuts have come, and what they add up to. D7: with no witness, they
-    /// must be more than may have lagged.
+    /// Whether the `chosen` members know how far the cuts have come, and what they add up to.
     pub fn knows_last_cut(&self, chosen: &[bool]) -> bool {
         let (map, is_chosen) = (self.map(), |member: &MemberIndex| chosen[member.index()]);
         let has_metadata =
             |member: MemberIndex| self.statuses[member.index()].is_some_and(|it| it.has_metadata);
-        map.witnesses().iter().any(is_chosen)
-            || map.active().filter(is_chosen).count() > if Rule::D7.holds() { map.lagging_max() } else { 0 }
+        map.has_every_cut(|member| is_chosen(&member))
             || (!map.makes_cuts() && map.indexes().filter(is_chosen).any(has_metadata))
     }
 
