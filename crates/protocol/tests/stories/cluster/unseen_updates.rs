@@ -216,8 +216,9 @@ fn the_word_of_a_sequencer_that_has_been_replaced_lets_no_read_through() {
     rig.run_until(FAILOVER_MS, |rig| !rig.is_active(1));
     replace_the_client(&mut rig);
     let witnesses = rig.witnesses();
-    let victim = (2..=6).rfind(|node| !witnesses.contains(node)).expect("some are no witnesses");
-    writer_dies(&mut rig, table, |rig| rig.freeze(victim));
+    // One more than may lag, or the cut would close and leave the read nothing to wait for.
+    let victims = (2..=6).filter(|node| !witnesses.contains(node));
+    writer_dies(&mut rig, table, |rig| victims.for_each(|node| rig.freeze(node)));
     rig.cut_off_from_store.push(6);
     rig.run(PROMISED_MS);
     rig.wire.retain(|message| message.to != rig::CLIENT);
