@@ -9,6 +9,7 @@ mod etcd;
 mod etcd_server;
 mod forgetful_store;
 mod kills;
+mod lagging;
 mod links;
 mod lost_answers;
 mod proxy;
