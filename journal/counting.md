@@ -68,7 +68,7 @@ The machines are calm and have the full budget. Each worker moves twice a second
 | Longest wait: crash; silence | 0.4 s; 0.5 s | over 15 s | 0.8 s; 0.9 s | over 15 s |
 
 The messages hardly grow because they cannot. Cuts follow each other as fast as the sequencer's budget allows, and where it is stuck the role passes from machine to machine. Each stuck phase inherits the backlog of the one before, so those cells show a collapse and not a failover.
-At 1,000, the phases from moving on are from a build that probes three times as often, since a thousand monitors take too long to simulate. All runs of 256 and 1,000 had a local cure for `Rpcs::complain`, which is quadratic in the members and changes no message.
+At 1,000, the phases from moving on are from a build that probes three times as often, since a thousand monitors take too long to simulate. All runs of 256 and 1,000 had a local cure for `Rpcs::complain`, which was quadratic in the members and changes no message. It has since been cured in the code.
 The barrier is the benchmark's at `b1e808a7`.
 
 ## What grows faster than the members

@@ -449,10 +449,10 @@ impl Rpcs {
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
         let Some(local_node) = view.local_node else { return };
         let active = || view.map().active().map(|member| &view.map().members[member.index()]);
-        let asked =
-            (0..self.addresses.len()).filter(|&index| active().any(|it| it.address == self.addresses[index]));
+        let addresses: BTreeSet<_> = active().map(|it| it.address).collect();
+        let asked = (0..self.addresses.len()).filter(|&index| addresses.contains(&self.addresses[index]));
         let missed = self.silences.missed(shared.now, asked);
-        let missed: Vec<_> = missed.into_iter().map(|index| self.addresses[index]).collect();
+        let missed: BTreeSet<_> = missed.into_iter().map(|index| self.addresses[index]).collect();
         let accused: Vec<_> = active().filter(|it| missed.contains(&it.address)).map(|it| it.id).collect();
         if !accused.is_empty() {
             let complaint = message::encode(&Request::Unreachable(accused));
