@@ -12,7 +12,7 @@ use farline_transport::Disorder;
 use rustix::process::Signal;
 
 use crate::common::{SetOnDrop, cluster_with, complete, connect, map, signal};
-use crate::rig::{kill, pids, share_processors, wait_until_whole};
+use crate::rig::{kill, pids, wait_until_whole};
 
 const NODES: usize = 7;
 /// An update of so many records needs a large place in each inbox.
@@ -74,7 +74,6 @@ fn keep_pausing(pids: &[u32], times: usize) {
 
 #[test]
 fn no_answer_shows_that_a_member_lags_and_two_crashes_lose_nothing() {
-    let _turn = share_processors();
     let cluster = cluster_with(Plan { nodes: NODES, disorder: Disorder::Harsh, ..Plan::default() });
     let (mut client, schema) = (connect(&cluster), Schema::new().plain("hot", Type::U64));
     let table = &client.create_table("lagging", &schema.counter("wide", Type::U64), WIDE_RECORDS).unwrap();
