@@ -108,6 +108,8 @@ fn transact(worker: &mut Worker, book: u16, committed: &mut u32) -> bool {
     let plan = Plan::new(&worker.crew.shape, book, lane, number);
     let mut waiting_since = worker.clock.now();
     loop {
+        // A hasty timeout may be too short for any transaction, so no two tries share one.
+        worker.draw_timeout();
         let (sent, mut bounds, mut last_seen) = (worker.clock.now(), [0; 2], None);
         let Worker { client, tables, recorder, clock, .. } = &mut *worker;
         let (mut waits, without_lost) = (Vec::new(), !tables.loss.is_empty());
