@@ -78,6 +78,27 @@ Eight calm nodes on one machine of 32 cores, nine runs of each build in turn. Th
 `moves` was slower in eight pairs of nine, so its 4% are probably real, though the medians lie within each other's range. Three replicas now save each old version where one did, and a round does more sums. It was not profiled.
 For the same reason the recent ring comes round three times as soon, by arithmetic, and a read's free snapshot ends that much earlier.
 
+**Against b1e808a7**, with all the other changes since, three runs of each in turn on a quiet host. The table has medians, and the range in brackets.
+
+| | b1e808a7 | now | share | aim of the whole design |
+| --- | --- | --- | --: | --: |
+| 32 nodes that keep being stopped: median move, ms | 17.4 (17.2 to 18.2) | 13.5 (12.1 to 13.6) | 0.78 | 0.6 |
+| its p99 | 64 (50 to 79) | 40 (37 to 44) | 0.63 | 0.75 |
+| median read | 4.9 (4.7 to 6.4) | 3.7 (3.1 to 4.1) | 0.76 | 0.7 |
+| with the pauses at full length: new maps in 10 s | 5 (3 to 6) | 3 (3 to 3) | | 2 at most |
+| median read there | 15 (12 to 20) | 2.4 (2.3 to 3.0) | 0.16 | |
+| five calm nodes: `moves`, M a second | 3.15 (2.99 to 3.15) | 3.07 (2.99 to 3.12) | 0.98 | 1 |
+| `lone`, a second | 821 (798 to 885) | 805 (766 to 878) | 0.98 | 1 |
+| `contended`, thousands | 528 (521 to 601) | 523 (489 to 546) | 0.99 | |
+| `big-reads`, M | 2.34 (2.31 to 2.36) | 2.26 (2.20 to 2.30) | 0.96 | |
+| `louvain` of soc-slashdot, s | 1.20 (1.17 to 1.23) | 1.61 (1.51 to 1.62) | 1.34 | 1 |
+
+Lagging did not slow `louvain` by itself. That has also gained a step that makes its communities connected, and moved to the group library.
+
+**A salvage keeps less.** The simulator required that a record is lost only after three of its own holders have crashed. Three of some 12,000 new seeds broke that, each with every witness dead and only members left that may have lagged.
+No F above 0 can keep it, since such a member cannot tell whether the batches in its inboxes were acknowledged. In that case alone the simulator now requires that a survivor has the update, in its table, an image or its inboxes.
+The files get the first two. A narrower loss is possible, and was not built: by C1 a survivor's record is exact unless a batch that it has not applied names it, so only those need be given up.
+
 ## What went wrong
 
 - **A round took a request for an older version for a late one.** In a hurried round whose window was full, it fetched from the table at an offset in the history, and returned another record's contents. A reader of the change found it before it shipped. `late_replicas.rs` has the story.
@@ -86,4 +107,5 @@ For the same reason the recent ring comes round three times as soon, by arithmet
 - **Timing the witness that has a head start from its own request** made it look late, and changed the failure detector's stories. It is timed as if it had been asked with the others.
 - **The doubt about the last cut was carried into the map that the salvage drew**, which then found no replica for any shard, and panicked.
 - **The simulator's audit of copies** took an update in a laggard's inbox for missing, and failed 12 of 51 tests. It now counts the entries that are there. Its first version replayed them in the wrong order.
-- **Stories that held a cut up by freezing one member** no longer did. They freeze two.
+- **Stories that held a cut up by freezing one member** no longer did. They freeze two. One of them went on passing, with nothing left to test, until a reader noticed.
+- **Only its story notices D5 being taken out.** A hundred seeds and the test on real processes do not. No test covers the wider `is_ahead` in `copying.rs`.

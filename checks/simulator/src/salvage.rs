@@ -6,7 +6,7 @@ use super::host::Host;
 use super::network::paths::machine_of;
 use super::tables::Record;
 use super::world::World;
-use farline_history::{Operation, Reply};
+use farline_history::{Cell, Operation, Reply};
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Cause, Map};
 use farline_protocol::model::ids::MemberIndex;
@@ -52,7 +52,7 @@ impl World {
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
                 let rescued = self.rescued();
-                self.audit_losses(|place| map.losses_but(&rescued).is_lost(place))?;
+                self.audit_losses(|place, _, _| map.losses_but(&rescued).is_lost(place))?;
                 return Ok(true);
             }
             if self.watch.crashed_since_whole.len() < COPIES {
@@ -68,8 +68,14 @@ impl World {
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
             let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
                 // A salvage would give up every record, and every writer's session.
-                return self.audit_losses(|_| true).map(|()| false);
+                return self.audit_losses(|_, _, _| true).map(|()| false);
             };
+            if self.may_all_have_lagged(&map) {
+                // D7: so it would here. The survivors must have, for its files, whatever it would else have had to keep.
+                self.remember_stores();
+                self.stage.diary.count("operator: has only members left that may have lagged");
+                return self.audit_losses(|_, cell, bit| !self.is_with_a_survivor(cell, bit)).map(|()| false);
+            }
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
             let coordinator = &map.members[coordinator.index()];
@@ -79,6 +85,12 @@ impl World {
         }
         let crashed = &self.watch.crashed_since_whole;
         Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
+    }
+
+    /// Whether every witness is dead, and a cut may have closed without any of the active members that are left.
+    fn may_all_have_lagged(&self, map: &Map) -> bool {
+        map.witnesses().iter().all(|&member| self.is_dead(map, member))
+            && map.active().filter(|&member| !self.is_dead(map, member)).count() <= map.lagging_max()
     }
 
     /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
@@ -114,7 +126,7 @@ impl World {
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
     /// held its shard from then on. A complete replica that trailed or had just been copied counts only if it had
     /// replayed that very update, and so had taken the spare's place.
-    fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
+    fn audit_losses(&self, is_lost: impl Fn(Place, Cell, u64) -> bool) -> Result<(), Violation> {
         for Operation { request, started, ending, .. } in self.history.operations() {
             let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
                 (request, ending)
@@ -123,7 +135,7 @@ impl World {
             };
             for &(cell, bit) in additions {
                 let place = self.workload.tables.place(self.workload.tables.record_of(cell));
-                if !is_lost(place) {
+                if !is_lost(place, cell, bit) {
                     continue;
                 }
                 let first = self.maps.partition_point(|(opened, _)| opened <= started).saturating_sub(1);
