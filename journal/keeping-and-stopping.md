@@ -19,7 +19,22 @@ Disks that were sized for two had to go on working, so the oldest may go before 
 
 [Bug 131](bugs/bug-131-untidied-checkpoint-fills-the-disk.md) had named the dangers: a mark may claim too many copies, the newer checkpoint may be damaged, and a restore may need the older one.
 So marks are not trusted, and the later checkpoint is read back. That costs one read of it for each checkpoint, on small disks only. The present state must have come of both, and a node refuses the removal once a restore has replaced that state.
-One case stays a loud failure: after going back to the older of two, on disks with room for two, neither may go.
+
+At first the later one also had to be on as many machines. That was a trap. A node that crashed during a checkpoint left one of two copies beside the last full one, and with room for two, neither could go.
+Every later checkpoint failed, and so did `farline stop`, which at a job's time limit loses all updates since. Random faults on small disks ended so in 2 runs of 6. One damaged copy of the newest, or a member that kept trailing, did the same.
+
+| what goes then | why, or why not |
+| --- | --- |
+| The short one | It is the only copy of the newest confirmed state. |
+| Nothing, but the short one is first copied up to three machines | The nodes would need a way to send files, and it would not help while a machine is away. |
+| The full one, as soon as room seems short | The estimate may be wrong, and then copies are given up for nothing. |
+| The full one, after a save has failed for room, if a later one is whole on at least one machine that stays | Chosen. It costs a save that is thrown away. Until the next is confirmed, the disks have only the short one's copies. |
+
+These stay loud failures on disks with room for two, since either folder may be the only whole copy of what a restore should bring back:
+
+- The cluster has gone back to the older of two.
+- Some shard of the newer has no good copy on the members that answer.
+- The newer is marked on none of those, and a member that is away may have its mark. That takes a crash and the death of the command, with at most two machines left.
 
 ## Stopping
 

@@ -1,7 +1,7 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
 use crate::jobs::{self, Progress, Results};
-use crate::room;
+use crate::room::{self, Shortage};
 use crate::scan::{Scanned, lacks_room, scan};
 use crate::uncounted::{self, Listing};
 use farline::rpc::Rpc;
@@ -127,13 +127,17 @@ fn save(
             // What has just been discarded may have made enough.
             listing = uncounted::list(client)?;
         }
-        let mut retired =
-            if listing.is_short_of_room() { room::retire_oldest(client, &listing, observe)? } else { None };
+        let mut retired = if listing.is_short_of_room() {
+            room::retire_oldest(client, &listing, Shortage::Expected, observe)?
+        } else {
+            None
+        };
         if retired.is_none() {
             // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
             match scan(client, true, listing.latest(), observe) {
                 Err(error) if lacks_room(&error) => {
-                    retired = Some(room::retire_oldest(client, &listing, observe)?.ok_or_else(|| {
+                    let oldest = room::retire_oldest(client, &listing, Shortage::Met, observe)?;
+                    retired = Some(oldest.ok_or_else(|| {
                         Error::Failed(format!("{error}; no older checkpoint can be spared, which `farline checkpoint list` shows"))
                     })?);
                 }

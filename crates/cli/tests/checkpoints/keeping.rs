@@ -4,10 +4,12 @@ use std::process::Command;
 use std::{env, fs};
 
 use farline_admin::Admin;
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::common::{Sandbox, fail, json, run_again, succeed, this_test};
+use crate::common::{Sandbox, fail, json, run_again, signal, succeed, this_test};
 use crate::lab::{Lab, create_tables, interrupt};
+use crate::trailing::{checkpoint_without, member};
 
 /// What one node of three saves, to within a few percent.
 const CHECKPOINT_KIB: f64 = 20_400.0;
@@ -24,6 +26,13 @@ fn assert_disks_have(lab: &Lab, names: &[&String]) {
 
 fn take(lab: &Lab, options: &str) -> String {
     json(&mut lab.farline(&format!("checkpoint{options}")))["name"].as_str().unwrap().to_owned()
+}
+
+fn damage(lab: &Lab, node: usize, checkpoint: &str) {
+    let records = lab.file(node, checkpoint, "records");
+    let mut bytes = fs::read(&records).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&records, bytes).unwrap();
 }
 
 /// Runs `test` where it can mount disks, with three nodes that have room for so many checkpoints each. If the disk
@@ -116,6 +125,60 @@ fn room_for_two_is_enough_after_a_command_has_ended_just_after_its_marks() {
 }
 
 #[test]
+fn room_for_two_is_enough_to_stop_after_a_node_has_crashed_during_a_checkpoint() {
+    with_room_for(2.5, false, |lab| {
+        let (full, mut victim) = (lab.full_checkpoint(), Some(member(lab, 2)));
+        let crash = |_| victim.take().into_iter().for_each(|it| signal(it.pid, Signal::KILL));
+        let short = lab.client().checkpoint(crash).unwrap();
+        assert_eq!(short.copies, 2);
+        let start_again = || {
+            lab.cut_power();
+            lab.up(3);
+            succeed(&mut lab.farline("restore"));
+        };
+        start_again();
+        lab.change_tables();
+        let (before, stopped) = (lab.contents(), json(&mut lab.farline("stop")));
+        assert_eq!(stopped["checkpoint"]["removed_for_room"], json!([full]));
+        assert!((0..2).all(|node| lab.folders(node).contains(&short.name)));
+        start_again();
+        assert!(lab.contents() == before);
+    });
+}
+
+#[test]
+fn room_for_two_is_enough_while_a_node_keeps_missing_checkpoints() {
+    with_room_for(2.5, true, |lab| {
+        let full = lab.full_checkpoint();
+        let removed = [(); 3].map(|()| checkpoint_without(lab, 2, "confirming").removed_for_room);
+        assert_eq!(removed, [vec![], vec![full], vec![]]);
+    });
+}
+
+#[test]
+fn room_for_two_is_enough_while_the_newest_has_a_good_copy() {
+    with_room_for(2.5, false, |lab| {
+        let (older, newer) = (lab.full_checkpoint(), take(lab, ""));
+        (0..2).for_each(|node| damage(lab, node, &newer));
+        let report = json(&mut lab.farline("checkpoint"));
+        assert_eq!(report["removed_for_room"], json!([older]));
+        assert_disks_have(lab, &[&newer, &report["name"].as_str().unwrap().to_owned()]);
+    });
+}
+
+#[test]
+fn one_with_more_copies_stays_if_room_only_seems_short() {
+    with_room_for(2.5, false, |lab| {
+        let (full, newer) = (lab.full_checkpoint(), take(lab, ""));
+        damage(lab, 0, &newer);
+        let mut client = lab.client();
+        client.open_table("wide").and_then(|wide| client.drop_table(&wide)).unwrap();
+        assert_eq!(json(&mut lab.farline("checkpoint --keep 3"))["removed_for_room"], json!([]));
+        assert!((0..3).all(|node| lab.folders(node).contains(&full)));
+    });
+}
+
+#[test]
 fn the_newest_never_goes_to_make_room() {
     with_room_for(1.5, false, |lab| {
         let (only, before) = (take(lab, ""), lab.contents());
@@ -131,11 +194,7 @@ fn the_newest_never_goes_to_make_room() {
 fn nor_does_one_whose_successor_is_damaged() {
     with_room_for(2.5, false, |lab| {
         let (good, damaged) = (take(lab, ""), take(lab, ""));
-        for records in (0..3).map(|node| lab.file(node, &damaged, "records")) {
-            let mut bytes = fs::read(&records).unwrap();
-            bytes[0] ^= 1;
-            fs::write(&records, bytes).unwrap();
-        }
+        (0..3).for_each(|node| damage(lab, node, &damaged));
         fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
         assert_disks_have(lab, &[&good, &damaged]);
     });
