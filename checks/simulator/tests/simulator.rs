@@ -374,8 +374,13 @@ mod without {
     const RUNS_MAX: u64 = 100;
 
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
-    const HARM: [&str; 5] =
-        ["no serial order", "saw bit", "was acknowledged when", "the replicas of", "a second map"];
+    const HARM: [&str; 4] = ["no serial order", "saw bit", "was acknowledged when", "the replicas of"];
+
+    /// C10 is there to keep a second map from opening. Without any other rule, that is not enough.
+    fn is_harm(rule: Rule, violation: &str) -> bool {
+        HARM.iter().any(|harm| violation.contains(harm))
+            || (rule == Rule::C10 && violation.contains("a second map"))
+    }
 
     fn seeds(range: Range<u64>) -> impl Fn(u64) -> Script + Sync {
         move |index| Script::draw(range.start + index)
@@ -393,7 +398,7 @@ mod without {
     fn some_run_does_harm(rule: Rule, script_of: impl Fn(u64) -> Script + Sync) {
         let summary = sweep(0..RUNS_MAX, cores().min(4), 1, |index| {
             let mut report = rule.without(|| run(&script_of(index), Detail::Quiet));
-            report.violation.take_if(|violation| !HARM.iter().any(|harm| violation.contains(harm)));
+            report.violation.take_if(|violation| !is_harm(rule, violation));
             report.seed = index;
             report
         });
