@@ -17,6 +17,7 @@ mod ferry;
 mod fingerprint;
 mod frame;
 mod handshake;
+mod idle_sockets;
 mod link;
 mod machine;
 mod packing;

@@ -4,6 +4,7 @@ use super::Shared;
 use crate::connection::{Connection, read_some, unless_blocked};
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
+use crate::idle_sockets::IdleSockets;
 use crate::reserve::{Reserve, give_up_spare_for};
 use crate::reverse_connections::ReverseConnections;
 use crate::tls::Tls;
@@ -13,9 +14,9 @@ use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::{PollFd, PollFlags};
 use rustix::net::sockopt;
-use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
@@ -35,7 +36,9 @@ pub struct Acceptor {
     advertised: SocketAddr,
     /// No earlier than the listener took its address.
     started: Instant,
-    unauthenticated: VecDeque<Unauthenticated>,
+    /// Numbered as they came.
+    unauthenticated: IdleSockets<Unauthenticated>,
+    taken_in: u64,
     reverse_connections: ReverseConnections,
     reserve: Reserve,
     denials: Denials,
@@ -61,7 +64,6 @@ impl Acceptor {
         listener.set_nonblocking(true)?;
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
         let advertised = shared.options.advertised.unwrap_or(listener.local_addr()?);
-        let (unauthenticated, denials) = Default::default();
         let (started, reserve) = (Instant::now(), Reserve::of_this_process());
         reserve.stock_spares();
         Ok(Acceptor {
@@ -70,26 +72,35 @@ impl Acceptor {
             shared,
             advertised,
             started,
-            unauthenticated,
+            unauthenticated: IdleSockets::new()?,
+            taken_in: 0,
             reserve,
-            denials,
+            denials: Denials::default(),
         })
     }
 
     pub fn run(mut self) {
         loop {
-            let own =
-                [self.shared.acceptor_mailbox.waker.interest(), PollFd::new(&self.listener, PollFlags::IN)];
-            let unauthenticated =
-                self.unauthenticated.iter().map(|unauthenticated| unauthenticated.connection.interest());
+            let own = [
+                self.shared.acceptor_mailbox.waker.interest(),
+                PollFd::new(&self.listener, PollFlags::IN),
+                self.unauthenticated.interest(),
+            ];
             let due =
                 self.reverse_connections.next_due().map(|due| due.saturating_duration_since(Instant::now()));
-            let all = own.into_iter().chain(unauthenticated).chain(self.reverse_connections.interests());
+            let all = own.into_iter().chain(self.reverse_connections.interests());
             let mut found = wait_for(all, due.unwrap_or(Duration::MAX).min(EXPIRY_INTERVAL));
             let mut next = || found.next().unwrap_or_default();
             let (has_mail, someone_knocks) = (next().readable, next().readable);
-            for unauthenticated in std::mem::take(&mut self.unauthenticated) {
-                self.turn(unauthenticated, next().readable);
+            if next().readable {
+                for (number, unauthenticated) in self.unauthenticated.take_readable() {
+                    self.turn(number, unauthenticated);
+                }
+            }
+            while let Some(late) =
+                self.unauthenticated.remove_first_if(|it| it.accepted.elapsed() >= HANDSHAKE_LIMIT)
+            {
+                self.deny(late, &Fault::Broken("the handshake took too long".into()));
             }
             for (stream, member) in self.reverse_connections.turn(&mut next) {
                 // If that fails, the bridge finds its link broken.
@@ -122,29 +133,21 @@ impl Acceptor {
 
     fn take_in(&mut self, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
         let newcomer = Unauthenticated::new(stream, address.ip())?;
-        if self.unauthenticated.len() == self.reserve.unauthenticated_max
-            && let Some(oldest) = self.unauthenticated.pop_front()
-        {
+        let is_full = self.unauthenticated.count() == self.reserve.unauthenticated_max;
+        if let Some(oldest) = self.unauthenticated.remove_first_if(|_| is_full) {
             self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
         }
-        self.unauthenticated.push_back(newcomer);
+        self.taken_in += 1;
+        self.unauthenticated.insert(self.taken_in, newcomer);
         Ok(())
     }
 
-    fn turn(&mut self, mut unauthenticated: Unauthenticated, readable: bool) {
+    fn turn(&mut self, number: u64, mut unauthenticated: Unauthenticated) {
         let secret = &self.shared.options.secret;
-        let reply = if readable {
-            unauthenticated.advance(secret, self.reserve, self.advertised, self.started)
-        } else {
-            Ok(None)
-        };
-        match reply {
+        match unauthenticated.advance(secret, self.reserve, self.advertised, self.started) {
             Ok(Some(Reply::Proof)) => self.admit(unauthenticated),
             Ok(Some(Reply::Withdrawal)) => {}
-            Ok(None) if unauthenticated.accepted.elapsed() < HANDSHAKE_LIMIT => {
-                self.unauthenticated.push_back(unauthenticated)
-            }
-            Ok(None) => self.deny(unauthenticated, &Fault::Broken("the handshake took too long".into())),
+            Ok(None) => self.unauthenticated.insert(number, unauthenticated),
             Err(fault) => self.deny(unauthenticated, &fault),
         }
     }
@@ -179,6 +182,12 @@ impl Acceptor {
             .outbound
             .push_bare(Header { key: status, ..frame::header(frame::CLOSING, 0, 0) }, &text);
         let _ = unauthenticated.connection.send();
+    }
+}
+
+impl AsFd for Unauthenticated {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.connection.stream.as_fd()
     }
 }
 

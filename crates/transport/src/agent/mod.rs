@@ -114,14 +114,11 @@ impl Agent {
         let acceptor = Acceptor::new(listener, shared.clone())?;
         agent.spawn("agent-accept".into(), move || acceptor.run())?;
         let own_address = shared.options.advertised.unwrap_or(agent.address);
+        let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
+        finder.table.local_agent = Some(own_address);
+        let relay = Relay::new(finder, shared.findings.clone(), shared.reverse_connections.clone())?;
         agent.spawn("agent-relay".into(), move || {
-            let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
-            finder.table.local_agent = Some(own_address);
-            Relay::new(finder, shared.findings.clone(), shared.reverse_connections.clone()).run(
-                &shared.relay_mailbox,
-                &shared.neighbours,
-                &shared.counters,
-            );
+            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.counters);
         })?;
         Ok(agent)
     }

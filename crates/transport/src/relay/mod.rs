@@ -16,6 +16,7 @@ use crate::AgentCounters;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
+use crate::idle_sockets::IdleSockets;
 use crate::link::{Link, broken};
 use crate::machine::DIRECT_GAP;
 use crate::path_finder::PathFinder;
@@ -31,7 +32,9 @@ use foldhash::HashMap;
 use knocks::{Findings, Knocks};
 use pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use std::collections::hash_map::Entry;
+use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -40,9 +43,15 @@ use std::time::{Duration, Instant};
 const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// A client that waits hears from the relay this often, so that it blames only the silent peer.
 pub const ALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A client that has sent nothing for so long, and is owed nothing, is idle. A busy one never pays for becoming so.
+const IDLE_AFTER: Duration = Duration::from_millis(5);
 
 pub struct Relay {
+    /// Those that every turn looks at.
     clients: HashMap<ClientId, Client>,
+    idle_clients: IdleSockets<Client>,
+    /// The idle ones that have something to be told.
+    roused: Vec<u64>,
     clients_adopted: u64,
     uplinks: Uplinks,
     bridges: Vec<Bridge>,
@@ -62,6 +71,7 @@ struct Client {
     /// Its unbroken queues, by its own numbers for their peers.
     queues: HashMap<u16, (QueueName, SocketAddr)>,
     outstanding: usize,
+    last_heard: Instant,
     last_told: Instant,
     /// If it has asked for a bridge, the link to the other side.
     onward: Option<Link>,
@@ -88,9 +98,15 @@ struct Uplink {
 }
 
 impl Relay {
-    pub fn new(finder: PathFinder, findings: Arc<Mutex<Findings>>, reverse_connections: Waiting) -> Relay {
-        Relay {
+    pub fn new(
+        finder: PathFinder,
+        findings: Arc<Mutex<Findings>>,
+        reverse_connections: Waiting,
+    ) -> io::Result<Relay> {
+        Ok(Relay {
             clients: HashMap::default(),
+            idle_clients: IdleSockets::new()?,
+            roused: Vec::new(),
             clients_adopted: 0,
             uplinks: Uplinks { finder, reverse_connections, open: HashMap::default(), failed: Vec::new() },
             bridges: Vec::new(),
@@ -99,7 +115,7 @@ impl Relay {
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, Instant::now()),
             counters: AgentCounters::default(),
-        }
+        })
     }
 
     /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours`.
@@ -118,7 +134,8 @@ impl Relay {
             let bridges = self.bridges.iter().flat_map(Bridge::interests);
             let searches = self.uplinks.finder.interests().chain(self.knocks.interests());
             let all = searches.chain(bridges).chain(uplinks).chain(clients);
-            let mut found = wait_for(all.chain([mailbox.waker.interest()]), timeout);
+            let mut found =
+                wait_for(all.chain([self.idle_clients.interest(), mailbox.waker.interest()]), timeout);
             let mut next = || found.next().unwrap_or_default();
             if let Some(neighbours) = lock(neighbours).take() {
                 self.uplinks.finder.table.neighbours = neighbours;
@@ -146,6 +163,7 @@ impl Relay {
             });
             self.build_bridges();
             self.break_failed_queues();
+            self.sort_clients(next().readable, looked);
             let has_mail = next().readable;
             if has_mail {
                 let Some(connections) = mailbox.take() else { return };
@@ -165,9 +183,20 @@ impl Relay {
 
     fn adopt(&mut self, connection: Connection) {
         self.clients_adopted += 1;
-        let (queues, last_told) = (HashMap::default(), Instant::now());
-        let client = Client { connection, queues, outstanding: 0, last_told, onward: None };
+        let (queues, now) = (HashMap::default(), Instant::now());
+        let client =
+            Client { connection, queues, outstanding: 0, last_heard: now, last_told: now, onward: None };
         self.clients.insert(ClientId(self.clients_adopted), client);
+    }
+
+    /// Puts the idle clients aside, and takes back those that no longer are.
+    fn sort_clients(&mut self, has_idle_one_spoken: bool, looked: Instant) {
+        for (ClientId(number), client) in self.clients.extract_if(|_, client| client.is_idle(looked)) {
+            self.idle_clients.insert(number, client);
+        }
+        let speakers = if has_idle_one_spoken { self.idle_clients.take_readable() } else { Vec::new() };
+        let roused = self.roused.drain(..).filter_map(|it| Some((it, self.idle_clients.remove(it)?)));
+        self.clients.extend(speakers.into_iter().chain(roused).map(|(it, client)| (ClientId(it), client)));
     }
 
     fn build_bridges(&mut self) {
@@ -193,11 +222,9 @@ impl Relay {
                 let successor = self.uplinks.finder.successor(link);
                 self.uplinks.open.extend(successor.map(|link| (address, Uplink::new(link))));
             }
-            for client in self.clients.values_mut() {
-                for (peer, (name, _)) in client.queues.extract_if(|_, queue| queue.1 == address) {
-                    let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
-                    client.connection.outbound.push_fault(header, &fault);
-                }
+            self.clients.values_mut().for_each(|client| _ = client.break_queues(address, &fault));
+            for (number, client) in self.idle_clients.iter_mut() {
+                self.roused.extend(client.break_queues(address, &fault).then_some(number));
             }
         }
     }
@@ -268,7 +295,28 @@ fn goes_on(connection: &mut Connection, turned: Result<(), Fault>, counters: &mu
     turned.inspect_err(|fault| connection.send_closing(fault)).is_ok()
 }
 
+impl AsFd for Client {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.connection.stream.as_fd()
+    }
+}
+
 impl Client {
+    fn is_idle(&self, now: Instant) -> bool {
+        let is_owed_bytes = self.connection.blocked || self.connection.outbound.unsent_bytes() > 0;
+        self.outstanding == 0 && !is_owed_bytes && now >= self.last_heard + IDLE_AFTER
+    }
+
+    /// Returns whether it had any to `address`.
+    fn break_queues(&mut self, address: SocketAddr, fault: &Fault) -> bool {
+        let before = self.queues.len();
+        for (peer, (name, _)) in self.queues.extract_if(|_, queue| queue.1 == address) {
+            let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
+            self.connection.outbound.push_fault(header, fault);
+        }
+        self.queues.len() < before
+    }
+
     /// Forwards what the client has sent. An error drops the client.
     fn turn(
         &mut self,
@@ -278,7 +326,7 @@ impl Client {
         reserve: Reserve,
         counters: &mut AgentCounters,
     ) -> Result<(), Fault> {
-        let lost = |error: std::io::Error| Fault::Broken(error.to_string());
+        let lost = |error: io::Error| Fault::Broken(error.to_string());
         if readiness.writable {
             self.connection.send().map_err(lost)?;
         }
@@ -286,6 +334,7 @@ impl Client {
             return Err(Fault::Broken(format!("over {UNSENT_BYTES_MAX} bytes of responses were not taken")));
         }
         if readiness.readable {
+            self.last_heard = Instant::now();
             self.connection.receive_as_called().map_err(lost)?;
         }
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
@@ -421,7 +470,8 @@ mod tests {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let agent = Agent::start(listener, options, Memory::default(), Waker::new().unwrap()).unwrap();
         let (mut relay, address) = (
-            Relay::new(PathFinder::new(secret, Default::default()), Arc::default(), Waiting::default()),
+            Relay::new(PathFinder::new(secret, Default::default()), Arc::default(), Waiting::default())
+                .unwrap(),
             agent.address(),
         );
         assert!(leaves(&mut relay, address, 1));
