@@ -1,4 +1,4 @@
-//! The sequencer makes cuts out of the writers' ready lines, one at a time and with no timer.
+//! The sequencer makes cuts out of the writers' ready lines, one at a time. Only a crowd of writers waits for a timer (`policy`).
 //!
 //! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, `commands` carries
 //! out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
@@ -6,6 +6,7 @@
 mod acknowledgements;
 mod commands;
 mod draft;
+mod policy;
 mod sessions;
 mod spreading;
 
@@ -28,6 +29,7 @@ use commands::{Commands, Owed};
 use draft::Draft;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
+use policy::least_cut_interval;
 use sessions::Sessions;
 use spreading::Spreading;
 use std::sync::Arc;
@@ -51,6 +53,8 @@ pub struct Sequencer {
     open: Option<OpenCut>,
     /// The last cut that has settled, if that is of this epoch.
     settled: Option<CutNumber>,
+    /// No cut is drafted before this.
+    next_draft: Time,
 }
 
 impl Sequencer {
@@ -74,6 +78,7 @@ impl Sequencer {
             spreading: Spreading::new(role, opened),
             open: None,
             settled: None,
+            next_draft: Time::ZERO,
         })
     }
 
@@ -147,7 +152,7 @@ impl Sequencer {
         self.settle(shared, role);
         self.close(shared, role, applier);
         self.settle(shared, role);
-        if self.open.is_none() {
+        if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
         }
         let readable_until = self.sessions.readable_until(shared.now);
@@ -163,7 +168,7 @@ impl Sequencer {
         let (standing, running) = (self.sessions.standing(), self.sessions.running());
         self.combiner.drive(shared, role, outbox, &self.metadata, standing, running);
         if self.open.is_none() && self.combiner.has_ready_batch() {
-            shared.wake = shared.now;
+            shared.wake = shared.wake.min(self.next_draft.max(shared.now));
         }
     }
 
@@ -192,6 +197,7 @@ impl Sequencer {
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;
         (has_work || (self.sessions.count() > 0 && shared.is_due(idle_until))).then(|| {
             self.metadata.cut = cut.number;
+            self.next_draft = shared.now + least_cut_interval(self.sessions.count());
             shared.strain.note_cut_made(shared.now);
             self.spreading.open(shared, role, cut);
             OpenCut { made: shared.now, owed }
