@@ -47,7 +47,7 @@ Every median is within the earlier range, or better. The rival's rounds of 256 t
 
 ## What went wrong on the way
 
-- Tests that staged a fault between a submission and the next poll had relied on nothing moving. They now set a hook that does nothing.
+- Tests that staged a fault between a submission and the next poll had relied on nothing moving. They were given a hook that does nothing. The 31 failover tests in the files that used it pass without, since each fault follows its submission at once, so they now run with the carrier.
 - The audit hides a pause by entering a time namespace, which Linux allows only to a process of one thread. Its writer is now kept from starting the watcher.
 - A `Handover` is `Copy`, so nothing tells when its work is over. After `Client::hand_over`, the watcher stays awake for the client's life. The library's own work uses a guard instead.
 

@@ -14,14 +14,8 @@ use crate::common::{PATIENCE, SetOnDrop, complete};
 pub const LARGE: u64 = 1 << 20;
 
 /// For a test that submits updates, stages its faults without polling, and then requires that all happen.
-/// The hook keeps the updates where they are meanwhile, since they then move only in calls.
 pub fn patient_options() -> Options {
-    Options {
-        timeout: PATIENCE,
-        resend_after_pause: true,
-        on_commit_step: Some(Box::new(drop)),
-        ..Options::default()
-    }
+    Options { timeout: PATIENCE, resend_after_pause: true, ..Options::default() }
 }
 
 pub fn patient_client(cluster: &LocalCluster) -> Client {
