@@ -60,6 +60,39 @@ exactly as before. It leaves a file of 256 KiB for each user in `/dev/shm`.
 Each new map still costs every writer a join and three questions about clocks. With 1,500 Rust clients on only
 two cores, in a test build, waits were 2.3 to 5.4 s, the longest when the relay's node crashed. A sequencer's crash took 8.0 s there before.
 
+## On two and three cores
+
+With 2,000 Rust clients in a test build, `the_node_of_their_relay_crashes` missed the 5 s on three cores, and by far on two. The guess was the direct handshakes of clients that have lost their relay. That was wrong:
+most had direct links already, for their RPCs. We logged each request and response of every slow update, with its thread's time on the run queue, and profiled the cores.
+
+- The new map opened 0.3 s after the crash. In one wait of 3.96 s, the thread had been ready to run for 3.69 s. Others had gaps of 3 to 4 s that the kernel did not count so, which we did not explain.
+- The cores were full before the fault, and the clients had under a third of the time. Each node has a session of its own, so the kernel's autogroups give it as much weight as all 2,000 clients.
+- Three of the nodes' loops took whatever time they could get, since each turn costs as much for one request as for many. The sequencer made some 700 cuts a second, and each read every writer's line.
+  The relay polled all its clients, for over half a core. The acceptor polled up to 512 unfinished handshakes, for as much while clients connected.
+- A client that waits 0.8 s for a core is evicted, and does its work again. A slow update sent 20 to 25 requests: about 27% heartbeats, 24% locks and posts, 16% polls, 15% questions about clocks, 8% joins and 7% requests for the map.
+
+So the relay and the acceptor now keep idle sockets in an epoll set, and cuts are spaced when there are over 512 writers. Each figure is one run's longest wait in seconds, on two cores, with up to three other runs on other cores.
+
+| | The relay's node crashes | The sequencer crashes | It freezes, and another crashes |
+|---|---|---|---|
+| Before | 7.3, 8.6, 9.9, 10.0, 10.6 | 13.6 | |
+| Idle sockets alone | 7.9 | 6.2 | |
+| Spacing alone, by 5, 10, 20 and 40 µs for every writer | 6.1; 4.4; 4.8, 7.6; 4.5 | 3.5 at 10 µs | |
+| Both, 10 µs for each writer beyond 512, up to 20 ms | 2.9 | 5.5 | |
+| Both, 20 µs beyond 256, up to 20 ms | 4.2 | 2.1 | |
+| Both, 80 µs beyond 512, up to 20 ms | 3.0, 3.2 | 3.2 | 7.6 |
+| Both, 40 or 80 µs beyond 512, up to 40 ms | 2.1, 4.4, 3.4, 4.3 | 3.5, 4.4 | 2.2, 2.5 |
+| Both, 40 µs beyond 512, up to 20 ms. Chosen. | 3.5, 2.5, 3.0 | 1.9, 3.9 | 4.9 |
+| The same, once members could lag | 2.9, 6.5, 3.7 | 4.1 | 3.5 |
+
+The runs without idle sockets bore the logging, apart from two, and the first five shared one autogroup with their neighbours. Up to 40 ms may be a little better, but joining and committing take up to three cuts, and are allowed 100 ms.
+With the chosen rule, the relay's crash took 1.4 to 4.1 s in six runs on three cores, beside 4.7 to 6.8 s in four before. On four cores the five tests took 1.4 to 2.0 s, beyond the standstill in one of them.
+
+**What it costs.** Nothing changes in the cuts of up to 512 writers. With 1,012 or more, a cut may begin 20 ms later. We did not measure throughput with so many, nor what a client pays at the relay for having been idle, which is three system calls.
+
+**What is left.** Two cores are still full, and the last row has a miss. So had a crash of another node while the clients shared a relay, at 6.6 s. That is a known issue. No one kind of request is the cause any more.
+The next step would be a queue for the whole machine, which lets only some hundred clients work at a time, so that none is evicted half-way.
+
 ## Options that were not built
 
 - **The local node finds out for all.** In the failing case no node is beside the clients, and the local node may be the one that died.
