@@ -93,11 +93,11 @@ For the same reason the recent ring comes round three times as soon, by arithmet
 | `big-reads`, M | 2.34 (2.31 to 2.36) | 2.26 (2.20 to 2.30) | 0.96 | |
 | `louvain` of soc-slashdot, s | 1.20 (1.17 to 1.23) | 1.61 (1.51 to 1.62) | 1.34 | 1 |
 
-Lagging did not slow `louvain` by itself. That has also gained a step that makes its communities connected, and moved to the group library.
+Lagging did not slow `louvain` by itself. That has also gained a step that makes its communities connected, which takes 0.16 s here, and has moved to the group library. It is ready about 0.1 s later, which was not traced.
 
 **A salvage keeps less.** The simulator required that a record is lost only after three of its own holders have crashed. Three of some 12,000 new seeds broke that, each with every witness dead and only members left that may have lagged.
 No F above 0 can keep it, since such a member cannot tell whether the batches in its inboxes were acknowledged. In that case alone the simulator now requires that a survivor has the update, in its table, an image or its inboxes.
-The files get the first two. A narrower loss is possible, and was not built: by C1 a survivor's record is exact unless a batch that it has not applied names it, so only those need be given up.
+The files get only the first two, and the simulator does not go on to run that salvage, which a story does. A narrower loss is possible, and was not built: by C1 a survivor's record is exact unless a batch that it has not applied names it, so only those need be given up.
 
 ## What went wrong
 

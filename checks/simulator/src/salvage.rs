@@ -89,8 +89,9 @@ impl World {
 
     /// Whether every witness is dead, and a cut may have closed without any of the active members that are left.
     fn may_all_have_lagged(&self, map: &Map) -> bool {
+        let left = map.active().filter(|&member| !self.is_dead(map, member)).count();
         map.witnesses().iter().all(|&member| self.is_dead(map, member))
-            && map.active().filter(|&member| !self.is_dead(map, member)).count() <= map.lagging_max()
+            && (1..=map.lagging_max()).contains(&left)
     }
 
     /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
