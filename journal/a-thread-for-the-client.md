@@ -51,6 +51,10 @@ Every median is within the earlier range, or better. The rival's rounds of 256 t
 - The audit hides a pause by entering a time namespace, which Linux allows only to a process of one thread. Its writer is now kept from starting the watcher.
 - A `Handover` is `Copy`, so nothing tells when its work is over. After `Client::hand_over`, the watcher stays awake for the client's life. The library's own work uses a guard instead.
 
+**The benchmark itself relied on an update staying put until the next poll.** With 1,000 workers on 32 cores, 2 runs of 12 reported a wrong fingerprint, and nothing else. A worker that was kept from polling had an update sent and answered
+by the carrier, while its page of the intent log was still being filled. That page was then freed twice, and two updates shared one entry. Such early answers came 26 times in seven runs.
+With sleeps put in the worker's loop, 2 runs of 5 reported it, and none of 5 once the driver held its updates back until their entries were saved. Seven runs of 1,000 workers were then clean too. The log now asserts that order.
+
 ## What remains
 
 A hidden pause is still missed if it strikes while the client connects, or if all three witnesses have gone since the last reading.

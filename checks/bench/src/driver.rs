@@ -58,6 +58,9 @@ pub struct Driver<'run> {
     receipts: Receipts,
     worker: usize,
     log: IntentLog,
+    /// The updates whose entries in that have yet to be saved, with their tags. The client would send them by itself if
+    /// this thread were kept from polling.
+    held: Vec<(u64, Update)>,
     /// By tag.
     flights: Vec<Option<Flight>>,
     in_flight: usize,
@@ -102,6 +105,7 @@ impl<'run> Driver<'run> {
             brought: Second::default(),
             plant: settings.plant.filter(|_| assignment.worker == 0),
             planted: None,
+            held: Vec::new(),
             counters_taken: client.counters(),
             cpu_taken_ns: 0,
             stages_taken: client.stage_times(),
@@ -151,7 +155,7 @@ impl<'run> Driver<'run> {
             self.records.add_writes(&mut update, change);
             update.add(self.receipts.id(self.worker, ticket.page), self.receipts.bits, ticket.bit());
         }
-        self.client.submit_update(tag as u64, update)?;
+        self.held.push((tag as u64, update));
         self.take_off(tag, Flight { kind, due_ns, ticket });
         Ok(())
     }
@@ -164,6 +168,9 @@ impl<'run> Driver<'run> {
     /// Sends what is queued, and waits for an answer or until `until_ns`.
     pub fn poll(&mut self, until_ns: u64) -> Result<()> {
         self.log.save()?;
+        for (tag, update) in self.held.drain(..) {
+            self.client.submit_update(tag, update)?;
+        }
         self.enter_brought();
         self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
         self.now_ns = clock::now_ns();

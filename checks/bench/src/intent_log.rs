@@ -138,6 +138,7 @@ impl IntentLog {
     /// Notes a definite answer. An update that never gets one keeps its page out of use.
     #[inline]
     pub fn answer(&mut self, ticket: Ticket, committed: bool) {
+        assert!(self.next.is_none_or(|next| next.page != ticket.page), "an update left before it was saved");
         let page = &mut self.pages[ticket.page as usize];
         if committed {
             page.acknowledged_bits += ticket.bit();
