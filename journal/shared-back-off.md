@@ -93,6 +93,11 @@ With the chosen rule, the relay's crash took 1.4 to 4.1 s in six runs on three c
 **What is left.** Two cores are still full, and the last row has a miss. So had a crash of another node while the clients shared a relay, at 6.6 s. That is a known issue. No one kind of request is the cause any more.
 The next step would be a queue for the whole machine, which lets only some hundred clients work at a time, so that none is evicted half-way.
 
+**What it costs.** Three runs of each build in turn, on 32 cores of a busy host, had 1,000 workers offered 20,000 moves a second. With idle sockets and spaced cuts together, the median move took 73, 127 and 216 ms, against 56, 59 and 97 before,
+and the rate was 7% lower. The two changes were not timed apart. `moves` and `lone` with the usual workers showed no loss. The spacing should be weighed again for 256 machines, which have 2,047 writers.
+
+**With TLS** it is not enough. 1,000 writers and five nodes on six cores waited 6.99 s in one run of two, and 6.22 s before these changes, mostly after nodes had rejoined. The handshakes are the suspect, and were not profiled.
+
 ## Options that were not built
 
 - **The local node finds out for all.** In the failing case no node is beside the clients, and the local node may be the one that died.
