@@ -2,9 +2,12 @@
 
 pub mod activity;
 pub mod departed;
+pub mod form;
+pub mod forms;
 pub mod ids;
 pub mod job;
 pub mod limits;
+pub mod lines;
 pub mod metadata;
 pub mod orders;
 pub mod rescued;

@@ -62,7 +62,7 @@ pub enum Outcome {
 }
 
 /// What a condition requires of a field, against a given value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Comparison {
     Equal,
@@ -92,7 +92,7 @@ impl Comparison {
 }
 
 /// How the bits of a value are ordered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Collation {
     Unsigned,
@@ -178,7 +178,7 @@ impl Span {
 }
 
 /// A way of changing a span.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Change {
     /// Overwrite it.
     Set,
@@ -215,7 +215,7 @@ impl Change {
 }
 
 /// What a step does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Action {
     /// Part of a condition on bytes. If the span equals the operand, the next step decides.
     TestPrefix,

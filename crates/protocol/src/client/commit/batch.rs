@@ -4,7 +4,6 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false in a state that a read could be given (R13). Otherwise it tries again, and after a few losses goes to the combiner.
 
-use super::lines::{Lines, SLOT_WORDS_MAX};
 use super::policy::{
     LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX, SLOW_TRIP, SMALL_BATCH_MAX,
 };
@@ -15,6 +14,7 @@ use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex};
+use crate::model::lines::{Lines, SLOT_WORDS_MAX};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Outcome, Span, failed_condition, is_a_race};

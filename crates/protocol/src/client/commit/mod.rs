@@ -9,7 +9,6 @@ mod acknowledgement;
 mod batch;
 mod hidden;
 mod hot;
-mod lines;
 mod policy;
 mod pulse;
 mod queues;

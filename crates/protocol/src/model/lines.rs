@@ -19,9 +19,16 @@ fn line_of(span: Span) -> usize {
 }
 
 impl Lines {
+    /// Adds the line that `span` is in.
     #[inline]
     pub fn add(&mut self, span: Span) {
         self.0 |= 1 << line_of(span);
+    }
+
+    /// Adds the lines of `other`.
+    #[inline]
+    pub fn add_all(&mut self, other: Lines) {
+        self.0 |= other.0;
     }
 
     /// The size of their copies.

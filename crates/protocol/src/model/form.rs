@@ -1,0 +1,202 @@
+//! The *form* of an update: all of it but its records' places and its operands.
+//!
+//! A program makes millions of updates of a few forms. So whatever follows from the form is worked out once, here.
+
+use crate::index::Index;
+use crate::model::ids::TableId;
+use crate::model::lines::Lines;
+use crate::model::table::Place;
+use crate::model::update::{Action, Change, Span, Step, is_a_race, load_bytes};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// A step, less its place and its operand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FormStep {
+    /// Its record. They are numbered from 0, in the order in which the steps first name them.
+    pub record: u32,
+    /// The bytes of the record.
+    pub span: Span,
+    /// What to do with them.
+    pub action: Action,
+}
+
+/// A record that has a plain field tested or changed, and so needs its lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Locked {
+    /// Its number in the form.
+    pub record: u32,
+    /// The lines that those fields are in.
+    pub lines: Lines,
+    /// Whether some step needs what they hold, and does not only overwrite it.
+    pub is_read: bool,
+}
+
+/// A step that changes its record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FormEdit {
+    /// The number of the step, and so of its operand.
+    pub step: u32,
+    /// The bytes of the record.
+    pub span: Span,
+    /// How they change.
+    pub change: Change,
+    /// Whether they are of a plain field, and not of a counter.
+    pub is_plain: bool,
+}
+
+#[derive(Clone, Debug)]
+struct FormRecord {
+    table: TableId,
+    /// Where its edits are in `Form::edits`.
+    edits: Range<u32>,
+}
+
+/// What all the updates of one kind have in common.
+#[derive(Debug, Default)]
+pub struct Form {
+    steps: Vec<FormStep>,
+    records: Vec<FormRecord>,
+    locked: Vec<Locked>,
+    tests: Vec<u32>,
+    edits: Vec<FormEdit>,
+    load_bytes: usize,
+    is_a_race: bool,
+}
+
+impl Form {
+    /// The form of `steps`. It leaves the places of their records in `places`.
+    pub fn of(steps: &[Step], places: &mut Vec<Place>) -> Form {
+        let mut index = Index::default();
+        index.reset(steps.chunk_by(|one, next| one.place == next.place).count());
+        places.clear();
+        let mut numbered = Vec::with_capacity(steps.len());
+        for run in steps.chunk_by(|one, next| one.place == next.place) {
+            let record = index.find_or_note(places, |&place| place, run[0].place).unwrap_or_else(|| {
+                places.push(run[0].place);
+                places.len() as u32 - 1
+            });
+            numbered.extend(run.iter().map(|step| FormStep { record, span: step.span, action: step.action }));
+        }
+        let mut form = Form {
+            steps: numbered,
+            records: places.iter().map(|place| FormRecord { table: place.table, edits: 0..0 }).collect(),
+            tests: (0..).zip(steps).filter(|(_, step)| step.change().is_none()).map(|it| it.0).collect(),
+            load_bytes: load_bytes(steps),
+            is_a_race: is_a_race(steps),
+            ..Form::default()
+        };
+        form.find_locked(steps);
+        form.group_edits(steps);
+        form
+    }
+
+    fn find_locked(&mut self, steps: &[Step]) {
+        let mut positions = vec![u32::MAX; self.records.len()];
+        for (&FormStep { record, .. }, step) in self.steps.iter().zip(steps).filter(|it| it.1.needs_lock()) {
+            let position = &mut positions[record as usize];
+            if *position == u32::MAX {
+                *position = self.locked.len() as u32;
+                self.locked.push(Locked { record, lines: Lines::default(), is_read: false });
+            }
+            let locked = &mut self.locked[*position as usize];
+            locked.lines.add(step.span);
+            locked.is_read |= step.action != Action::Plain(Change::Set);
+        }
+    }
+
+    fn group_edits(&mut self, steps: &[Step]) {
+        self.edits.reserve_exact(steps.len() - self.tests.len());
+        self.edits.extend((0..).zip(steps).filter_map(|(number, step)| {
+            Some(FormEdit {
+                step: number,
+                span: step.span,
+                change: step.change()?,
+                is_plain: step.needs_lock(),
+            })
+        }));
+        let record_of = |edit: &FormEdit| self.steps[edit.step as usize].record;
+        self.edits.sort_by_key(record_of);
+        let mut start = 0;
+        for edits in self.edits.chunk_by(|one, next| record_of(one) == record_of(next)) {
+            let end = start + edits.len() as u32;
+            self.records[record_of(&edits[0]) as usize].edits = start..end;
+            start = end;
+        }
+    }
+
+    /// Its steps, in order.
+    #[inline]
+    pub fn steps(&self) -> &[FormStep] {
+        &self.steps
+    }
+
+    /// How many records it has.
+    #[inline]
+    pub fn records(&self) -> usize {
+        self.records.len()
+    }
+
+    /// The table that a record is in.
+    #[inline]
+    pub fn table(&self, record: usize) -> TableId {
+        self.records[record].table
+    }
+
+    /// The records that need their locks, in the order in which the steps first need them.
+    #[inline]
+    pub fn locked(&self) -> &[Locked] {
+        &self.locked
+    }
+
+    /// The numbers of the steps that are conditions or parts of them, in order.
+    #[inline]
+    pub fn tests(&self) -> &[u32] {
+        &self.tests
+    }
+
+    /// The edits of one record, in order. They may overlap, and a record that is only tested has none.
+    #[inline]
+    pub fn edits(&self, record: usize) -> &[FormEdit] {
+        let Range { start, end } = self.records[record].edits;
+        &self.edits[start as usize..end as usize]
+    }
+
+    /// See [`load_bytes`].
+    #[inline]
+    pub fn load_bytes(&self) -> usize {
+        self.load_bytes
+    }
+
+    /// See [`is_a_race`].
+    #[inline]
+    pub fn is_a_race(&self) -> bool {
+        self.is_a_race
+    }
+}
+
+/// One update: a form, filled in.
+#[derive(Clone, Copy, Debug)]
+pub struct Filled<'a> {
+    /// Its form.
+    pub form: &'a Arc<Form>,
+    /// One for each of the form's records, in that record's table. Two of them may be the same place.
+    pub places: &'a [Place],
+    /// One for each of the form's steps.
+    pub operands: &'a [u64],
+}
+
+impl Filled<'_> {
+    /// The step with this number.
+    #[inline]
+    pub fn step(self, number: usize) -> Step {
+        let FormStep { record, span, action } = self.form.steps[number];
+        Step { place: self.places[record as usize], operand: self.operands[number], span, action }
+    }
+
+    /// All its steps, in order.
+    #[inline]
+    pub fn steps(self) -> impl ExactSizeIterator<Item = Step> {
+        (0..self.operands.len()).map(move |number| self.step(number))
+    }
+}
