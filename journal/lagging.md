@@ -97,7 +97,16 @@ Lagging did not slow `louvain` by itself. That has also gained a step that makes
 
 **A salvage keeps less.** The simulator required that a record is lost only after three of its own holders have crashed. Three of some 12,000 new seeds broke that, each with every witness dead and only members left that may have lagged.
 No F above 0 can keep it, since such a member cannot tell whether the batches in its inboxes were acknowledged. In that case alone the simulator now requires that a survivor has the update, in its table, an image or its inboxes.
-The files get only the first two, and the simulator does not go on to run that salvage, which a story does. A narrower loss is possible, and was not built: by C1 a survivor's record is exact unless a batch that it has not applied names it, so only those need be given up.
+At first such a salvage gave up every record, which was far more than it had to. By C1 a survivor's record is exact unless a batch beyond its last cut names it, so now only those are given up.
+In the story, one survivor of five kept none of 256 records at first, and now keeps all of its own that the last update did not touch. The simulator runs that salvage, and excuses only the records for which a batch waited in a survivor's inbox. Three ways were weighed:
+
+| Way | Why not, or why |
+|---|---|
+| Rescue the good records as images | Every record would pass through the coordinator, and be held twice on the stand-in. |
+| One list of exceptions, which turns a record's fate round | A tail that is forgotten because all of it was rescued would turn its names into losses. |
+| **A second list, of doubted records**, in the same pages | It is as long as the load that was under way. Replicas, logs and images simply take the unknown cuts for applied. |
+
+Applying those batches instead is no answer. One may have reached this survivor and not another, or only in part.
 
 ## What went wrong
 

@@ -42,6 +42,7 @@ impl World {
         self.repair_store()?;
         self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
         let mut next_look = self.stage.now + INTERVAL;
+        let mut in_doubt = Vec::new();
         for _ in 0..TRIES_MAX {
             // The members may notice only now that the store has forgotten a proposal.
             self.repair_store()?;
@@ -52,7 +53,12 @@ impl World {
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
                 let rescued = self.rescued();
-                self.audit_losses(|place, _, _| map.losses_but(&rescued).is_lost(place))?;
+                self.audit_losses(|place, _, _| {
+                    map.losses_but(&rescued).is_lost(place) && !in_doubt.contains(&place)
+                })?;
+                self.stage
+                    .diary
+                    .add("operator: has given up doubted records", rescued.all_doubted().count() as u64);
                 return Ok(true);
             }
             if self.watch.crashed_since_whole.len() < COPIES {
@@ -71,10 +77,14 @@ impl World {
                 return self.audit_losses(|_, _, _| true).map(|()| false);
             };
             if self.may_all_have_lagged(&map) {
-                // D7: so it would here. The survivors must have, for its files, whatever it would else have had to keep.
+                // D7: they cannot tell whether the batches that wait in their inboxes were acknowledged.
                 self.remember_stores();
                 self.stage.diary.count("operator: has only members left that may have lagged");
-                return self.audit_losses(|_, cell, bit| !self.is_with_a_survivor(cell, bit)).map(|()| false);
+                self.audit_losses(|_, cell, bit| !self.is_with_a_survivor(cell, bit))?;
+                let places = self.workload.tables.records().map(|record| self.workload.tables.place(record));
+                let waits =
+                    |&place: &Place| self.hosts.values().any(|it| !it.node.posted_changes(place).is_empty());
+                in_doubt.extend(places.filter(waits));
             }
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());

@@ -15,6 +15,7 @@ use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::model::metadata::CUTS_LEAPT;
 use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::Outcome;
 use farline_protocol::wire::message::{Command, Rejection, Request, Response};
@@ -150,7 +151,13 @@ impl Worker {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.open.is_empty() && self.queued.is_empty()
+        self.open.values().all(|open| open.deadline.is_none() && self.has_seen_a_leap())
+            && self.queued.is_empty()
+    }
+
+    /// D7: after a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.
+    fn has_seen_a_leap(&self) -> bool {
+        self.engine.description().is_some_and(|known| known.map.began.0 >= CUTS_LEAPT)
     }
 
     /// Takes one turn. What it has to send is left in its outbox.
@@ -388,7 +395,7 @@ impl Worker {
                 self.hidden_pause.iter_mut().for_each(|pause| pause.found_by = pause.found_by.min(stage.now));
                 ("update: lapsed after a hidden pause", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
+            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.has_seen_a_leap() => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });
                 return Ok(());
             }

@@ -328,7 +328,10 @@ fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held()
 #[test]
 fn members_that_may_have_lagged_still_have_every_update_when_all_the_others_have_crashed() {
     let summary = require_all_pass([7_301_196, 9_007_302_313, 10_007_302_097].into_iter());
-    require_all_happened(&summary, ["operator: has only members left that may have lagged"]);
+    require_all_happened(
+        &summary,
+        ["operator: has only members left that may have lagged", "operator: has given up doubted records"],
+    );
 }
 
 /// Now and then a seed still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn
@@ -439,4 +442,28 @@ mod without {
         c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
         c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
     }
+}
+
+/// In half of the runs one node trails by then, so that survivors have spares' images and logs too.
+#[test]
+fn a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for() {
+    let summary = require_runs_pass(0..96, |seed: usize| {
+        let (nodes, left) = [(5, 1), (10, 2), (6, 1), (10, 2)][seed % 4];
+        let (first, mut faults) = (seed / 4, String::new());
+        if seed % 4 >= 2 {
+            let node = (first + seed / 12) % nodes;
+            faults += &format!(r#"Strike(Sicken(node: Node({node}), illness: Paused, lasts: "3s")),"#);
+            faults += r#"Wait("1500ms"), Load,"#;
+        }
+        faults += &format!(r#"Wait("{}ms"),"#, 5 + seed % 23);
+        for node in (left..nodes).map(|it| (first + it) % nodes) {
+            faults += &format!(r#"Strike(Crash(node: Node({node}), extent: Node, lasts: "1s")),"#);
+        }
+        let text = include_str!("only-laggards-left.ron").replace("FAULTS", &faults);
+        let mut script: Script =
+            text.replace("NODES", &format!("{:?}", Vec::from_iter(0..nodes))).parse().unwrap();
+        script.seed = seed as u64;
+        run(&script, Detail::Quiet)
+    });
+    require_all_happened(&summary, ["operator: has given up doubted records"]);
 }

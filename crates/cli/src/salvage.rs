@@ -99,7 +99,7 @@ pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
 }
 
 fn print_shortfall(shortfall: &Shortfall) {
-    let Shortfall { missing, shards, shard_count, missing_may_serve, only_trailing_are_left } = shortfall;
+    let Shortfall { missing, shards, shard_count, missing_may_serve, only_trailing_are_left, .. } = shortfall;
     let is_total = *only_trailing_are_left && shards.len() == *shard_count;
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
     if shards.is_empty() {
@@ -109,9 +109,7 @@ fn print_shortfall(shortfall: &Shortfall) {
         println!("It takes updates again by itself if one comes back, or is restarted where it ran.");
         println!("A restart does not count after a reboot, in a new container, or on another machine.");
     } else if is_total {
-        println!(
-            "Only nodes that trail or may lag are left, and they cannot tell which updates they have missed."
-        );
+        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
         println!(
             "EVERY record would be lost, and so would the tables that were created since they fell behind."
         );
@@ -124,6 +122,11 @@ fn print_shortfall(shortfall: &Shortfall) {
         } else {
             println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
         }
+    }
+    if shortfall.last_updates_are_in_doubt && !is_total {
+        println!(
+            "In the other shards, the records that were being updated as the nodes failed would be lost."
+        );
     }
     if !shards.is_empty() {
         println!(

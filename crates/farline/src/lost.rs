@@ -14,7 +14,7 @@ impl Client {
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
     pub(crate) fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
         let (losses, shape) = (self.description().losses(), table.shape());
-        if !self.is_live(shape.table) || losses.lost_tails(shape).is_empty() {
+        if !self.is_live(shape.table) || !losses.affect(shape) {
             return Ok(());
         }
         let lost = ids.find(|&id| losses.is_lost(shape.place(id)));

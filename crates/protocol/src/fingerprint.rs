@@ -88,6 +88,7 @@ const FINGERPRINTS: &[&str] = &[
     "09669f6097b16d45",
     "5a29cc273147978d",
     "b474105f8d951baa",
+    "9afaaa34edaa4f46",
 ];
 
 #[test]

@@ -409,7 +409,7 @@ impl ClientEngine {
         self.rpcs.follow(old.map(|old| &*old.map), &metadata.map);
         let peers = metadata.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let ClientMetadata { map, tables, .. } = &metadata;
-        let has_losses = tables.iter().any(|entry| !metadata.losses().lost_tails(entry.shape).is_empty());
+        let has_losses = tables.iter().any(|entry| metadata.losses().affect(entry.shape));
         let local = map
             .active()
             .map(|member| &map.members[member.index()])

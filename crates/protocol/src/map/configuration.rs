@@ -44,6 +44,8 @@ pub struct Ending {
     pub abridged: Vec<CutNumber>,
     /// The shards that were salvaged.
     pub stand_ins: Vec<(ShardId, StandIn)>,
+    /// D7: whether more cuts may have closed. The count then leaps, and the records that those may have changed are lost.
+    pub leaps: bool,
 }
 
 impl Ending {
@@ -57,7 +59,7 @@ impl Ending {
                 cut.events.clear();
             }
         }
-        Ending { epoch, tail, abridged, stand_ins: Vec::new() }
+        Ending { epoch, tail, abridged, stand_ins: Vec::new(), leaps: false }
     }
 }
 

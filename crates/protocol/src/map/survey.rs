@@ -107,15 +107,13 @@ pub struct Survey<'a> {
     pub last: CutNumber,
     /// Whether that is known to have changed no record, so that no replica needs a log of it.
     pub is_last_empty: bool,
-    /// D7: whether all the active members that take part may have lagged. Then no replica and no log leads to the last cut.
-    pub is_last_in_doubt: bool,
 }
 
 impl<'a> Survey<'a> {
     /// For an epoch that has not ended.
     pub fn new(map: &'a Map, inventories: Vec<Option<&'a Inventory>>) -> Survey<'a> {
         let last = if map.makes_cuts() { CutNumber::END } else { map.began };
-        Survey { map, inventories, last, is_last_empty: false, is_last_in_doubt: false }
+        Survey { map, inventories, last, is_last_empty: false }
     }
 
     /// What a replica of `shard` has, if its member takes part.
@@ -176,7 +174,7 @@ impl<'a> Survey<'a> {
             let Some(further) = self.continuation(shard, reached, counts) else { return false };
             reached = further;
         }
-        !self.is_last_in_doubt
+        true
     }
 
     /// How far some member's log leads on from `cut`.

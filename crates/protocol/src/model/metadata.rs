@@ -18,6 +18,8 @@ use std::sync::Arc;
 /// After a salvage from members that trail, a table of this name stands for those that they never heard of. Its one
 /// record is lost, so it shows among the losses, and no checkpoint replaces an earlier one until it has been dropped.
 pub const UNKNOWN_TABLES: &str = "unknown-tables-lost-in-salvage";
+/// More cuts than months of work could make.
+pub const CUTS_LEAPT: u64 = 1 << 44;
 
 /// Which tables a snapshot's older versions are kept for, and in which ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -232,20 +234,26 @@ impl Metadata {
         }
     }
 
+    /// D7: passes over any number of unknown cuts that have only updates. Nobody can say any more what became of a writer's.
+    pub(crate) fn leap(&mut self) {
+        self.cut.0 += CUTS_LEAPT;
+        self.sessions.clear();
+        self.departed = Departed::default();
+    }
+
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
     /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
     pub(crate) fn after_unknown_cuts(&self, known: CutNumber, shard_bits: u8) -> Option<Metadata> {
         let mut metadata = Metadata {
-            cut: CutNumber(known.0 + (1 << 44)),
-            table_changes: self.table_changes + (1 << 44),
+            cut: known,
+            table_changes: self.table_changes + CUTS_LEAPT,
             next_table: TableId(self.next_table.0.checked_add(1 << 26)?),
             next_incarnation: Incarnation(self.next_incarnation.0 + (1 << 33)),
-            sessions: BTreeMap::new(),
-            departed: Departed::default(),
             pinned: BTreeMap::new(),
             stop: None,
             ..self.clone()
         };
+        metadata.leap();
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
             let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: 0 };

@@ -316,6 +316,7 @@ impl Node {
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::FetchImages(cut) => return Ok(replica.fetch_images(rpc, cut)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
+            Request::ListDoubted { epoch, after } => replica.list_doubted(epoch, after),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
             Request::TakeRescued { epoch, edition, first, pages } => {
                 replica.take_rescued(epoch, edition, first, pages)

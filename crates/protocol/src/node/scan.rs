@@ -112,7 +112,7 @@ pub struct Scan {
     regions: Vec<Arc<Region>>,
     /// For each table, where the lost records of a shard begin. Replicas need not agree on those slots.
     pub(super) lost: Vec<BTreeMap<ShardId, u64>>,
-    /// Those among them that are not lost after all.
+    /// Those among them that are not lost after all, and the others that are.
     pub(super) rescued: Rescued,
     pub(super) handover: Arc<Handover>,
     /// Which of the digests the scan is at, and how far into that shard.
@@ -222,9 +222,9 @@ impl Scan {
         let shape = self.tables[table].shape;
         let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.state.cut.0) else { return };
         let (shard, id) = shape.occupant(offset);
-        if self.lost[table].get(&shard).is_some_and(|&first| offset >= first)
-            && !self.rescued.contains((shape.table, offset))
-        {
+        let is_in_a_tail = self.lost[table].get(&shard).is_some_and(|&first| offset >= first);
+        let name = (shape.table, offset);
+        if (is_in_a_tail && !self.rescued.contains(name)) || self.rescued.doubts(name) {
             return;
         }
         let Some(shard) = self.shards.binary_search(&shard).ok().filter(|_| id < shape.record_count) else {

@@ -201,14 +201,14 @@ impl Tables {
     ) {
         let losses = role.map.losses_but(&metadata.rescued);
         let lost: Vec<_> = self.stores.iter().map(|store| losses.lost_tails(store.shape)).collect();
-        let damaged = metadata.tables.values().zip(&lost).find(|(_, tails)| !tails.is_empty());
+        let damaged = metadata.tables.values().find(|entry| losses.affect(entry.shape));
         let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
             Err(ALREADY_SCANNING.into())
         } else if command.save && metadata.is_restoring() {
             Err(RESTORING.into())
         } else if command.save && metadata.tables.is_empty() {
             Err(NO_TABLES.into())
-        } else if let Some((entry, _)) = damaged.filter(|_| command.save) {
+        } else if let Some(entry) = damaged.filter(|_| command.save) {
             // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
             Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
         } else {

@@ -5,7 +5,7 @@ use crate::model::activity::Activity;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::{Edition, Page, Rescued};
+use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
@@ -110,6 +110,13 @@ pub enum Request {
         from: Position,
         /// Those from before this cut are of no use.
         since: CutNumber,
+    },
+    /// From the coordinator of a salvage: some of the records that a cut after the member's tail could change (D7).
+    ListDoubted {
+        /// The epoch that has been proposed.
+        epoch: Epoch,
+        /// The last that it has named.
+        after: Option<SlotId>,
     },
     /// From the coordinator of a salvage to a stand-in: keep these, in order to serve them if the epoch opens.
     TakeImages {
@@ -290,6 +297,8 @@ pub enum Response {
     Forgotten,
     /// Some images, in order. None means that there are no more.
     Images(Vec<Image>),
+    /// Some doubted records, in order. None means that there are no more.
+    Doubted(Vec<SlotId>),
     /// The sequencer's clock, in milliseconds and rounded up.
     Clock(u64),
     /// Some pages of the names of rescued records, after the number of the first.

@@ -14,6 +14,7 @@ mod tail;
 use crate::map::Base;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, WriterId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::rescued::SlotId;
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::slot;
 use crate::model::table::Place;
@@ -27,6 +28,7 @@ use farline_verbs::{LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
 use plan::{CutWork, Plan};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use tail::Tail;
@@ -176,35 +178,58 @@ impl Applier {
     }
 
     /// Shows `visit` all that has been posted to this node of the batches up to these, and the bytes that have its edits.
-    pub fn for_each_entry(&self, advances: &[Advance], mut visit: impl FnMut(&[u8], inbox::Entry)) {
+    pub fn for_each_entry(&self, advances: &[Advance], visit: impl FnMut(&[u8], inbox::Entry)) {
+        self.for_each_entry_of(batches(&self.metadata, advances), visit);
+    }
+
+    fn for_each_entry_of(
+        &self,
+        batches: impl Iterator<Item = (Session, BatchNumber)>,
+        mut visit: impl FnMut(&[u8], inbox::Entry),
+    ) {
         let mut words = Vec::new();
         let posted = |(writer, batch)| Posted::find(&self.inboxes, writer, batch);
-        for posted in batches(&self.metadata, advances).filter_map(posted) {
+        for posted in batches.filter_map(posted) {
             words.clear();
             let range = posted.copy_entries(&self.inboxes, &mut words);
             inbox::entries(words.as_bytes(), range).for_each(|entry| visit(words.as_bytes(), entry));
         }
     }
 
-    /// What each entry for `place` that waits in its inboxes would make of a record of zeros.
-    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
-        let mut records = Vec::new();
+    /// Takes each writer as far as it can have posted (D5).
+    fn furthest_advances(&self) -> Vec<Advance> {
         let as_far_as_may_be = |(&writer_id, (_, outcome)): (_, &(_, SessionOutcome))| Advance {
             writer_id,
             batch: BatchNumber(outcome.last_batch.0 + layout::PLACES as u64),
             outcomes_taken: 0,
         };
-        self.for_each_entry(
-            &Vec::from_iter(self.metadata.sessions.iter().map(as_far_as_may_be)),
-            |bytes, entry| {
-                if (entry.table, entry.offset) == (place.table, place.offset) {
-                    let (mut record, mut slot) = (vec![0; place.record_words()], vec![0; place.slot_words()]);
-                    inbox::apply_edits(bytes, entry.edits, record.len(), &mut slot);
-                    slot::unpack(&slot, &mut record);
-                    records.push(record);
-                }
-            },
-        );
+        self.metadata.sessions.iter().map(as_far_as_may_be).collect()
+    }
+
+    /// The records that are changed by the batches in its inboxes that none of its cuts has.
+    pub fn changed_after_tail(&self) -> Vec<SlotId> {
+        let advances = self.tail.unapplied.iter().flat_map(|cut| &cut.advances);
+        let reached = BTreeMap::from_iter(advances.map(|it| (it.writer_id, it.batch)));
+        let (furthest, mut slots) = (self.furthest_advances(), Vec::new());
+        let later = batches(&self.metadata, &furthest)
+            .filter(|(writer, batch)| Some(batch) > reached.get(&writer.writer_id));
+        self.for_each_entry_of(later, |_, entry| {
+            slots.extend((!entry.edits.is_empty()).then_some((entry.table, entry.offset)));
+        });
+        slots
+    }
+
+    /// What each entry for `place` that waits in its inboxes would make of a record of zeros.
+    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
+        let mut records = Vec::new();
+        self.for_each_entry(&self.furthest_advances(), |bytes, entry| {
+            if (entry.table, entry.offset) == (place.table, place.offset) {
+                let (mut record, mut slot) = (vec![0; place.record_words()], vec![0; place.slot_words()]);
+                inbox::apply_edits(bytes, entry.edits, record.len(), &mut slot);
+                slot::unpack(&slot, &mut record);
+                records.push(record);
+            }
+        });
         records
     }
 

@@ -688,7 +688,7 @@ impl Reconfiguration {
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
         let present: Vec<_> = detector.nodes.iter().map(|observed| !observed.is_missing()).collect();
         // If only members that trail are left, any of them will do.
-        let is_as_good_as_any = replica.metadata().is_some() && !view.knows_last_cut(&present);
+        let is_as_good_as_any = replica.metadata().is_some() && !view.knows_tables(&present);
         if !self.is_monitor || !(can_coordinate(&detector.map, shared.me.id, replica) || is_as_good_as_any) {
             return Response::NoNews;
         }

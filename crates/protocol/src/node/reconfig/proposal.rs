@@ -96,6 +96,8 @@ pub struct Proposal {
     participants: BTreeMap<NodeId, Participant>,
     /// The old epoch's tail, and the metadata after it. Once found, they stay.
     ending: Option<(Vec<Cut>, Metadata)>,
+    /// See [`Ending::leaps`].
+    leaps: bool,
     rescue: Option<Rescue>,
     /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
     unopposed_at: Time,
@@ -104,7 +106,16 @@ pub struct Proposal {
 impl Proposal {
     pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>, unopposed_at: Time) -> Proposal {
         let participants = BTreeMap::new();
-        Proposal { epoch, base, given_up, participants, ending: None, rescue: None, unopposed_at }
+        Proposal {
+            epoch,
+            base,
+            given_up,
+            participants,
+            ending: None,
+            leaps: false,
+            rescue: None,
+            unopposed_at,
+        }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -214,7 +225,7 @@ impl Proposal {
         }
         let mut stage = Stage::Waiting;
         if are_all_sealed {
-            if self.ending.is_none() && !view.knows_last_cut(&chosen) {
+            if self.ending.is_none() && !view.knows_tables(&chosen) {
                 // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
                 let metadata = replica
                     .metadata()
@@ -222,14 +233,16 @@ impl Proposal {
                 self.ending = metadata.map(|metadata| (Vec::new(), metadata));
             } else if self.ending.is_none() {
                 self.ending = find_ending();
+                self.leaps = view.may_have_missed_cuts(&chosen);
+                self.ending.iter_mut().filter(|_| self.leaps).for_each(|(_, metadata)| metadata.leap());
             }
             let Some((tail, metadata)) = &self.ending else { return Stage::Failed };
-            let (last, knows_last_cut) = (tail.last(), view.knows_last_cut(&chosen));
+            let (last, knows_tables) = (tail.last(), view.knows_tables(&chosen));
             let mut are_all_settled = true;
             for node in nodes().filter(|&node| chosen[node]) {
                 let participant = participant(node);
                 let report = reports[node].expect("all that are chosen have been sealed");
-                let has_metadata = view.is_active(node) && report.status.has_metadata && knows_last_cut;
+                let has_metadata = view.is_active(node) && report.status.has_metadata && knows_tables;
                 if participant.is_settled || (has_metadata && report.last >= last.map(|cut| cut.number)) {
                     continue;
                 }
@@ -246,13 +259,13 @@ impl Proposal {
                 }
             }
             if are_all_settled {
-                let is_last_empty = last.is_some_and(|cut| cut.advances.is_empty());
+                let is_last_empty = !self.leaps && last.is_some_and(|cut| cut.advances.is_empty());
                 let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&chosen) };
                 let newcomers = (survey.map.members.len()..chosen.len()).filter(|&node| chosen[node]);
                 let newcomers = Vec::from_iter(newcomers.map(|node| &detector.nodes[node].member));
                 let (mut salvaged, remains) = survey.salvage(metadata, &newcomers);
                 let mut are_all_told = true;
-                if remains.is_empty() {
+                if remains.is_empty() && !self.leaps {
                     // Some nodes may have been told of rescued records, which mean nothing without their losses.
                     if self.rescue.is_some() {
                         return Stage::Failed;
@@ -260,7 +273,8 @@ impl Proposal {
                     salvaged.forget_idle_losses(metadata, &metadata.rescued);
                 } else {
                     assert!(!self.given_up.is_empty(), "C4: only an operator gives records up");
-                    let rescue = self.rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey));
+                    let rescue =
+                        self.rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey, self.leaps));
                     if rescue.remains != remains {
                         return Stage::Failed;
                     }
@@ -328,8 +342,6 @@ impl Proposal {
             inventory
                 .copies
                 .retain(|copy| !(stands_in(copy.shard) && salvaged.primary(copy.shard) == member));
-            // D7: no log leads to a cut that has leapt.
-            inventory.log.retain(|_| !survey.is_last_in_doubt);
             Some(inventory)
         };
         let mut inventories: Vec<_> = salvaged.indexes().zip(&survey.inventories).map(revised).collect();
@@ -340,7 +352,6 @@ impl Proposal {
             survey: Survey {
                 map: &salvaged,
                 inventories: inventories.iter().map(Option::as_ref).collect(),
-                is_last_in_doubt: false,
                 ..survey
             },
             previous_epoch: self.base.previous_epoch(),
@@ -357,7 +368,7 @@ impl Proposal {
         }
         succession.members = view.members(chosen, |cause| succession.trailing(cause));
         let map = succession.draw();
-        let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, tail, &map) };
+        let ending = Ending { stand_ins, leaps: self.leaps, ..Ending::new(self.base.map.epoch, tail, &map) };
         self.base.followed_by(map, ending)
     }
 }

@@ -138,19 +138,26 @@ impl<'a> View<'a> {
             |node: usize| chosen[node].then(|| self.statuses[node].map_or(&NOTHING, |it| &it.inventory));
         let survey = Survey::new(self.map(), (0..self.map().members.len()).map(inventory).collect());
         // A replica is of no use unless somebody knows which tables there are.
-        if self.knows_last_cut(chosen) {
-            return survey;
-        }
-        let is_last_in_doubt = self.map().active().any(|member| chosen[member.index()]);
-        Survey { last: CutNumber::END, is_last_in_doubt, ..survey }
+        if self.knows_tables(chosen) { survey } else { Survey { last: CutNumber::END, ..survey } }
     }
 
-    /// Whether the `chosen` members know how far the cuts have come, and what they add up to.
-    pub fn knows_last_cut(&self, chosen: &[bool]) -> bool {
+    /// D7: whether cuts may have closed without any of the `chosen` members. None has while one of their serving replicas is
+    /// catching up, since the first of an epoch waits for all.
+    pub fn may_have_missed_cuts(&self, chosen: &[bool]) -> bool {
+        let (map, survey) = (self.map(), self.survey(chosen));
+        let is_catching_up = |member: MemberIndex| {
+            let mut copies = survey.inventories[member.index()].into_iter().flat_map(|it| &it.copies);
+            copies.any(|copy| map.placement(copy.shard).serving().contains(&member))
+        };
+        map.makes_cuts() && !map.has_every_cut(|it| chosen[it.index()]) && !map.active().any(is_catching_up)
+    }
+
+    /// Whether the `chosen` members know which tables there are. By D1 one that lags does.
+    pub fn knows_tables(&self, chosen: &[bool]) -> bool {
         let (map, is_chosen) = (self.map(), |member: &MemberIndex| chosen[member.index()]);
         let has_metadata =
             |member: MemberIndex| self.statuses[member.index()].is_some_and(|it| it.has_metadata);
-        map.has_every_cut(|member| is_chosen(&member))
+        map.active().any(|member| is_chosen(&member))
             || (!map.makes_cuts() && map.indexes().filter(is_chosen).any(has_metadata))
     }
 

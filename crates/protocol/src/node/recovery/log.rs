@@ -71,12 +71,17 @@ impl Log {
             self.bytes += cost_bytes(&chunk);
             self.shards.get_mut(&shard).expect("a logged shard has a log").chunks.push_back(chunk);
         }
+        self.extend(role, CutNumber(cut.0 - 1), cut);
+    }
+
+    /// Has the log of each shard that this node holds, which ends with the cut `applied`, reach to `cut`.
+    pub fn extend(&mut self, role: &Role, applied: CutNumber, cut: CutNumber) {
         for &shard in &role.logged {
             let ShardLog { stretches, imaged, .. } =
                 self.shards.get_mut(&shard).expect("a logged shard has a log");
             let last = stretches.last_mut().expect("a logged shard has a stretch");
             let after = std::mem::replace(&mut last.through, cut);
-            assert_eq!(after.next(), cut, "a holder logs every cut of its epoch");
+            assert_eq!(after, applied, "a holder logs every cut of its epoch");
             if role.duty(shard).is_spare() {
                 match imaged.last_mut().filter(|last| last.through == after) {
                     Some(last) => last.through = cut,

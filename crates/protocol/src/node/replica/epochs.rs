@@ -50,6 +50,9 @@ impl Membership {
             self.finish_cuts(shared)?;
         }
         self.applier.end_epoch();
+        if self.role.is_active && ending.is_some_and(|ending| ending.leaps) {
+            self.leap();
+        }
         let applied = self.applier.metadata.cut;
         // It would be wrong to pass that off as the metadata after the tail.
         if let Some(before) = without_events {
@@ -204,7 +207,9 @@ impl Replica {
         }
         let is_new = |loss| old_role.as_ref().is_some_and(|old| !old.map.losses.contains(loss));
         let handed = self.handed.take().filter(|(proposed, _)| *proposed == role.map.epoch);
-        let has_lost = role.map.losses.iter().any(is_new) || handed.is_some();
+        let has_lost = role.map.losses.iter().any(is_new)
+            || handed.is_some()
+            || applier.metadata.rescued.edition().epoch == role.map.epoch;
         if let Some(scan) = applier.tables.handover().filter(|_| has_lost) {
             // What is copied over a lost record may bear any stamp, and would pass for the scan's state.
             scan.end("an operator has given records up");

@@ -5,6 +5,7 @@
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
 mod budget;
+mod doubts;
 mod epochs;
 mod remnants;
 mod spare;

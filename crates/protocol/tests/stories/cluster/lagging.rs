@@ -238,11 +238,15 @@ fn updates_that_a_member_never_heard_of_survive_the_crash_of_its_partners() {
     assert_eq!(story.rig.read_at(story.table, [story.id], None), Ok(vec![11]));
 }
 
-fn a_salvage_from_a_member_that_may_have_lagged_serves_no_old_record() {
+fn a_salvage_from_a_member_that_lagged_gives_up_only_the_records_that_it_has_yet_to_change() {
     let Story { mut rig, table, others, id } = story_of(5, RECORDS);
     let laggard = others[0];
     rig.hold(move |it| it.to == laggard && it.from != rig::CLIENT);
-    rig.add(table);
+    let changed = Vec::from_iter((id % 3..RECORDS).step_by(3));
+    rig.begin_adding(table, changed.iter().copied());
+    rig.await_commit();
+    let is_kept = |id: &u64| holders(&rig, table, *id).contains(&laggard) && !changed.contains(id);
+    let (kept, lost): (Vec<_>, Vec<_>) = (0..RECORDS).partition(is_kept);
     (1..=5).filter(|&node| node != laggard).for_each(|node| rig.crash(node));
     rig.release();
     rig.cut_off_from_store.clear();
@@ -251,6 +255,15 @@ fn a_salvage_from_a_member_that_may_have_lagged_serves_no_old_record() {
     [8, 9].into_iter().for_each(|node| rig.start(node));
     assert_eq!(rig.read_at(table, [id], None), Err(Failure::Lost(table.table, id)));
     rig.run_until_calm();
+    assert_eq!(Vec::from_iter(rig.describe().losses().lost_ids(table)), lost);
+    assert_eq!(rig.describe().losses().lost_count(table), lost.len() as u64);
+    rig.begin_adding(table, kept.iter().copied());
+    rig.await_commit();
+    rig.start(10);
+    rig.crash(laggard);
+    rig.run_until_calm();
+    assert!(kept.len() > 50);
+    assert_eq!(rig.read_at(table, kept.iter().copied(), None), Ok(vec![2; kept.len()]));
     let new = rig.create(4);
     rig.add(new);
     rig.assert_reads(new, 1);
@@ -319,7 +332,7 @@ stories! {
     D4: a_primary_that_lags_refuses_no_condition,
     D5: a_writer_overwrites_no_batch_that_a_member_has_yet_to_read,
     D6: updates_that_a_member_never_heard_of_survive_the_crash_of_its_partners,
-    D7: a_salvage_from_a_member_that_may_have_lagged_serves_no_old_record,
+    D7: a_salvage_from_a_member_that_lagged_gives_up_only_the_records_that_it_has_yet_to_change,
     D8: the_combiner_does_not_take_back_a_lock_that_a_laggard_has_yet_to_free,
     D8: no_log_goes_that_a_member_which_lags_could_need,
 }
