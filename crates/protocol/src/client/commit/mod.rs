@@ -7,12 +7,15 @@
 
 mod acknowledgement;
 mod batch;
+mod closing;
+mod deadlines;
 mod hidden;
 mod hot;
 mod policy;
 mod pulse;
 mod queues;
 mod request;
+mod session;
 mod spare;
 mod step;
 mod window;
@@ -22,22 +25,18 @@ pub use step::CommitStep;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
-use crate::client::operation::{Done, Failure, PREFETCH_AHEAD, Token};
+use crate::client::operation::{PREFETCH_AHEAD, Token};
 use crate::client::pauses::Pauses;
-use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
-use crate::model::session_outcome::SessionOutcome;
 use crate::model::stages::{self, Census};
 use crate::model::table::Place;
 use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
-use crate::timing::{CLIENT_RETRY_INTERVAL, HEARTBEAT_INTERVAL, PATIENCE, VIEW_STALE_AFTER, retry_interval};
+use crate::timing::{HEARTBEAT_INTERVAL, PATIENCE};
 use crate::wire::inbox::Session;
-use crate::wire::message::{
-    self, ClientMetadata, Command, Request, Response, SHARDS_ARE_CLOSED, why_no_updates,
-};
-use crate::wire::tags::{self, Label};
-use acknowledgement::{Acknowledgements, Work};
+use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
+use crate::wire::tags::Label;
+use acknowledgement::Acknowledgements;
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox, prefetch_all};
@@ -136,76 +135,6 @@ impl Writer {
         self.batches.iter().map(|batch| batch.load_bytes).sum()
     }
 
-    pub fn expire(&mut self, shared: &mut Shared) {
-        let (now, passed) = (shared.now, shared.passed);
-        shared.is_view_stale |=
-            self.batches.front().is_some_and(|batch| now > batch.started + VIEW_STALE_AFTER);
-        shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
-        let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
-        shared.is_view_stale |= awaits_news && self.acknowledgements.is_stalled(now);
-        self.queues.retain_unsent(|pending| {
-            let late = pending.deadline <= passed;
-            if late {
-                pending.fail(shared, Failure::TimedOut);
-            }
-            !late
-        });
-        self.batches.iter_mut().for_each(|batch| batch.expire(shared));
-        self.queues
-            .forwarded
-            .values_mut()
-            .filter(|pending| pending.deadline <= passed)
-            .for_each(|pending| pending.give_up(shared));
-    }
-
-    /// Ends the `chosen` updates as though their deadlines had passed.
-    pub fn interrupt(&mut self, shared: &mut Shared, chosen: impl Fn(Token) -> bool) {
-        let Queues { waiting, overflow, parked, forwarded, .. } = &mut self.queues;
-        let unsent = waiting.iter_mut().chain(overflow).chain(parked);
-        let all =
-            unsent.chain(forwarded.values_mut()).chain(self.batches.iter_mut().flat_map(Batch::pending));
-        all.filter(|pending| chosen(pending.token)).for_each(|pending| pending.deadline = Time::ZERO);
-        shared.passed = Time::ZERO;
-        self.expire(shared);
-    }
-
-    /// After a long pause, sends nothing more for the updates that were handed over before `moment`.
-    pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
-        self.queues.retain_unsent(|pending| {
-            let has_lapsed = pending.handed_over < moment;
-            if has_lapsed {
-                pending.fail(shared, |_| Failure::Paused);
-            }
-            !has_lapsed
-        });
-        let mut is_under_way = false;
-        let batched = self.batches.iter_mut().flat_map(Batch::pending);
-        for pending in batched.chain(self.queues.forwarded.values_mut()) {
-            is_under_way |= pending.lapse_if_before(moment);
-        }
-        // If cuts stood still meanwhile, it still has its session. Joining again evicts it either way, and tells
-        // it which of them happened.
-        self.session = self.session.filter(|_| !is_under_way);
-    }
-
-    /// Joining again evicts it, and tells it what has happened.
-    pub fn end_session(&mut self) {
-        self.session = None;
-    }
-
-    pub fn needs_session(&self) -> bool {
-        self.session.is_none() && !self.is_idle()
-    }
-
-    /// A new epoch has evicted every writer that did not join in it.
-    pub fn restart(&mut self, epoch: Epoch) {
-        self.queues.unpark();
-        if self.epoch < epoch {
-            self.session = None;
-            self.joining = None;
-        }
-    }
-
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
         let is_for = |purpose, serial| (label.purpose, label.serial) == (purpose, serial);
@@ -234,78 +163,6 @@ impl Writer {
         }
     }
 
-    pub fn on_join_response(
-        &mut self,
-        shared: &mut Shared,
-        label: Label,
-        result: Result<&[u64], Fault>,
-    ) -> Option<ClientMetadata> {
-        let (_, asked, held) = self.joining.take_if(|(serial, ..)| *serial == label.serial)?;
-        let response = rpcs::parse(shared, result)?.in_full(held);
-        if let Response::Stopping(session_outcome) = response {
-            self.settle(shared, session_outcome);
-            self.queues.retain_unsent(|pending| {
-                pending.fail(shared, |_| Failure::Stopping);
-                false
-            });
-            return None;
-        }
-        let Response::Joined {
-            description: metadata,
-            writer_id,
-            incarnation,
-            first_of_epoch,
-            session_outcome,
-            clock_ms,
-        } = response
-        else {
-            return None;
-        };
-        let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
-        self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
-        self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
-        self.settle(shared, session_outcome);
-        self.session = Some(Session { writer_id, incarnation });
-        self.first_of_epoch = first_of_epoch;
-        self.incarnations = [Some(incarnation), self.incarnations[0]];
-        self.last_batch = BatchNumber(0);
-        self.unsettled.clear();
-        self.just_joined = true;
-        (self.next_join, self.joining_since) = (Time::ZERO, None);
-        self.acknowledgements = self.acknowledgements.renewed(shared);
-        self.epoch = metadata.map.epoch;
-        Some(metadata)
-    }
-
-    /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
-    /// update happens twice. `session_outcome` is `None` if the cluster has forgotten.
-    fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
-        let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
-        shared.counters.evictions += u64::from(was_under_way);
-        if session_outcome.is_none() && was_under_way {
-            shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
-        }
-        for mut batch in self.batches.drain(..).rev() {
-            match session_outcome.as_ref().map(|session_outcome| batch.number <= session_outcome.last_batch) {
-                Some(true) => batch.report(shared, &mut self.queues),
-                None if batch.stage == Stage::Ready => batch.give_up(shared, &mut self.queues),
-                _ => batch.undo(shared, &mut self.queues),
-            }
-        }
-        session_outcome
-            .iter()
-            .flat_map(|session_outcome| &session_outcome.outcomes)
-            .for_each(|&request_outcome| self.queues.take_outcome(shared, request_outcome));
-        self.queues.forwarded_steps = 0;
-        for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
-            if session_outcome.is_some() {
-                self.queues.try_again(shared, pending)
-            } else {
-                pending.give_up(shared)
-            }
-        }
-    }
-
     pub fn drive(
         &mut self,
         shared: &mut Shared,
@@ -316,16 +173,7 @@ impl Writer {
     ) {
         let is_busy = self.session.is_some() && !self.is_idle();
         self.hidden_pauses.compare_clocks(shared, view, outbox, is_busy);
-        if std::mem::take(&mut self.just_joined) {
-            // Dropping a table or losing records evicts every writer, so this is the only moment to look.
-            self.queues.retain_unsent(|pending| {
-                let failure = view
-                    .unusable(pending.guard.into_iter().chain(pending.steps.iter().map(|step| step.place)));
-                failure
-                    .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
-                    .is_none()
-            });
-        }
+        self.fail_unusable(shared, view);
         if !view.takes_updates {
             if !self.is_idle() {
                 shared.trouble = why_no_updates(view.map());
@@ -339,22 +187,7 @@ impl Writer {
             lateness.learn(moment);
             lateness.forget_if_outrun(shared.now);
         }
-        while let Some(mut batch) =
-            self.batches.pop_front_if(|batch| batch.number <= self.acknowledgements.closed)
-        {
-            self.acknowledgements.statistics.commit_microseconds =
-                (shared.now - batch.started).as_micros() as u64;
-            let under_way_bytes = batch.load_bytes + self.under_way_bytes();
-            self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
-            batch.report(shared, &mut self.queues);
-            self.unsettled.push_back((batch.number, batch.load_bytes));
-            self.spare_batches.push(batch);
-        }
-        let settled = self.acknowledgements.occupancy.settled();
-        while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
-        if let Some(sent) = self.acknowledgements.pulse.queued_since() {
-            self.window.note_queue(shared.now, sent, self.under_way_bytes());
-        }
+        self.take_acknowledgements(shared);
         if view.has_closed_shards && self.may_start_batch() {
             self.queues.park(view.map());
         }
@@ -394,18 +227,7 @@ impl Writer {
                 batch.release_losers(shared, &mut self.queues);
             }
         }
-        let ready = self.batches.iter().filter(|batch| batch.stage == Stage::Ready);
-        self.acknowledgements.ready_bytes = ready.clone().map(|batch| batch.load_bytes).sum();
-        let (now, forwarded) = (shared.now, &self.queues.forwarded);
-        let handovers =
-            ready.flat_map(Batch::handovers).chain(forwarded.values().map(|pending| pending.handed_over));
-        let work = Work {
-            is_under_way: !self.is_idle(),
-            is_forwarded: !forwarded.is_empty(),
-            awaits_settling: self.awaits_settling(),
-            first_stop: || pauses.first_stop(now, || handovers.min()),
-        };
-        self.steps_begun.extend(self.acknowledgements.drive(shared, view, outbox, session, work));
+        self.talk_to_sequencer(shared, view, outbox, session, pauses);
     }
 
     /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
@@ -491,21 +313,5 @@ impl Writer {
         batch.lock(view, outbox, session);
         self.steps_begun.push(CommitStep::Lock);
         self.batches.push_back(batch);
-    }
-
-    fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
-        if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
-            let [previous, forget] = self.incarnations;
-            let serial = shared.serials.take(purpose::JOIN);
-            self.joining = Some((serial, shared.now, view.metadata.clone()));
-            let command = Command::Join { cluster: view.map().cluster, previous, forget };
-            outbox.rpc(
-                view.sequencer(),
-                tags::tag(purpose::JOIN, serial, 0),
-                &message::encode(&Request::CommandHolding(command, view.metadata.metadata_version())),
-            );
-            let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
-            self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);
-        }
     }
 }

@@ -1,0 +1,136 @@
+//! Joins, and after an eviction sorts out which updates happened.
+
+use super::Writer;
+use super::batch::Stage;
+use crate::Time;
+use crate::client::context::{Shared, View, purpose};
+use crate::client::operation::{Done, Failure};
+use crate::client::rpcs;
+use crate::model::ids::{BatchNumber, Epoch};
+use crate::model::session_outcome::SessionOutcome;
+use crate::timing::{CLIENT_RETRY_INTERVAL, retry_interval};
+use crate::wire::inbox::Session;
+use crate::wire::message::{self, ClientMetadata, Command, Request, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::{Fault, Outbox};
+
+impl Writer {
+    /// Joining again evicts it, and tells it what has happened.
+    pub fn end_session(&mut self) {
+        self.session = None;
+    }
+
+    pub fn needs_session(&self) -> bool {
+        self.session.is_none() && !self.is_idle()
+    }
+
+    /// A new epoch has evicted every writer that did not join in it.
+    pub fn restart(&mut self, epoch: Epoch) {
+        self.queues.unpark();
+        if self.epoch < epoch {
+            self.session = None;
+            self.joining = None;
+        }
+    }
+
+    pub(super) fn join(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox) {
+        if !self.is_idle() && self.joining.is_none() && shared.is_due(self.next_join) {
+            let [previous, forget] = self.incarnations;
+            let serial = shared.serials.take(purpose::JOIN);
+            self.joining = Some((serial, shared.now, view.metadata.clone()));
+            let command = Command::Join { cluster: view.map().cluster, previous, forget };
+            outbox.rpc(
+                view.sequencer(),
+                tags::tag(purpose::JOIN, serial, 0),
+                &message::encode(&Request::CommandHolding(command, view.metadata.metadata_version())),
+            );
+            let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
+            self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);
+        }
+    }
+
+    pub fn on_join_response(
+        &mut self,
+        shared: &mut Shared,
+        label: Label,
+        result: Result<&[u64], Fault>,
+    ) -> Option<ClientMetadata> {
+        let (_, asked, held) = self.joining.take_if(|(serial, ..)| *serial == label.serial)?;
+        let response = rpcs::parse(shared, result)?.in_full(held);
+        if let Response::Stopping(session_outcome) = response {
+            self.settle(shared, session_outcome);
+            self.queues.retain_unsent(|pending| {
+                pending.fail(shared, |_| Failure::Stopping);
+                false
+            });
+            return None;
+        }
+        let Response::Joined {
+            description: metadata,
+            writer_id,
+            incarnation,
+            first_of_epoch,
+            session_outcome,
+            clock_ms,
+        } = response
+        else {
+            return None;
+        };
+        let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
+        self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
+        self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
+        self.settle(shared, session_outcome);
+        self.session = Some(Session { writer_id, incarnation });
+        self.first_of_epoch = first_of_epoch;
+        self.incarnations = [Some(incarnation), self.incarnations[0]];
+        self.last_batch = BatchNumber(0);
+        self.unsettled.clear();
+        self.just_joined = true;
+        (self.next_join, self.joining_since) = (Time::ZERO, None);
+        self.acknowledgements = self.acknowledgements.renewed(shared);
+        self.epoch = metadata.map.epoch;
+        Some(metadata)
+    }
+
+    /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
+    /// update happens twice. `session_outcome` is `None` if the cluster has forgotten.
+    fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
+        let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
+        shared.counters.evictions += u64::from(was_under_way);
+        if session_outcome.is_none() && was_under_way {
+            shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
+        }
+        for mut batch in self.batches.drain(..).rev() {
+            match session_outcome.as_ref().map(|session_outcome| batch.number <= session_outcome.last_batch) {
+                Some(true) => batch.report(shared, &mut self.queues),
+                None if batch.stage == Stage::Ready => batch.give_up(shared, &mut self.queues),
+                _ => batch.undo(shared, &mut self.queues),
+            }
+        }
+        session_outcome
+            .iter()
+            .flat_map(|session_outcome| &session_outcome.outcomes)
+            .for_each(|&request_outcome| self.queues.take_outcome(shared, request_outcome));
+        self.queues.forwarded_steps = 0;
+        for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
+            if session_outcome.is_some() {
+                self.queues.try_again(shared, pending)
+            } else {
+                pending.give_up(shared)
+            }
+        }
+    }
+
+    pub(super) fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
+        if std::mem::take(&mut self.just_joined) {
+            // Dropping a table or losing records evicts every writer, so this is the only moment to look.
+            self.queues.retain_unsent(|pending| {
+                let failure = view
+                    .unusable(pending.guard.into_iter().chain(pending.steps.iter().map(|step| step.place)));
+                failure
+                    .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
+                    .is_none()
+            });
+        }
+    }
+}
