@@ -223,7 +223,7 @@ fn layouts() -> Vec<String> {
         changes.take(record, step, &mut [0; 16]);
         changes.free_lock(record / 2);
     }
-    forwarding::push(&mut forwarding, RequestId(8), &steps);
+    forwarding::push(&mut forwarding, RequestId(8), steps.iter().copied());
     posts.encode(&map, writer, batch, &changes, &forwarding);
     let mut outbox = Outbox::default();
     posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));

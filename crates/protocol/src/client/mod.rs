@@ -24,6 +24,8 @@ pub use fetched::{Fetched, READ_WORDS_MAX};
 pub use operation::{Counters, Done, Failure, Token};
 
 use crate::Time;
+use crate::model::form::Filled;
+use crate::model::forms::Forms;
 use crate::model::stages::{Census, StageTimes};
 use crate::model::table::Place;
 use crate::model::update::Step;
@@ -48,6 +50,8 @@ pub struct ClientEngine {
     names: names::Names,
     reader: read::Reader,
     writer: commit::Writer,
+    /// A client that only reads has none.
+    forms: Option<Box<Forms>>,
     /// Where its operations were when it was last driven.
     census: Census,
     next_expiry: Time,
@@ -84,6 +88,7 @@ impl ClientEngine {
             names: names::Names::default(),
             reader: read::Reader::default(),
             writer: commit::Writer::default(),
+            forms: None,
             census: Census::default(),
             next_expiry: Time::ZERO,
             pauses: Pauses::default(),
@@ -175,13 +180,21 @@ impl ClientEngine {
 
     /// The same, but it fails if the table of `guard` is dropped first (R14). Nothing is sent for that, since a drop evicts every writer.
     pub fn update_guarded(&mut self, token: Token, time: Range<Time>, steps: &[Step], guard: Option<Place>) {
+        let mut forms = self.forms.take().unwrap_or_default();
+        forms.with(steps, |update| self.update_filled(token, time, update, guard));
+        self.forms = Some(forms);
+    }
+
+    /// The same, for an update whose form is known.
+    #[inline]
+    pub fn update_filled(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
         self.shared.stage_times.note_update();
         let has_lapsed = time.start < self.lapsed_before;
-        let places = guard.into_iter().chain(steps.iter().map(|step| step.place));
+        let places = guard.into_iter().chain(update.places.iter().copied());
         match self.refusal(places).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
             None => {
-                self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), steps, guard)
+                self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), update, guard)
             }
         }
     }

@@ -40,9 +40,13 @@ const ACTIONS: [Action; 32] = {
 };
 
 /// Adds an update to a list of forwarded updates.
-pub(crate) fn push(forwarding: &mut Vec<u64>, request_id: RequestId, steps: &[Step]) {
+pub(crate) fn push(
+    forwarding: &mut Vec<u64>,
+    request_id: RequestId,
+    steps: impl ExactSizeIterator<Item = Step>,
+) {
     forwarding.push(u64::from(request_id.0) << 32 | steps.len() as u64);
-    for &Step { place, operand, span, action } in steps {
+    for Step { place, operand, span, action } in steps {
         let rest = u64::from(place.shard.0) << 20 | u64::from(span.0) << 5 | action_code(action);
         forwarding.extend([
             place.offset << 16 | u64::from(place.record_bytes),

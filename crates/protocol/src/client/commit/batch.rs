@@ -4,10 +4,11 @@
 //! batch. A batch never waits for a lock. An update that misses one is refused if its condition is
 //! already false in a state that a read could be given (R13). Otherwise it tries again, and after a few losses goes to the combiner.
 
+use super::pending::{self, Boxed};
 use super::policy::{
     LOSSES_BEFORE_FORWARDING, RACE_LOSSES_BEFORE_FORWARDING, REPEATS_MAX, SLOW_TRIP, SMALL_BATCH_MAX,
 };
-use super::queues::{Pending, Queues};
+use super::queues::Queues;
 use super::request::BatchPart;
 use crate::client::closed_bound::ClosedBound;
 use crate::client::context::{Shared, View, purpose};
@@ -17,13 +18,13 @@ use crate::model::ids::{BatchNumber, CutNumber, Incarnation, MemberIndex};
 use crate::model::lines::{Lines, SLOT_WORDS_MAX};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::model::table::Place;
-use crate::model::update::{Action, Change, Outcome, Span, failed_condition, is_a_race};
+use crate::model::update::{Action, Change, Outcome, Span, Steps, failed_condition};
 use crate::wire::fanout::Fanout;
 use crate::wire::inbox::{Changes, Posts, Session};
 use crate::wire::layout::{self, CONTROL, control};
 use crate::{HashMap, Time};
 use farline_verbs::rules::Rule;
-use farline_verbs::{LINE_WORDS, Outbox, prefetch_all};
+use farline_verbs::{LINE_WORDS, Outbox};
 
 const NOT_LOCKED: u32 = u32::MAX;
 
@@ -67,7 +68,7 @@ impl Wanted {
 
 #[derive(Debug)]
 struct Admitted {
-    pending: Pending,
+    pending: Boxed,
     /// Where the records of its steps begin in `Batch::uses`.
     first_use: u32,
     /// `None` until it is decided, and afterwards if it is to try again.
@@ -134,7 +135,7 @@ impl Batch {
         self.admitted.len()
     }
 
-    pub fn pending(&mut self) -> impl Iterator<Item = &mut Pending> {
+    pub fn pending(&mut self) -> impl Iterator<Item = &mut Boxed> {
         self.admitted.iter_mut().map(|update| &mut update.pending)
     }
 
@@ -148,11 +149,11 @@ impl Batch {
     }
 
     #[inline]
-    pub fn admit(&mut self, pending: Pending) {
+    pub fn admit(&mut self, pending: Boxed) {
         let first_use = self.uses.len() as u32;
         // The steps of a transfer alternate between two records.
         let mut last_two = [None; 2];
-        for step in &pending.steps {
+        for step in pending.filled().steps() {
             let record = match last_two {
                 [Some((place, record)), _] if place == step.place => record,
                 [_, Some((place, record))] if place == step.place => record,
@@ -326,9 +327,7 @@ impl Batch {
         let mut admitted = std::mem::replace(&mut self.admitted, std::mem::take(&mut self.spare));
         let mut updates = admitted.drain(..);
         while let Some(mut update) = updates.next() {
-            if let Some(later) = updates.as_slice().get(PREFETCH_AHEAD) {
-                prefetch_all(&later.pending.steps);
-            }
+            pending::prefetch(updates.as_slice().get(PREFETCH_AHEAD).map(|later| &later.pending));
             if self.decide(shared, &mut update) {
                 queues.forward(shared, &mut self.forwarding, update.pending);
             } else {
@@ -421,7 +420,7 @@ impl Batch {
     /// Decides an update if it can, and returns whether it should go to the combiner.
     #[inline]
     fn decide(&mut self, shared: &mut Shared, update: &mut Admitted) -> bool {
-        let steps = &update.pending.steps;
+        let steps = &Steps::from_iter(update.pending.filled().steps());
         let uses = &self.uses[update.first_use as usize..][..steps.len()];
         let wanted = |step: usize| &self.wanted[self.locks[uses[step] as usize] as usize];
         // One false condition on one committed version is reason enough. But without the lock that is a read,
@@ -443,7 +442,7 @@ impl Batch {
         if locks().any(|lock| lock != Lock::FREE) {
             shared.counters.lock_conflicts += 1;
             self.lacked_assurance |= !self.is_assured && failed(true).is_some();
-            let patience = match (is_a_race(steps), locks().any(Lock::involves_combiner)) {
+            let patience = match (update.pending.form.is_a_race(), locks().any(Lock::involves_combiner)) {
                 _ if self.is_short_of_time(shared.now) => 0,
                 (true, _) => RACE_LOSSES_BEFORE_FORWARDING,
                 (false, true) => 0,
@@ -495,7 +494,7 @@ impl Batch {
             match outcome {
                 Some(outcome) => {
                     pending.report(shared, outcome);
-                    queues.spare_steps.keep(pending.steps);
+                    queues.spare.keep(pending);
                 }
                 None => queues.try_again(shared, pending),
             }

@@ -3,7 +3,6 @@
 
 use super::policy::{HINTS_MAX, LIFETIME, SLOW_TRIP_MEMORY, SMALL_BATCH_MAX};
 use crate::model::table::Place;
-use crate::model::update::Step;
 use crate::{HashMap, Time};
 
 #[derive(Debug, Default)]
@@ -38,9 +37,7 @@ impl HotRecords {
     }
 
     #[inline]
-    pub fn are_locked_by(&self, steps: &[Step]) -> bool {
-        let mut last = None;
-        let mut is_hot = |place| last.replace(place) != Some(place) && self.places.contains_key(&place);
-        !self.places.is_empty() && steps.iter().any(|step| step.needs_lock() && is_hot(step.place))
+    pub fn has(&self, place: Place) -> bool {
+        !self.places.is_empty() && self.places.contains_key(&place)
     }
 }

@@ -11,12 +11,12 @@ mod closing;
 mod deadlines;
 mod hidden;
 mod hot;
+mod pending;
 mod policy;
 mod pulse;
 mod queues;
 mod request;
 mod session;
-mod spare;
 mod step;
 mod window;
 
@@ -27,11 +27,12 @@ use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
 use crate::client::operation::{PREFETCH_AHEAD, Token};
 use crate::client::pauses::Pauses;
+use crate::model::form::Filled;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::stages::{self, Census};
 use crate::model::table::Place;
-use crate::model::update::{BatchRoom, Step, is_a_race, load_bytes};
+use crate::model::update::BatchRoom;
 use crate::timing::{HEARTBEAT_INTERVAL, PATIENCE};
 use crate::wire::inbox::Session;
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
@@ -39,10 +40,11 @@ use crate::wire::tags::Label;
 use acknowledgement::Acknowledgements;
 use batch::{Batch, Stage};
 use farline_verbs::rules::Rule;
-use farline_verbs::{Fault, Outbox, prefetch_all};
+use farline_verbs::{Fault, Outbox};
 use hidden::HiddenPauses;
+use pending::Boxed;
 use policy::{SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX};
-use queues::{Pending, Queues};
+use queues::Queues;
 use request::BatchPart;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -78,18 +80,8 @@ pub struct Writer {
 
 impl Writer {
     #[inline]
-    pub fn submit(&mut self, token: Token, time: Range<Time>, steps: &[Step], guard: Option<Place>) {
-        self.queues.waiting.push_back(Pending {
-            token,
-            handed_over: time.start,
-            deadline: time.end,
-            steps: self.queues.spare_steps.copy(steps),
-            guard,
-            load_bytes: load_bytes(steps) as u32,
-            losses: 0,
-            overdue: false,
-            lapsed: false,
-        });
+    pub fn submit(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
+        self.queues.waiting.push_back(self.queues.spare.fill(token, time, update, guard));
     }
 
     pub fn is_idle(&self) -> bool {
@@ -280,9 +272,9 @@ impl Writer {
         batch.begin(shared, self.last_batch, assured_until);
         let (queues, mut room, mut bytes) = (&mut self.queues, BatchRoom::default(), 0);
         let bytes_max = self.window.batch_bytes();
-        let mut take = |next: &mut Pending| {
-            let with_next = bytes + next.load_bytes as usize;
-            let fits = (bytes == 0 || with_next <= bytes_max) && room.take(next.steps.len());
+        let mut take = |next: &mut Boxed| {
+            let with_next = bytes + next.form.load_bytes();
+            let fits = (bytes == 0 || with_next <= bytes_max) && room.take(next.operands.len());
             bytes = if fits { with_next } else { bytes };
             fits
         };
@@ -295,13 +287,11 @@ impl Writer {
         let all_are_hot =
             queues.hot.are_all(shared.now, queues.updates()) || queues.is_late_backlog(shared.now, writers);
         while let Some(pending) = queues.waiting.pop_front_if(&mut take) {
-            if let Some(later) = queues.waiting.get(PREFETCH_AHEAD) {
-                prefetch_all(&later.steps);
-            }
-            let is_for_combiner = if all_are_hot && pending.steps.len() <= SMALL_BATCH_MAX {
-                pending.steps.iter().any(Step::needs_lock)
+            pending::prefetch(queues.waiting.get(PREFETCH_AHEAD));
+            let is_for_combiner = if all_are_hot && pending.operands.len() <= SMALL_BATCH_MAX {
+                !pending.form.locked().is_empty()
             } else {
-                queues.hot.are_locked_by(&pending.steps) && !is_a_race(&pending.steps)
+                !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))
             };
             if is_for_combiner {
                 queues.forward(shared, &mut batch.forwarding, pending)

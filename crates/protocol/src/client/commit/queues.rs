@@ -1,79 +1,31 @@
-//! The updates that are not over, and where they wait while they are in no batch.
+//! Where updates wait while they are in no batch.
 
 use super::hot::HotRecords;
+use super::pending::{Boxed, Pending, SpareBoxes};
 use super::policy::{LATE_AFTER, LATE_UPDATES_MAX};
-use super::spare::SpareSteps;
 use crate::client::context::{Shared, purpose};
-use crate::client::operation::{Done, Failure, Token};
+use crate::client::operation::{Done, Failure};
 use crate::map::Map;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::model::session_outcome::RequestOutcome;
-use crate::model::table::Place;
-use crate::model::update::{Outcome, Step};
 use crate::wire::forwarding;
 use crate::{HashMap, Time};
 use std::collections::VecDeque;
 
-/// An update that is not over.
-#[derive(Debug)]
-pub struct Pending {
-    pub token: Token,
-    pub handed_over: Time,
-    pub deadline: Time,
-    pub steps: Vec<Step>,
-    /// A record that it depends on without touching it. It is never sent once that table has been dropped (R14).
-    pub guard: Option<Place>,
-    pub load_bytes: u32,
-    /// How often it has found a lock taken.
-    pub losses: u8,
-    /// The caller has been told that the outcome is unknown, so it must never be tried again.
-    pub overdue: bool,
-    /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
-    pub lapsed: bool,
-}
-
-impl Pending {
-    #[inline]
-    pub fn report(&self, shared: &mut Shared, outcome: Outcome) {
-        shared.done.push_back(if self.overdue {
-            Done::Late(self.token, Some(outcome))
-        } else {
-            Done::Update(self.token, Ok(outcome))
-        });
-    }
-
-    pub fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
-        shared.done.push_back(Done::Update(self.token, Err(failure(shared.trouble.clone()))));
-    }
-
-    /// Marks it if it was handed over before `moment`, and returns whether it has lapsed.
-    pub fn lapse_if_before(&mut self, moment: Time) -> bool {
-        self.lapsed |= self.handed_over < moment;
-        self.lapsed
-    }
-
-    /// For an update that others may already be carrying out.
-    pub fn give_up(&mut self, shared: &mut Shared) {
-        if !std::mem::replace(&mut self.overdue, true) {
-            self.fail(shared, Failure::Unknown);
-        }
-    }
-}
-
 /// Where updates are while they are in no batch.
 #[derive(Debug, Default)]
 pub struct Queues {
-    pub waiting: VecDeque<Pending>,
+    pub waiting: VecDeque<Boxed>,
     /// Bound for the combiner, in order, once this writer has fewer updates with it.
-    pub overflow: VecDeque<Pending>,
+    pub overflow: VecDeque<Boxed>,
     /// Of a shard that is closed. They wait for another map, and hold no other update up.
-    pub parked: VecDeque<Pending>,
+    pub parked: VecDeque<Boxed>,
     /// With the combiner.
-    pub forwarded: HashMap<RequestId, Pending>,
+    pub forwarded: HashMap<RequestId, Boxed>,
     pub forwarded_steps: usize,
     pub hot: HotRecords,
-    pub spare_steps: SpareSteps,
+    pub spare: SpareBoxes,
 }
 
 impl Queues {
@@ -89,7 +41,7 @@ impl Queues {
     }
 
     /// For an update that is known not to have happened.
-    pub fn try_again(&mut self, shared: &mut Shared, pending: Pending) {
+    pub fn try_again(&mut self, shared: &mut Shared, pending: Boxed) {
         if pending.overdue {
             shared.done.push_back(Done::Late(pending.token, None))
         } else if pending.lapsed {
@@ -107,8 +59,7 @@ impl Queues {
 
     /// Takes the updates that touch a closed shard out of the way of the others.
     pub fn park(&mut self, map: &Map) {
-        let must_wait =
-            |pending: &Pending| pending.steps.iter().any(|step| map.is_closed(step.place.shard()));
+        let must_wait = |pending: &Pending| pending.places.iter().any(|place| map.is_closed(place.shard()));
         for queue in [&mut self.overflow, &mut self.waiting] {
             for pending in std::mem::take(queue) {
                 if must_wait(&pending) { &mut self.parked } else { &mut *queue }.push_back(pending);
@@ -126,7 +77,7 @@ impl Queues {
 
     /// Puts an update in `forwarding`, or else behind those that wait for their turn.
     #[inline]
-    pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
+    pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
         if self.overflow.is_empty() && self.may_forward() {
             self.pack(shared, forwarding, pending)
         } else {
@@ -135,21 +86,21 @@ impl Queues {
     }
 
     #[inline]
-    pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Pending) {
+    pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
         assert!(self.may_forward(), "more updates are with the combiner than its ring of outcomes holds");
         shared.counters.forwarded += 1;
         let request_id = RequestId(shared.serials.take(purpose::REQUEST_ID));
-        forwarding::push(forwarding, request_id, &pending.steps);
-        self.forwarded_steps += pending.steps.len();
+        forwarding::push(forwarding, request_id, pending.filled().steps());
+        self.forwarded_steps += pending.operands.len();
         let earlier = self.forwarded.insert(request_id, pending);
         assert!(earlier.is_none(), "request id {request_id} is in use twice");
     }
 
     pub fn take_outcome(&mut self, shared: &mut Shared, request_outcome: RequestOutcome) {
         if let Some(pending) = self.forwarded.remove(&request_outcome.request_id) {
-            self.forwarded_steps -= pending.steps.len();
+            self.forwarded_steps -= pending.operands.len();
             pending.report(shared, request_outcome.outcome);
-            self.spare_steps.keep(pending.steps);
+            self.spare.keep(pending);
         }
     }
 }

@@ -125,8 +125,7 @@ impl Writer {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.queues.retain_unsent(|pending| {
-                let failure = view
-                    .unusable(pending.guard.into_iter().chain(pending.steps.iter().map(|step| step.place)));
+                let failure = view.unusable(pending.guard.into_iter().chain(pending.places.iter().copied()));
                 failure
                     .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
                     .is_none()

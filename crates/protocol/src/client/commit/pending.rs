@@ -1,0 +1,132 @@
+//! An update from its hand-over to its report. It stays in one box, which the queues pass on.
+
+use crate::Time;
+use crate::client::context::Shared;
+use crate::client::operation::{Done, Failure, PREFETCH_AHEAD, Token};
+use crate::model::form::{Filled, Form};
+use crate::model::table::Place;
+use crate::model::update::Outcome;
+use farline_verbs::prefetch_all;
+use smallvec::SmallVec;
+use std::ops::Range;
+use std::sync::Arc;
+
+const SPARE_BOXES_MAX: usize = 1 << 14;
+/// A longer update is rare enough for its box to be given back.
+const SPARE_STEPS_MAX: usize = 32;
+
+/// An update, in the box that it keeps.
+pub type Boxed = Box<Pending>;
+
+/// An update that is not over.
+#[derive(Debug)]
+pub struct Pending {
+    pub token: Token,
+    pub handed_over: Time,
+    pub deadline: Time,
+    pub form: Arc<Form>,
+    pub places: SmallVec<[Place; 4]>,
+    pub operands: SmallVec<[u64; 12]>,
+    /// A record that it depends on without touching it. It is never sent once that table has been dropped (R14).
+    pub guard: Option<Place>,
+    /// How often it has found a lock taken.
+    pub losses: u8,
+    /// The caller has been told that the outcome is unknown, so it must never be tried again.
+    pub overdue: bool,
+    /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
+    pub lapsed: bool,
+}
+
+impl Pending {
+    fn blank(token: Token, form: &Arc<Form>) -> Boxed {
+        Box::new(Pending {
+            token,
+            handed_over: Time::ZERO,
+            deadline: Time::ZERO,
+            form: Arc::clone(form),
+            places: SmallVec::new(),
+            operands: SmallVec::new(),
+            guard: None,
+            losses: 0,
+            overdue: false,
+            lapsed: false,
+        })
+    }
+
+    #[inline]
+    pub fn filled(&self) -> Filled<'_> {
+        Filled { form: &self.form, places: &self.places, operands: &self.operands }
+    }
+
+    /// The records whose locks it needs.
+    #[inline]
+    pub fn locked(&self) -> impl Iterator<Item = Place> {
+        self.form.locked().iter().map(|locked| self.places[locked.record as usize])
+    }
+
+    #[inline]
+    pub fn report(&self, shared: &mut Shared, outcome: Outcome) {
+        shared.done.push_back(if self.overdue {
+            Done::Late(self.token, Some(outcome))
+        } else {
+            Done::Update(self.token, Ok(outcome))
+        });
+    }
+
+    pub fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
+        shared.done.push_back(Done::Update(self.token, Err(failure(shared.trouble.clone()))));
+    }
+
+    /// Marks it if it was handed over before `moment`, and returns whether it has lapsed.
+    pub fn lapse_if_before(&mut self, moment: Time) -> bool {
+        self.lapsed |= self.handed_over < moment;
+        self.lapsed
+    }
+
+    /// For an update that others may already be carrying out.
+    pub fn give_up(&mut self, shared: &mut Shared) {
+        if !std::mem::replace(&mut self.overdue, true) {
+            self.fail(shared, Failure::Unknown);
+        }
+    }
+}
+
+/// Asks for the memory of an update whose turn is coming.
+#[inline]
+pub fn prefetch(later: Option<&Boxed>) {
+    if let Some(later) = later {
+        prefetch_all(std::slice::from_ref::<Pending>(later));
+    }
+}
+
+/// The boxes of finished updates, kept for those to come. Updates end by the thousand and then start by the thousand,
+/// which is the allocator's worst case.
+#[derive(Debug, Default)]
+pub struct SpareBoxes(Vec<Boxed>);
+
+impl SpareBoxes {
+    #[inline]
+    pub fn keep(&mut self, pending: Boxed) {
+        if self.0.len() < SPARE_BOXES_MAX && pending.operands.capacity() <= SPARE_STEPS_MAX {
+            self.0.push(pending);
+        }
+    }
+
+    /// `time` runs from the hand-over to the deadline.
+    #[inline]
+    pub fn fill(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) -> Boxed {
+        prefetch(self.0.iter().nth_back(PREFETCH_AHEAD));
+        let mut pending = self.0.pop().unwrap_or_else(|| Pending::blank(token, update.form));
+        if !Arc::ptr_eq(&pending.form, update.form) {
+            pending.form = Arc::clone(update.form);
+        }
+        pending.places.clear();
+        pending.places.extend_from_slice(update.places);
+        pending.operands.clear();
+        pending.operands.extend_from_slice(update.operands);
+        (pending.token, pending.guard) = (token, guard);
+        (pending.handed_over, pending.deadline) = (time.start, time.end);
+        (pending.losses, pending.overdue, pending.lapsed) = (0, false, false);
+        pending
+    }
+}
