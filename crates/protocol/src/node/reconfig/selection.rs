@@ -1,4 +1,4 @@
-//! From the verdicts and what the nodes say that they have: who should be active, and whether that takes a new map.
+//! From the verdicts and what the nodes say that they have: who should be active.
 
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
@@ -8,13 +8,13 @@ use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
 use crate::wire::message::Status;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), empty_cuts: Vec::new() };
 
 /// How gladly a node would be made active, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Fitness {
+pub enum Fitness {
     Wanted,
     /// This and the next four are taken only if there is no doing without them.
     LateMember,
@@ -76,7 +76,7 @@ impl<'a> View<'a> {
             || self.given_up.contains(&observed.member.id)
     }
 
-    fn fitness(&self, node: usize) -> Fitness {
+    pub fn fitness(&self, node: usize) -> Fitness {
         let observed @ Observed { member, verdict, .. } = &self.detector.nodes[node];
         // A newcomer takes the place of an earlier process at its address, which must be seen to have ended.
         let is_in_the_way =
@@ -309,11 +309,11 @@ impl<'a> View<'a> {
     }
 
     /// Whether the next map should say that a member's log is full of images.
-    fn is_full(&self, node: usize) -> bool {
+    pub fn is_full(&self, node: usize) -> bool {
         self.statuses[node].map_or(self.map().standings[node].is_full, |status| status.is_full)
     }
 
-    fn does_sequencer_say(&self, test: fn(&Status) -> bool) -> bool {
+    pub fn does_sequencer_say(&self, test: fn(&Status) -> bool) -> bool {
         self.statuses[self.map().sequencer().index()].is_some_and(test)
     }
 
@@ -326,7 +326,7 @@ impl<'a> View<'a> {
     }
 
     /// A member that trails, and is to be replaced though it is not lost.
-    fn hopeless(&self) -> Option<usize> {
+    pub fn hopeless(&self) -> Option<usize> {
         self.furthest_behind_a_long_log().or_else(|| self.too_slow_to_take_over())
     }
 
@@ -370,7 +370,7 @@ impl<'a> View<'a> {
     }
 
     /// Why a member that is not chosen should trail.
-    fn cause(&self, node: usize, hopeless: Option<usize>) -> Cause {
+    pub fn cause(&self, node: usize, hopeless: Option<usize>) -> Cause {
         let is_draining = self.detector.nodes[node].member.draining;
         match self.map().cause(MemberIndex(node as u16)) {
             _ if self.detector.nodes[node].is_lost => Cause::Lost,
@@ -445,107 +445,5 @@ impl<'a> View<'a> {
     pub fn is_half_changed(&self) -> bool {
         let is_sealed = |status: &Status| status.sealed > self.map().epoch;
         self.map().active().any(|member| self.statuses[member.index()].is_some_and(is_sealed))
-    }
-
-    /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
-    /// what stops the clients or slows their every step, or to begin a rebuild.
-    fn can_wait(&self, chosen: &[bool]) -> bool {
-        let is_only_late =
-            |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
-        let is_pressing = |node: usize| {
-            let is_newly_lost = self.detector.nodes[node].is_lost
-                && self.map().cause(MemberIndex(node as u16)) != Some(Cause::Lost);
-            is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
-        };
-        self.does_sequencer_say(|it| it.is_settling)
-            && self.map().takes_updates()
-            && self.log_percent() < 100
-            && self.hopeless().is_none()
-            && !self.is_half_changed()
-            && !self.can_spare_take_the_cuts()
-            && !(0..self.map().members.len()).any(is_pressing)
-    }
-
-    /// Why there should be a new map with the `chosen` nodes active, if there should.
-    pub fn reason(
-        &self,
-        chosen: &[bool],
-        shard_bytes: u64,
-        tables_have_changed: bool,
-    ) -> Option<&'static str> {
-        if self.can_wait(chosen) {
-            return None;
-        }
-        let (map, hopeless) = (self.map(), self.hopeless());
-        let any_member = |test: &dyn Fn(usize) -> bool| (0..map.members.len()).any(test);
-        let trails = |node: usize| !self.is_active(node);
-        let has_caught_up = |member: MemberIndex| {
-            self.statuses[member.index()]
-                .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
-        };
-        // The others' new replicas may be what lets a late member step aside, so they do not wait for its own.
-        let have_replicas_caught_up = || {
-            let followers = map.shards.iter().flat_map(|it| &it.followers).map(|it| it.member);
-            let is_prompt = |member: &MemberIndex| self.fitness(member.index()) == Fitness::Wanted;
-            let (prompt, late): (BTreeSet<_>, _) =
-                followers.filter(|&it| map.is_active(it)).partition(is_prompt);
-            let awaited = if prompt.is_empty() { late } else { prompt };
-            !awaited.is_empty() && awaited.into_iter().all(has_caught_up)
-        };
-        let can_step_aside = |member: MemberIndex| map.is_drained(member) && self.floor >= map.began;
-        let waits_for_room = || {
-            let is_to_go = |member: MemberIndex| {
-                map.members[member.index()].draining
-                    || map.cause(member).is_some_and(|cause| cause != Cause::Late)
-            };
-            !map.is_rebuilding()
-                && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
-        };
-        let described = |node: usize| &self.detector.nodes[node].member;
-        let reasons: [(&dyn Fn() -> bool, _); 14] = [
-            (&|| any_member(&|node| self.is_active(node) && !chosen[node]), "members are late or gone"),
-            (&|| self.is_half_changed(), "the last change was left half done"),
-            (&|| any_member(&|node| trails(node) && chosen[node]), "a member is coming back"),
-            (&|| chosen[map.members.len()..].contains(&true), "a node is joining"),
-            (
-                &|| {
-                    any_member(&|node| {
-                        trails(node)
-                            && Some(self.cause(node, hopeless)) != map.cause(MemberIndex(node as u16))
-                    })
-                },
-                "a member that trails is to be replaced",
-            ),
-            (&|| self.still_unsealed() != map.unsealed, "the witnesses of an earlier map have stopped"),
-            (&|| map.can_relieve(&self.late(chosen), shard_bytes), "a shard has only late replicas"),
-            (&|| self.can_spare_take_the_cuts(), "the sequencer is late"),
-            (&have_replicas_caught_up, "replicas have caught up"),
-            (
-                &|| {
-                    any_member(&|node| {
-                        self.has_ended(node) || map.can_let_go(MemberIndex(node as u16), self.floor)
-                    })
-                },
-                "a member is no longer needed",
-            ),
-            (
-                &|| any_member(&|node| described(node).draining != map.members[node].draining),
-                "a node is draining",
-            ),
-            (
-                &|| any_member(&|node| self.is_full(node) != map.standings[node].is_full),
-                "a log has filled with images, or has room again",
-            ),
-            (&|| map.active().any(can_step_aside), "a node has been drained"),
-            (
-                &|| {
-                    tables_have_changed
-                        && map.makes_cuts()
-                        && (!map.has_placed_every_replica() || waits_for_room())
-                },
-                "there may be room for more replicas",
-            ),
-        ];
-        reasons.into_iter().find(|(applies, _)| applies()).map(|(_, reason)| reason)
     }
 }

@@ -1,0 +1,122 @@
+//! From what has been observed to the verdicts.
+
+use super::FailureDetector;
+use super::observed::{Observed, Verdict};
+use super::pace::{Pace, Sighting};
+use crate::Time;
+use crate::map::{Base, COPIES, Cause, Standing, machines};
+use crate::model::ids::CutNumber;
+use crate::node::context::Shared;
+use crate::timing::{DELAY_LIMIT, LOST_AFTER, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT};
+use std::time::Duration;
+
+/// A node that is not active has little to do, so it is held to a limit this many times lower.
+const IDLE_STRICTNESS: u32 = 4;
+
+impl FailureDetector {
+    /// Brings the verdicts up to date.
+    pub fn judge(&mut self, shared: &mut Shared) {
+        self.find_broken_links(shared);
+        self.find_shut_members(shared.me.id);
+        let (now, map) = (shared.clock.now, &self.map);
+        let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
+        let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);
+        if !self.is_probing {
+            // Their probation begins when somebody is looking.
+            (0..self.nodes.len())
+                .filter(|&index| !is_active(index))
+                .for_each(|index| self.nodes[index].begin_probation(now, has_relapsed(index)));
+        }
+        let mut slack = self.slack_for_copying.clone();
+        slack[map.sequencer().index()] += self.sequencer_slack(now);
+        (self.probes.slack, shared.cut_delays.slack) = (slack.clone(), slack);
+        self.probes.charge(now);
+        shared.cut_delays.charge(now);
+        let strictness = |index| if is_active(index) { 1 } else { IDLE_STRICTNESS };
+        let late_with_probes = self.probes.take_late(strictness);
+        let mut late_with_cuts = shared.cut_delays.take_late(strictness);
+        // Touching a new table's memory slows a node's work, and is no fault.
+        late_with_cuts.retain(|&index| {
+            self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))
+        });
+        let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
+        self.usual = usual;
+        for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
+            let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
+            let evidence = late_with_probes.contains(&index).then_some("probes");
+            let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
+            let evidence =
+                evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
+            let evidence = evidence.or((observed.probed.refusing() >= DELAY_LIMIT).then_some("refusals"));
+            let evidence = evidence.or(observed.is_shut.then_some("new links"));
+            let is_refusing = observed.is_refusing;
+            observed.response_time = gauge.response_time(now);
+            if evidence.is_some() || silence >= SILENCE_LIMIT {
+                observed.find_late(now, has_relapsed(index));
+            }
+            let verdict = match observed.late_at {
+                _ if observed.verdict == Verdict::Ended => Verdict::Ended,
+                _ if silence >= SILENCE_LIMIT => Verdict::Silent,
+                Some(moment) if now < moment + PROBATION => Verdict::Late,
+                _ => Verdict::Prompt,
+            };
+            if verdict > observed.verdict && is_active(index) {
+                let (member, taking) = (observed.member.address, observed.response_time);
+                tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
+            }
+            observed.verdict = verdict;
+            observed.is_only_slow = !is_refusing && silence < gauge.silence_of_slowness();
+            observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
+        }
+        let leeways = map.active().map(|member| self.probes.gauges[member.index()].leeway());
+        shared.strain.leeway = leeways.max().unwrap_or_default();
+        let gone = self.nodes.iter().filter(|it| it.is_refusing || it.is_missing());
+        shared.gone = gone.map(|observed| observed.member.id).collect();
+        let (members, is_gone) =
+            (map.members.len(), |observed: &Observed| observed.verdict >= Verdict::Silent);
+        if self.nodes[members..].iter().any(is_gone) {
+            let mut nodes = self.take_nodes();
+            nodes.extract_if(members.., |(observed, _)| is_gone(observed)).for_each(drop);
+            self.observe(now, nodes);
+        }
+    }
+
+    /// When one sequencer after another is late, the fault is with the work and not with the machines. The next may
+    /// then take longer over each response, though not so long that an operation would miss its 5 s.
+    fn sequencer_slack(&self, now: Time) -> Duration {
+        if self.sequencers_forgiven_at > now + RELAPSE_WITHIN { DELAY_LIMIT / 2 } else { Duration::ZERO }
+    }
+
+    /// Whether those that say they are starved are late for that. Where most are, no comparison of delays finds them
+    /// out. But if hardly any machine does better, there is nobody to leave the work to.
+    fn blames_the_starved(&self, now: Time) -> bool {
+        let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
+        let well = members.filter(|(observed, gauge)| {
+            observed.status.as_ref().is_some_and(|it| !it.is_starved)
+                && gauge.response_time(now) < DELAY_LIMIT
+        });
+        self.nodes.iter().any(Observed::is_starved) && machines(well.map(|(it, _)| &it.member)) >= COPIES - 1
+    }
+
+    /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `settled`.
+    /// One that has paused starts afresh when it wakes.
+    pub fn judge_paces(&mut self, shared: &Shared, settled: Option<CutNumber>) {
+        let is_overloaded = shared.strain.are_cuts_slow(shared.now);
+        let is_sequencer = self.map.index_of(shared.me.id) == Some(self.map.sequencer());
+        for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
+            let is_timed =
+                is_sequencer && self.map.cause(member) == Some(Cause::Late) && !observed.is_missing();
+            let copies = observed.status.iter().flat_map(|status| &status.inventory.copies);
+            let applied = copies.filter(|copy| copy.base == Base::Complete).map(|copy| copy.applied).min();
+            let lateness = observed.response_time.saturating_sub(2 * self.usual);
+            match (applied.filter(|_| is_timed), settled) {
+                (None, _) => observed.pace = Pace::default(),
+                (Some(applied), Some(settled)) => observed
+                    .pace
+                    .note(shared.clock.now, Sighting { applied, settled, lateness, is_overloaded }),
+                // The map is changing, and the next is drawn by what has been found so far.
+                (Some(_), None) => {}
+            }
+        }
+    }
+}

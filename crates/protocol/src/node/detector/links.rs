@@ -1,0 +1,110 @@
+//! Links that are down, and members that take no new ones.
+//!
+//! A link that no witness uses shows in the complaints of the clients on the machines at its ends, and in the probes of an
+//! end that trails.
+
+use super::FailureDetector;
+use super::observed::{Observed, Verdict};
+use crate::Time;
+use crate::map::machines;
+use crate::model::ids::{MemberIndex, NodeId};
+use crate::node::context::Shared;
+use crate::node::delays::Gauge;
+use crate::timing::DELAY_LIMIT;
+use std::net::SocketAddr;
+
+/// A member is shut when so many machines say so. The fault may be on the way from one alone.
+const SHUT_TO_MACHINES: usize = 2;
+
+impl FailureDetector {
+    pub fn take_complaint(&mut self, now: Time, members: &[NodeId]) {
+        for observed in self.nodes.iter_mut().filter(|observed| members.contains(&observed.member.id)) {
+            observed.complained_of_at = Some(now);
+        }
+    }
+
+    /// While its clients complain, the active members on other machines of which they do not.
+    pub fn controls(&self, shared: &Shared) -> Vec<SocketAddr> {
+        let is_complained_of = |observed: &Observed| observed.is_complained_of(shared.clock.now);
+        if !self.nodes.iter().any(is_complained_of) {
+            return Vec::new();
+        }
+        let active = self.map.active().map(|member| &self.nodes[member.index()]);
+        let others = active.filter(|it| it.member.machine != shared.me.machine && !is_complained_of(it));
+        others.map(|observed| observed.member.address).collect()
+    }
+
+    /// The members that this node or its clients cannot reach. If this machine can open no link, its clients only happen
+    /// to have links to the members that they do not miss. So it names those too, and is the one to step aside.
+    pub fn unreachable(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+        let (now, controls) = (shared.clock.now, self.controls(shared));
+        let missed = Vec::from_iter(self.missed(now, shared.me.id));
+        let opens_links = if controls.is_empty() { Some(false) } else { shared.opens_links };
+        let is_unreachable = move |observed: &&Observed| {
+            missed.contains(&observed.member.id)
+                || (opens_links.is_some() && observed.is_complained_of(now))
+                || (opens_links == Some(false) && controls.contains(&observed.member.address))
+        };
+        self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
+    }
+
+    /// The members that this node itself cannot reach. One that trails says so within its shortest
+    /// probation, of those that have not responded under this map. The others may only be slow.
+    pub fn missed(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
+        let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
+        let map = Some((self.map.cluster, self.map.epoch));
+        let has_responded =
+            move |observed: &Observed| observed.status.as_ref().is_some_and(|it| it.map == map);
+        let is_missed = move |(observed, gauge): &(&Observed, &Gauge)| {
+            observed.verdict == Verdict::Silent
+                || (trails && !has_responded(observed) && gauge.silence(now) >= DELAY_LIMIT)
+        };
+        let members = self.nodes[..self.map.members.len()].iter().zip(&self.probes.gauges);
+        members.filter(is_missed).map(|(observed, _)| observed.member.id)
+    }
+
+    /// A complaint of a member outlasts its pause, and then says nothing about the link.
+    pub(super) fn find_broken_links(&mut self, shared: &Shared) {
+        let now = shared.clock.now;
+        for (observed, gauge) in self.nodes.iter_mut().zip(&self.probes.gauges) {
+            // A new witness knows nothing yet of a member that has not responded to it.
+            if observed.status.is_none() || gauge.response_time(now) >= DELAY_LIMIT {
+                observed.stalled_at = Some(now);
+            } else if observed.member.id == shared.me.id {
+                observed.stalled_at = observed.stalled_at.max(shared.clock.woke_at);
+            }
+        }
+        let responds = |member: &MemberIndex| self.nodes[member.index()].stalled_at != Some(now);
+        let is_steady = |member: &MemberIndex| !self.nodes[member.index()].has_lately_stalled(now);
+        let links_of = |from: MemberIndex| {
+            let unreachable = self.nodes[from.index()].status.iter().flat_map(|status| &status.unreachable);
+            unreachable
+                .filter_map(|&node| self.map.index_of(node))
+                .filter(is_steady)
+                .map(move |to| (from, to))
+        };
+        let links = self.map.indexes().filter(responds).flat_map(links_of);
+        let links: Vec<_> = links.filter(|(from, to)| from != to).collect();
+        for (from, to) in links.iter().filter(|link| !self.broken_links.contains(link)) {
+            let (from, to) = (self.map.members[from.index()].address, self.map.members[to.index()].address);
+            tracing::info!(%from, %to, "a link is down");
+        }
+        self.broken_links = links;
+    }
+
+    /// Probes cannot show these, since they go by links that are open already.
+    pub(super) fn find_shut_members(&mut self, me: NodeId) {
+        let heard = self.nodes.iter().filter(|observed| observed.verdict < Verdict::Silent);
+        let calls_in_vain =
+            |by: &&Observed| by.status.as_ref().is_some_and(|it| it.unanswering.contains(&me));
+        self.shut_to = heard.clone().filter(calls_in_vain).map(|by| by.member.address).collect();
+        let findings =
+            heard.flat_map(|by| by.status.iter().flat_map(|it| &it.shut).map(|&node| (node, &by.member)));
+        let findings: Vec<_> = findings.collect();
+        let finders =
+            |node| findings.iter().filter(move |finding| finding.0 == node).map(|finding| finding.1);
+        let are_shut: Vec<_> =
+            self.nodes.iter().map(|it| machines(finders(it.member.id)) >= SHUT_TO_MACHINES).collect();
+        self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);
+    }
+}

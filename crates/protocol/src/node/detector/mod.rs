@@ -1,0 +1,252 @@
+//! The failure detector: observations in, verdicts out.
+//!
+//! The three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
+//! This file probes, and keeps what has been `observed` of each node. `judging` gives the verdicts, by the clock of `rounds`
+//! if the monitor is overloaded. `links` finds the links that are down, and `pace` times the members that trail.
+//! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
+
+mod judging;
+mod links;
+mod observed;
+mod pace;
+mod rounds;
+
+pub use observed::{Observed, Verdict};
+
+use crate::Time;
+use crate::map::{COPIES, Cause, Map, Member, Standing};
+use crate::model::ids::{MemberIndex, NodeId};
+use crate::model::limits::MEMBERS_MAX;
+use crate::node::context::{Shared, purpose};
+use crate::node::delays::{Delays, Gauge, Part};
+use crate::timing::{
+    COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, rest_after,
+};
+use crate::wire::message::{self, Probe, Request, Response, Status};
+use crate::wire::tags::{self, Label};
+use farline_verbs::rules::Rule;
+use farline_verbs::{Fault, Outbox};
+use rounds::Rounds;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Debug)]
+pub struct FailureDetector {
+    pub map: Arc<Map>,
+    /// The map's members in its order, and then the applicants.
+    pub nodes: Vec<Observed>,
+    /// Pairs of members that both respond to this node, of which the first cannot reach the second.
+    pub broken_links: Vec<(MemberIndex, MemberIndex)>,
+    /// The nodes that say that they can open no new link to this one.
+    pub shut_to: Vec<SocketAddr>,
+    probes: Delays,
+    rounds: Rounds,
+    /// How long a machine that is well takes to respond.
+    pub usual: Duration,
+    is_probing: bool,
+    /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
+    sequencers_forgiven_at: Time,
+    /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
+    slack_for_copying: Vec<Duration>,
+}
+
+impl FailureDetector {
+    /// What has been seen carries over from the `old` map, or each change would hide a failing member anew.
+    pub fn new(now: Time, map: Arc<Map>, old: Option<FailureDetector>) -> FailureDetector {
+        let (old_map, was_probing) = old.as_ref().map(|old| (Arc::clone(&old.map), old.is_probing)).unzip();
+        let (rounds, usual) = old.as_ref().map(|old| (old.rounds, old.usual)).unwrap_or_default();
+        let sequencers_forgiven_at = old.as_ref().map_or(Time::ZERO, |old| {
+            let former = map.index_of(old.map.members[old.map.sequencer().index()].id);
+            let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
+            old.sequencers_forgiven_at.max(now) + RELAPSE_WITHIN * u32::from(was_late)
+        });
+        let mut known: Vec<_> =
+            old.into_iter().flat_map(|old| old.nodes.into_iter().zip(old.probes.gauges)).collect();
+        let cause_before = |node| old_map.as_ref().and_then(|old| Some(old.cause(old.index_of(node)?)));
+        let mut nodes = Vec::new();
+        for (index, member) in map.indexes().zip(&map.members) {
+            let position = known.iter().position(|(observed, _)| observed.member.id == member.id);
+            let (mut observed, gauge) = position.map_or_else(
+                || (Observed::new(member.clone()), Gauge::default()),
+                |it| known.swap_remove(it),
+            );
+            match (cause_before(member.id), map.is_active(index)) {
+                (Some(Some(_)), true) => observed.returned_at = Some(now),
+                (Some(None) | None, false) => {
+                    observed.begin_probation(now, map.standings[index.index()].has_relapsed)
+                }
+                _ => {}
+            }
+            observed.member.draining = member.draining;
+            nodes.push((observed, gauge));
+        }
+        nodes.extend(known.into_iter().filter(|(observed, _)| cause_before(observed.member.id).is_none()));
+        let mut slack_for_copying = vec![Duration::ZERO; map.members.len()];
+        let followers = map.shards.iter().flat_map(|placement| &placement.followers);
+        for follower in followers.filter(|follower| map.is_active(follower.member)) {
+            slack_for_copying[follower.member.index()] = COPY_READ_TIME;
+        }
+        let mut detector = FailureDetector {
+            map,
+            nodes: Vec::new(),
+            broken_links: Vec::new(),
+            shut_to: Vec::new(),
+            probes: Delays::default(),
+            rounds,
+            usual,
+            is_probing: was_probing == Some(true),
+            sequencers_forgiven_at,
+            slack_for_copying,
+        };
+        detector.observe(now, nodes);
+        detector
+    }
+
+    fn observe(&mut self, now: Time, nodes: Vec<(Observed, Gauge)>) {
+        let gauges = nodes.iter().enumerate().map(|(index, (observed, gauge))| {
+            let part = match self.map.standings.get(index) {
+                Some(Standing { trailing: None, .. }) => Part::Active(&observed.member.machine),
+                Some(_) => Part::Reserve(&observed.member.machine),
+                None => Part::None,
+            };
+            (*gauge, part)
+        });
+        self.probes = Delays::new(now, gauges);
+        self.nodes = nodes.into_iter().map(|(observed, _)| observed).collect();
+    }
+
+    fn take_nodes(&mut self) -> Vec<(Observed, Gauge)> {
+        self.nodes.drain(..).zip(self.probes.gauges.drain(..)).collect()
+    }
+
+    pub fn find(&self, node: NodeId) -> Option<&Observed> {
+        self.nodes.iter().find(|observed| observed.member.id == node)
+    }
+
+    /// Begins to watch a node that wants to be a member.
+    pub fn enlist(&mut self, now: Time, member: Member) {
+        if self.is_probing && self.find(member.id).is_none() && self.nodes.len() < MEMBERS_MAX {
+            let mut nodes = self.take_nodes();
+            // It is not late, or it would be set aside again if it had to join before its probation was over.
+            nodes.push((
+                Observed { probation_ends: now + PROBATION, ..Observed::new(member) },
+                Gauge::default(),
+            ));
+            self.observe(now, nodes);
+        }
+    }
+
+    pub fn on_response(&mut self, shared: &Shared, label: Label, response: Result<Option<Response>, Fault>) {
+        let Some(index) = self.nodes.iter().position(|observed| observed.probe == Some(label.serial)) else {
+            return;
+        };
+        let observed = &mut self.nodes[index];
+        observed.probe = None;
+        observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
+        self.probes.gauges[index].is_refusing = observed.is_refusing;
+        if observed.is_refusing {
+            observed.probed.on_refusal();
+        }
+        let is_applicant = index >= self.map.members.len();
+        match response {
+            // It has applied at this address, but to another cluster.
+            Ok(Some(Response::Status(Status { map: Some((cluster, _)), .. })))
+                if is_applicant && cluster != self.map.cluster =>
+            {
+                observed.verdict = Verdict::Ended
+            }
+            Ok(Some(Response::Status(status)))
+                if status.member.id == observed.member.id || !Rule::R12.holds() =>
+            {
+                // Its address may only have led to another process for a while.
+                if observed.verdict == Verdict::Ended {
+                    (observed.verdict, observed.is_succeeded) = (Verdict::Silent, false);
+                }
+                self.probes.gauges[index].respond(shared.clock.now);
+                self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
+                observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
+                let mut member = status.member.clone();
+                observed.status = Some(status);
+                member.draining =
+                    self.nodes[index].member.draining || (member.draining && self.can_spare(index));
+                self.nodes[index].member = member;
+            }
+            Ok(Some(Response::Status(other))) => {
+                observed.verdict = Verdict::Ended;
+                observed.is_succeeded = other.member.succeeds(&observed.member);
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a node may drain beside those that do. They are taken one by one, so that no map has too many.
+    fn can_spare(&self, node: usize) -> bool {
+        let is_draining = |member: MemberIndex| self.nodes[member.index()].member.draining;
+        node >= self.map.members.len()
+            || self.map.machines_without(MemberIndex(node as u16), is_draining) >= COPIES
+    }
+
+    /// Forgets what it has seen, since that will be out of date when it next probes.
+    pub fn rest(&mut self, now: Time) {
+        if std::mem::take(&mut self.is_probing) {
+            self.shut_to.clear();
+            let fresh = |(observed, _): (Observed, Gauge)| {
+                (
+                    Observed { returned_at: observed.returned_at, ..Observed::new(observed.member) },
+                    Gauge::default(),
+                )
+            };
+            let nodes = self.take_nodes().into_iter().take(self.map.members.len()).map(fresh).collect();
+            self.observe(now, nodes);
+        }
+    }
+
+    /// The members at whose addresses nothing listens, as far as this node can tell.
+    pub fn refusing(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.nodes[..self.map.members.len()].iter();
+        members.filter(|observed| observed.is_refusing).map(|observed| observed.member.id)
+    }
+
+    pub fn applicants(&self) -> impl Iterator<Item = SocketAddr> {
+        self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
+    }
+
+    /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.
+    pub fn is_due(&self, now: Time) -> bool {
+        let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
+        !self.is_probing || now >= self.rounds.sent_at + rest_after(self.usual, interval)
+    }
+
+    /// Probes every node that owes no response yet. It must have judged just before.
+    /// One that is no monitor only wants to know that its links work, and has no need to keep the others busy.
+    pub fn probe(&mut self, shared: &mut Shared, outbox: &mut Outbox, probe: Probe, is_monitor: bool) {
+        let map = Some(probe.map);
+        let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
+        self.is_probing = true;
+        self.rounds.begin(shared.now);
+        for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
+            let is_reached =
+                observed.probed.has_answered() && observed.status.as_ref().is_some_and(|it| it.map == map);
+            let is_due =
+                is_monitor || !is_reached || self.rounds.since_probe(&observed.probed) >= LINK_CHECK_INTERVAL;
+            if is_due && observed.probe.is_none() {
+                self.rounds.on_probe(&mut observed.probed);
+                let serial = *observed.probe.insert(shared.serials.take(purpose::PROBE));
+                let peer = outbox.peer(observed.member.address);
+                outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);
+                gauge.ask(now);
+            }
+        }
+    }
+
+    /// Whether a node that is not active has been prompt for long enough to be.
+    pub fn has_served_probation(&self, now: Time, index: usize) -> bool {
+        now >= self.nodes[index].probation_ends
+    }
+
+    /// Whether a member that begins to trail now has only just come back.
+    pub fn is_relapsing(&self, now: Time, index: usize) -> bool {
+        self.nodes[index].returned_at.is_some_and(|moment| now < moment + RELAPSE_WITHIN)
+    }
+}

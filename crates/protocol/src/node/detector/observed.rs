@@ -1,0 +1,120 @@
+//! What a monitor knows and makes of one other node.
+
+use super::pace::Pace;
+use super::rounds::Probed;
+use crate::Time;
+use crate::map::Member;
+use crate::timing::{DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE};
+use crate::wire::message::Status;
+use std::time::Duration;
+
+/// What this node makes of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Prompt,
+    /// It has lately kept this node waiting, as others have not.
+    Late,
+    /// It does not respond at all.
+    Silent,
+    /// Another process responds at its address.
+    Ended,
+}
+
+/// A member or an applicant.
+#[derive(Debug)]
+pub struct Observed {
+    /// As it last described itself.
+    pub member: Member,
+    /// What it last said, under any map.
+    pub status: Option<Status>,
+    pub verdict: Verdict,
+    /// Whether the other process that last responded at its address [proves](Member::succeeds) that it has ended.
+    pub is_succeeded: bool,
+    /// Whether it seems gone for good, so that its shards should be copied.
+    pub is_lost: bool,
+    /// Whether it takes no new links, so that no new client can reach it.
+    pub is_shut: bool,
+    /// Whether it is silent, but for no longer than its last responses lead one to expect.
+    pub(super) is_only_slow: bool,
+    pub response_time: Duration,
+    pub pace: Pace,
+    /// Whether its last response showed an older map, and it has not been told of this one since.
+    pub needs_news: bool,
+    /// When it was last late, or stopped being active.
+    pub(super) late_at: Option<Time>,
+    /// When it may be active again, while it is not.
+    pub(super) probation_ends: Time,
+    /// When it last stopped trailing.
+    pub(super) returned_at: Option<Time>,
+    /// When a client on this node's machine last said that it cannot reach it.
+    pub(super) complained_of_at: Option<Time>,
+    /// When it last seemed to have stopped. What others say of it may be from then.
+    pub(super) stalled_at: Option<Time>,
+    pub(super) probe: Option<u32>,
+    pub(super) probed: Probed,
+    /// Whether nothing listened at its address when it was last probed.
+    pub(super) is_refusing: bool,
+}
+
+impl Observed {
+    pub(super) fn new(member: Member) -> Observed {
+        Observed {
+            member,
+            status: None,
+            verdict: Verdict::Prompt,
+            is_succeeded: false,
+            is_lost: false,
+            is_shut: false,
+            is_only_slow: false,
+            response_time: Duration::ZERO,
+            pace: Pace::default(),
+            needs_news: false,
+            late_at: None,
+            probation_ends: Time::ZERO,
+            returned_at: None,
+            complained_of_at: None,
+            stalled_at: None,
+            probe: None,
+            probed: Probed::default(),
+            is_refusing: false,
+        }
+    }
+
+    /// Whether another process is at its address, or none. Only the first can be proof.
+    pub fn seems_to_have_ended(&self) -> bool {
+        self.verdict == Verdict::Ended || self.is_refusing
+    }
+
+    /// Whether no response is to be expected of it. One whose responses all take over a second is silent between any
+    /// two of them, and a change of map that needs it must not begin again each time.
+    pub fn is_missing(&self) -> bool {
+        self.verdict == Verdict::Ended || (self.verdict == Verdict::Silent && !self.is_only_slow)
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.status.as_ref().is_some_and(|status| status.is_starved)
+    }
+
+    pub(super) fn is_complained_of(&self, now: Time) -> bool {
+        self.complained_of_at.is_some_and(|moment| now < moment + PROBATION)
+    }
+
+    pub fn has_lately_stalled(&self, now: Time) -> bool {
+        self.stalled_at.is_some_and(|moment| now < moment + PROBATION)
+    }
+
+    /// A machine that is slow only under load looks prompt while it trails. The only test is to let it come back, which
+    /// costs the others about a second, so after one such failure it is tried seldom.
+    pub(super) fn begin_probation(&mut self, now: Time, has_relapsed: bool) {
+        self.late_at = Some(now);
+        self.probation_ends = now + if has_relapsed { PROBATION_AFTER_RELAPSE } else { PROBATION };
+    }
+
+    /// A node on probation is held to a limit that any machine passes now and then. So one finding puts the end off
+    /// only a little, and it takes a run of them to keep a node out.
+    pub(super) fn find_late(&mut self, now: Time, has_relapsed: bool) {
+        self.late_at = Some(now);
+        let latest = now + if has_relapsed { DELAY_MEMORY } else { PROBATION };
+        self.probation_ends = self.probation_ends.max(latest.min(self.probation_ends + PROBATION));
+    }
+}

@@ -1,0 +1,146 @@
+//! All that can call for a new map.
+
+use super::selection::{Fitness, View};
+use crate::map::Cause;
+use crate::model::ids::MemberIndex;
+use std::collections::BTreeSet;
+
+/// Why there should be a new map. The first that holds is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Reason {
+    MembersGo,
+    HalfChanged,
+    MemberReturns,
+    NodeJoins,
+    TrailerIsReplaced,
+    UnsealedHaveStopped,
+    OnlyLateReplicas,
+    SequencerIsLate,
+    ReplicasHaveCaughtUp,
+    MemberIsUnneeded,
+    DrainBegins,
+    LogFillsOrEmpties,
+    DrainEnds,
+    RoomForReplicas,
+}
+
+impl Reason {
+    const ALL: [(Reason, &str); 14] = [
+        (Reason::MembersGo, "members are late or gone"),
+        (Reason::HalfChanged, "the last change was left half done"),
+        (Reason::MemberReturns, "a member is coming back"),
+        (Reason::NodeJoins, "a node is joining"),
+        (Reason::TrailerIsReplaced, "a member that trails is to be replaced"),
+        (Reason::UnsealedHaveStopped, "the witnesses of an earlier map have stopped"),
+        (Reason::OnlyLateReplicas, "a shard has only late replicas"),
+        (Reason::SequencerIsLate, "the sequencer is late"),
+        (Reason::ReplicasHaveCaughtUp, "replicas have caught up"),
+        (Reason::MemberIsUnneeded, "a member is no longer needed"),
+        (Reason::DrainBegins, "a node is draining"),
+        (Reason::LogFillsOrEmpties, "a log has filled with images, or has room again"),
+        (Reason::DrainEnds, "a node has been drained"),
+        (Reason::RoomForReplicas, "there may be room for more replicas"),
+    ];
+}
+
+/// What a monitor knows of the tables.
+#[derive(Clone, Copy, Debug)]
+pub struct Tables {
+    /// The memory that one replica of one shard takes.
+    pub shard_bytes: u64,
+    /// Whether any has been created or dropped under this map.
+    pub have_changed: bool,
+}
+
+impl View<'_> {
+    /// Why there should be a new map with the `chosen` nodes active, if there should, in the words of the log.
+    pub fn reason(&self, chosen: &[bool], tables: Tables) -> Option<&'static str> {
+        if self.can_wait(chosen) {
+            return None;
+        }
+        Reason::ALL
+            .into_iter()
+            .find(|&(reason, _)| self.holds(reason, chosen, tables))
+            .map(|(_, words)| words)
+    }
+
+    fn holds(&self, reason: Reason, chosen: &[bool], tables: Tables) -> bool {
+        let map = self.map();
+        let (mut members, mut trailing) = (map.indexes(), map.indexes().filter(|&it| !map.is_active(it)));
+        match reason {
+            Reason::MembersGo => map.active().any(|it| !chosen[it.index()]),
+            Reason::HalfChanged => self.is_half_changed(),
+            Reason::MemberReturns => trailing.any(|it| chosen[it.index()]),
+            Reason::NodeJoins => chosen[map.members.len()..].contains(&true),
+            Reason::TrailerIsReplaced => {
+                let hopeless = self.hopeless();
+                trailing.any(|it| Some(self.cause(it.index(), hopeless)) != map.cause(it))
+            }
+            Reason::UnsealedHaveStopped => self.still_unsealed() != map.unsealed,
+            Reason::OnlyLateReplicas => map.can_relieve(&self.late(chosen), tables.shard_bytes),
+            Reason::SequencerIsLate => self.can_spare_take_the_cuts(),
+            Reason::ReplicasHaveCaughtUp => self.have_replicas_caught_up(),
+            Reason::MemberIsUnneeded => {
+                members.any(|it| self.has_ended(it.index()) || map.can_let_go(it, self.floor))
+            }
+            Reason::DrainBegins => map
+                .members
+                .iter()
+                .zip(&self.detector.nodes)
+                .any(|(it, seen)| it.draining != seen.member.draining),
+            Reason::LogFillsOrEmpties => {
+                members.any(|it| self.is_full(it.index()) != map.standings[it.index()].is_full)
+            }
+            Reason::DrainEnds => self.floor >= map.began && map.active().any(|it| map.is_drained(it)),
+            Reason::RoomForReplicas => {
+                tables.have_changed
+                    && map.makes_cuts()
+                    && (!map.has_placed_every_replica() || self.waits_for_room())
+            }
+        }
+    }
+
+    /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
+    /// what stops the clients or slows their every step, or to begin a rebuild.
+    fn can_wait(&self, chosen: &[bool]) -> bool {
+        let is_only_late =
+            |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
+        let is_pressing = |node: usize| {
+            let is_newly_lost = self.detector.nodes[node].is_lost
+                && self.map().cause(MemberIndex(node as u16)) != Some(Cause::Lost);
+            is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
+        };
+        self.does_sequencer_say(|it| it.is_settling)
+            && self.map().takes_updates()
+            && self.log_percent() < 100
+            && self.hopeless().is_none()
+            && !self.is_half_changed()
+            && !self.can_spare_take_the_cuts()
+            && !(0..self.map().members.len()).any(is_pressing)
+    }
+
+    /// The others' new replicas may be what lets a late member step aside, so they do not wait for its own.
+    fn have_replicas_caught_up(&self) -> bool {
+        let followers = self.map().shards.iter().flat_map(|it| &it.followers).map(|it| it.member);
+        let is_prompt = |member: &MemberIndex| self.fitness(member.index()) == Fitness::Wanted;
+        let (prompt, late): (BTreeSet<_>, _) =
+            followers.filter(|&it| self.map().is_active(it)).partition(is_prompt);
+        let awaited = if prompt.is_empty() { late } else { prompt };
+        let has_caught_up = |member: MemberIndex| {
+            self.statuses[member.index()]
+                .is_some_and(|it| it.inventory.copies.iter().all(|copy| copy.is_caught_up))
+        };
+        !awaited.is_empty() && awaited.into_iter().all(has_caught_up)
+    }
+
+    /// Whether a member that is to go has shards, and nothing is being copied.
+    fn waits_for_room(&self) -> bool {
+        let map = self.map();
+        let is_to_go = |member: MemberIndex| {
+            map.members[member.index()].draining
+                || map.cause(member).is_some_and(|cause| cause != Cause::Late)
+        };
+        !map.is_rebuilding()
+            && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())
+    }
+}

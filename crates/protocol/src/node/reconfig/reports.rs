@@ -1,0 +1,102 @@
+//! What a node says of itself and of the others, and what it takes from those who ask.
+
+use super::Reconfiguration;
+use super::selection::View;
+use crate::Time;
+use crate::map::Member;
+use crate::model::activity::Observation;
+use crate::model::ids::NodeId;
+use crate::node::context::Shared;
+use crate::node::detector::FailureDetector;
+use crate::node::replica::Replica;
+use crate::wire::message::{Probe, Status};
+use std::net::SocketAddr;
+
+impl Reconfiguration {
+    pub fn status(&self, shared: &Shared, replica: &Replica) -> Status {
+        let members_at = |addresses: &[SocketAddr]| {
+            let members = replica.map().into_iter().flat_map(|map| &map.members);
+            members.filter(|it| addresses.contains(&it.address)).map(|it| it.id).collect()
+        };
+        Status {
+            member: shared.me.clone(),
+            map: replica.map().map(|map| (map.cluster, map.epoch)),
+            sealed: replica.sealed,
+            inventory: replica.inventory(),
+            has_metadata: replica.has_metadata(),
+            log_percent: replica.log_percent(),
+            is_full: replica.is_full(),
+            unreachable: self.detector.iter().flat_map(|detector| detector.unreachable(shared)).collect(),
+            missed: self.detector.iter().flat_map(|it| it.missed(shared.clock.now, shared.me.id)).collect(),
+            refusing: self.detector.iter().flat_map(FailureDetector::refusing).collect(),
+            unanswering: members_at(&shared.unanswering),
+            shut: members_at(&shared.shut),
+            applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
+            is_prefaulting: shared.prefaulting,
+            is_starved: shared.clock.is_starved(),
+            wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
+            is_proposing: self.is_proposing,
+            is_settling: shared.strain.is_settling(shared.now),
+            is_log_overdue: shared.strain.is_log_overdue,
+        }
+    }
+
+    pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
+        if probe.is_witness && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map) {
+            // Witnesses that only run now and then must not keep the members that are well from watching.
+            if !probe.has_just_woken {
+                self.probed_at = shared.clock.now;
+            }
+            if !self.is_monitor {
+                self.obstacle = probe.obstacle;
+            }
+            self.custody.hear(shared.now, probe.store_trouble);
+            // Only the sequencer sends floors. A word that came back to where it began would go round for ever.
+            if probe.floors.is_some() && replica.sequencer().is_none() {
+                self.stall.hear_sequencer(shared.clock.now, probe.stall.clone());
+            }
+            if let Some(reason) = probe.stall {
+                self.stall.note(shared.clock.now, reason);
+            }
+            if let Some(floors) = &probe.floors {
+                replica.trim(floors);
+            }
+        }
+        self.status(shared, replica)
+    }
+
+    pub fn complained_of(&mut self, shared: &Shared, members: Vec<NodeId>) {
+        if let Some(detector) = &mut self.detector {
+            detector.take_complaint(shared.clock.now, &members);
+        }
+    }
+
+    pub fn enlist(&mut self, shared: &Shared, applicant: Member) {
+        if let Some(detector) = &mut self.detector {
+            detector.enlist(shared.clock.now, applicant);
+        }
+    }
+
+    /// What this node sees of each member, if it is a monitor.
+    pub fn observations(&self, replica: &Replica) -> Vec<Observation> {
+        let Some(detector) = self.detector.as_ref().filter(|_| self.is_monitor) else {
+            return Vec::new();
+        };
+        let (view, latest) =
+            (View::new(Time::ZERO, detector, replica.floor), replica.latest_cut().unwrap_or_default());
+        let observation = |node: usize| {
+            let reported =
+                view.statuses[node].map(|it| it.inventory.copies.iter().map(|copy| copy.applied).min());
+            let applied =
+                detector.map.standings[node].trailing.and_then(|it| reported.unwrap_or(Some(it.after)));
+            Observation {
+                address: detector.nodes[node].member.address,
+                machine: detector.nodes[node].member.machine.clone(),
+                cause: detector.map.standings[node].trailing.map(|it| it.cause.name().into()),
+                response_seconds: detector.nodes[node].response_time.as_secs_f64(),
+                cuts_behind: applied.map_or(0, |applied| latest.0.saturating_sub(applied.0)),
+            }
+        };
+        (0..detector.map.members.len()).map(observation).collect()
+    }
+}

@@ -1,0 +1,90 @@
+//! What a node does at each tick: it finds out whether it is a monitor, and if so judges and probes the others.
+
+use super::participant::announce;
+use super::selection::View;
+use super::{Reconfiguration, has_left};
+use crate::map::Map;
+use crate::node::context::{Shared, purpose};
+use crate::node::replica::Replica;
+use crate::timing::{FAREWELL, POLL_INTERVAL, PROBING_AFTER_STALL, SILENCE_LIMIT};
+use crate::wire::message::{self, Probe, Request};
+use crate::wire::tags::{self};
+use farline_verbs::Outbox;
+
+impl Reconfiguration {
+    pub(super) fn tick(&mut self, shared: &mut Shared, replica: &mut Replica, outbox: &mut Outbox) {
+        let (Some(detector), Some(opened)) = (&mut self.detector, replica.opened.clone()) else {
+            return self.bootstrap.await_first_map(shared, &mut self.store);
+        };
+        let (map, now) = (&opened.map, shared.clock.now);
+        let me = map.index_of(shared.me.id);
+        let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
+        // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
+        self.is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        self.bootstrap.answer_roll_call(shared, &mut self.store);
+        if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) || self.custody.trouble.is_some() {
+            self.store.poll(shared, POLL_INTERVAL);
+        }
+        if has_left(&shared.me, map) {
+            self.exit_at.get_or_insert(shared.now + FAREWELL);
+        } else if me.is_none() && !shared.me.draining && shared.now >= self.next_application {
+            self.next_application = shared.now + POLL_INTERVAL;
+            apply_to_join(shared, outbox, map);
+        }
+        self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
+        // A member that trails probes too, so that it does not come back while a link of its own is down.
+        // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
+        // It goes on for a while, since each new map starts that work afresh, and a link takes longer to judge.
+        if replica.is_stalled(shared.now) {
+            self.probes_until = now + PROBING_AFTER_STALL;
+        }
+        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && now >= self.probes_until) {
+            return detector.rest(now);
+        }
+        detector.judge(shared);
+        detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
+        if detector.is_due(shared.now) {
+            let view = View::new(now, detector, replica.floor);
+            let floors = replica.sequencer().and_then(|sequencer| {
+                sequencer.throttle(view.log_percent() >= 100);
+                shared.strain.note_log(shared.now, view.log_percent());
+                let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
+                Some(view.survey(&heard).floors(sequencer.settled_in_epoch()?))
+            });
+            let stall = self
+                .stall
+                .find(&view, shared.me.id)
+                .or_else(|| replica.sequencer()?.stall(shared.now))
+                .or_else(|| self.stall.sequencers_finding(now));
+            stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));
+            let uninformed = detector
+                .nodes
+                .iter_mut()
+                .filter_map(|it| std::mem::take(&mut it.needs_news).then_some(it.member.address));
+            announce(outbox, &opened, uninformed);
+            let probe = Probe {
+                map: (map.cluster, map.epoch),
+                is_witness,
+                has_just_woken: shared.clock.has_just_woken(),
+                floors,
+                obstacle: self.obstacle.clone(),
+                stall,
+                store_trouble: self.custody.trouble.clone(),
+            };
+            detector.probe(shared, outbox, probe, self.is_monitor);
+        }
+        if self.is_monitor {
+            self.consider_change(shared, replica);
+        }
+    }
+}
+
+/// Any monitor may be the next coordinator, and if the witnesses are gone, any member may be a monitor.
+fn apply_to_join(shared: &mut Shared, outbox: &mut Outbox, map: &Map) {
+    let message = message::encode(&Request::Enlist(shared.me.clone()));
+    let any = shared.random.usize(..map.members.len());
+    for member in map.witnesses().iter().map(|witness| witness.index()).chain([any]) {
+        let peer = outbox.peer(map.members[member].address);
+        outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message);
+    }
+}
