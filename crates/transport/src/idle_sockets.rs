@@ -45,10 +45,6 @@ impl<T: AsFd> IdleSockets<T> {
         self.remove(number)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u64, &mut T)> {
-        self.owners.iter_mut().map(|(&number, owner)| (number, owner))
-    }
-
     /// It is readable while any of the sockets is.
     pub fn interest(&self) -> PollFd<'_> {
         PollFd::new(&self.epoll, PollFlags::IN)
@@ -91,6 +87,6 @@ mod tests {
         let taken = idle.take_readable();
         assert_eq!(Vec::from_iter(taken.iter().map(|&(number, _)| number)), [0, 2]);
         assert!(!is_readable(&idle), "those that were taken are still watched");
-        assert_eq!(Vec::from_iter(idle.iter_mut().map(|(number, _)| number)), [1, 3]);
+        assert_eq!(Vec::from_iter(idle.owners.into_keys()), [1, 3]);
     }
 }

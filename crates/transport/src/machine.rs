@@ -1,7 +1,7 @@
 //! The [`BackOff`] that the clients of this machine share, and how calls are paced by it.
 
 use crate::Secret;
-use crate::link::source_address;
+use crate::socket::source_address;
 use farline_verbs::{BackOff, Region};
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::process::{Resource, getrlimit};

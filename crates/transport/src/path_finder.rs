@@ -63,23 +63,23 @@ impl PathFinder {
         self.table.probes().map(Link::interest)
     }
 
-    /// Acts on what a wait found for each of the [`interests`](Self::interests), and sends the probes that are due.
-    pub fn turn(&mut self, next: impl FnMut() -> Readiness, looked: Instant) {
+    /// Acts on what a wait found for each probe, in the order of the [`interests`](Self::interests), and sends the probes that are due.
+    pub fn turn(&mut self, found: impl FnMut(&Link) -> Readiness, looked: Instant) {
         let PathFinder { secret, pacer, offers, table } = self;
         if table.is_searching() {
-            table.turn(&mut Sockets { secret, pacer, offers, next }, looked, Instant::now());
+            table.turn(&mut Sockets { secret, pacer, offers, found }, looked, Instant::now());
         }
     }
 }
 
-struct Sockets<'a, Next> {
+struct Sockets<'a, Found> {
     secret: &'a Secret,
     pacer: &'a CallPacer,
     offers: &'a Offers,
-    next: Next,
+    found: Found,
 }
 
-impl<Next: FnMut() -> Readiness> Network for Sockets<'_, Next> {
+impl<Found: FnMut(&Link) -> Readiness> Network for Sockets<'_, Found> {
     type Probe = Link;
     type Purpose = Purpose;
 
@@ -103,7 +103,8 @@ impl<Next: FnMut() -> Readiness> Network for Sockets<'_, Next> {
     }
 
     fn advance(&mut self, link: &mut Link, trial: Trial) -> Progress {
-        let has_failed = link.turn_on_trial(trial, (self.next)()).is_err();
+        let readiness = (self.found)(link);
+        let has_failed = link.turn_on_trial(trial, readiness).is_err();
         Progress { has_failed, is_established: link.is_established(), has_echoed: link.has_echoed() }
     }
 }

@@ -9,8 +9,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::io;
-use std::net::TcpStream;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Mutex;
 
 /// Beyond this the oldest is dropped, so that idle unauthenticated connections cannot lock anybody out.
@@ -60,9 +59,9 @@ impl Reserve {
     }
 
     /// Fails if a client would be holding a descriptor that is kept from it.
-    pub fn admit(&self, stream: &TcpStream, is_for_node: bool) -> Result<(), Fault> {
+    pub fn admit(&self, socket: impl AsFd, is_for_node: bool) -> Result<(), Fault> {
         // The kernel gives out the lowest free number, so all below this one were in use.
-        let is_kept = stream.as_raw_fd() as u64 >= self.first_kept;
+        let is_kept = socket.as_fd().as_raw_fd() as u64 >= self.first_kept;
         if is_kept && !is_for_node { Err(Fault::Busy(NO_ROOM.into())) } else { Ok(()) }
     }
 }
@@ -75,6 +74,7 @@ mod tests {
     use rustix::net::{AddressFamily, SocketType, connect, socket};
     use rustix::process::{Rlimit, setrlimit};
     use std::io::{Read, Write};
+    use std::net::TcpStream;
     use std::time::Duration;
 
     #[test]

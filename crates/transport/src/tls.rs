@@ -6,7 +6,8 @@
 //! only sign: the traffic's own keys are fresh for each link.
 
 use crate::Secret;
-use crate::connection::{Inbound, Outbound, read_some, unless_blocked};
+use crate::connection::{Inbound, Outbound};
+use crate::socket::{Socket, read_some, unless_blocked};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring, verify_tls13_signature_with_raw_key};
@@ -20,7 +21,7 @@ use rustls::{
     ServerConnection, SignatureScheme,
 };
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::sync::{Arc, LazyLock};
 
 /// The most that one system call carries. It bounds what a link holds beside its frames.
@@ -83,8 +84,8 @@ impl Tls {
 
     /// Reads once. Returns how many bytes came, and whether the socket may hold more. All that can be
     /// decrypted goes to `inbound`, since no event would announce what was left here.
-    pub fn receive(&mut self, stream: &TcpStream, inbound: &mut Inbound) -> io::Result<(usize, bool)> {
-        let bytes = read_some(stream, &mut self.received)?;
+    pub fn receive(&mut self, socket: &Socket, inbound: &mut Inbound) -> io::Result<(usize, bool)> {
+        let bytes = read_some(socket, &mut self.received)?;
         let mut rest = &self.received[..bytes];
         while !rest.is_empty() {
             if self.session.read_tls(&mut rest)? == 0 {
@@ -106,7 +107,7 @@ impl Tls {
     }
 
     /// Writes until the socket is full or all that may leave has left, and returns how many bytes it took.
-    pub fn send(&mut self, mut stream: &TcpStream, outbound: &mut Outbound) -> io::Result<usize> {
+    pub fn send(&mut self, mut socket: &Socket, outbound: &mut Outbound) -> io::Result<usize> {
         let mut sent_bytes = 0;
         loop {
             if self.sealed.len() < PIECE_BYTES && !self.is_shaking_hands() {
@@ -119,7 +120,7 @@ impl Tls {
             if self.sealed.is_empty() {
                 return Ok(sent_bytes);
             }
-            let bytes = unless_blocked(|| stream.write(&self.sealed))?.unwrap_or(0);
+            let bytes = unless_blocked(|| socket.write(&self.sealed))?.unwrap_or(0);
             self.sealed.drain(..bytes);
             sent_bytes += bytes;
             if !self.sealed.is_empty() {

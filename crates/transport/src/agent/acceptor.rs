@@ -1,12 +1,13 @@
 //! Accepts connections, and passes on only those that prove that they know the secret, and finish TLS if that is on.
 
 use super::Shared;
-use crate::connection::{Connection, read_some, unless_blocked};
+use crate::connection::Connection;
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::idle_sockets::IdleSockets;
 use crate::reserve::{Reserve, give_up_spare_for};
 use crate::reverse_connections::ReverseConnections;
+use crate::socket::{read_some, unless_blocked};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
@@ -158,9 +159,11 @@ impl Acceptor {
         lock(&self.shared.counters).links_accepted += 1;
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
-            Purpose::Ferry => self.shared.offers.add(connection.stream, manifest.expect("it has been read")),
+            Purpose::Ferry => {
+                self.shared.offers.add(connection.socket.into(), manifest.expect("it has been read"))
+            }
             Purpose::Reverse => {
-                self.shared.reverse_connections.add(connection.stream);
+                self.shared.reverse_connections.add(connection.socket.into());
                 self.shared.relay_mailbox.waker.wake();
             }
             Purpose::Serve => {
@@ -187,7 +190,7 @@ impl Acceptor {
 
 impl AsFd for Unauthenticated {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.connection.stream.as_fd()
+        self.connection.socket.as_fd()
     }
 }
 
@@ -224,14 +227,14 @@ impl Unauthenticated {
             return Ok((!self.connection.is_shaking_hands()).then_some(Reply::Proof));
         }
         if let Some(manifest) = &mut self.manifest {
-            return Ok(manifest.receive(&self.connection.stream).map_err(broken)?.then_some(Reply::Proof));
+            return Ok(manifest.receive(&self.connection.socket).map_err(broken)?.then_some(Reply::Proof));
         }
         let awaited = match self.replies {
             None => self.hello.0.as_mut_bytes(),
             Some(_) => self.proof.as_mut_bytes(),
         };
         self.arrived_bytes +=
-            read_some(&self.connection.stream, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
+            read_some(&self.connection.socket, &mut awaited[self.arrived_bytes..]).map_err(broken)?;
         let is_whole = self.arrived_bytes == awaited.len();
         if let Some(replies) = &self.replies {
             let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
@@ -248,7 +251,7 @@ impl Unauthenticated {
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
-            reserve.admit(&self.connection.stream, self.hello.is_from_node())?;
+            reserve.admit(&self.connection.socket, self.hello.is_from_node())?;
             let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
             self.replies = Some(replies);
             self.arrived_bytes = 0;

@@ -116,7 +116,12 @@ impl Agent {
         let own_address = shared.options.advertised.unwrap_or(agent.address);
         let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
         finder.table.local_agent = Some(own_address);
-        let relay = Relay::new(finder, shared.findings.clone(), shared.reverse_connections.clone())?;
+        let relay = Relay::new(
+            finder,
+            shared.findings.clone(),
+            shared.reverse_connections.clone(),
+            &shared.relay_mailbox.waker,
+        )?;
         agent.spawn("agent-relay".into(), move || {
             relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.counters);
         })?;

@@ -13,7 +13,7 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use rustix::event::{PollFd, PollFlags};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -29,7 +29,7 @@ const SHORT_RESPONSE_BYTES: usize = 1 << 10;
 /// What other threads send to a serving thread.
 #[derive(Debug)]
 pub enum Mail {
-    Link(Connection),
+    Link(Box<Connection>),
     RpcResponse { link: usize, header: Header, outcome: Result<Vec<u64>, Fault> },
 }
 
@@ -56,7 +56,7 @@ impl ServerHandle {
 
     pub fn adopt(&self, connection: Connection) {
         self.link_count.fetch_add(1, Relaxed);
-        self.mailbox.send(Mail::Link(connection));
+        self.mailbox.send(Mail::Link(connection.into()));
     }
 }
 
@@ -173,7 +173,7 @@ impl Server {
 
     fn open(&mut self, mail: Mail) {
         match mail {
-            Mail::Link(connection) => self.adopt(connection),
+            Mail::Link(connection) => self.adopt(*connection),
             Mail::RpcResponse { link: token, header, outcome } => {
                 let Some(link) = self.links.get_mut(&token) else { return };
                 link.respond(header, outcome);
@@ -188,7 +188,7 @@ impl Server {
         let token = self.links_adopted;
         let interest = Interest::READABLE | Interest::WRITABLE;
         let registered = self.poll.registry().register(
-            &mut SourceFd(&connection.stream.as_raw_fd()),
+            &mut SourceFd(&connection.socket.as_fd().as_raw_fd()),
             Token(token),
             interest,
         );

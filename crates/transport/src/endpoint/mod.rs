@@ -330,7 +330,7 @@ impl Endpoint {
         let all = self.finder.interests().chain(links.filter_map(Link::interest_unless_held));
         let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();
-        self.finder.turn(&mut next, looked);
+        self.finder.turn(|_| next(), looked);
         for remote in &mut self.remotes {
             remote.turn(&mut next, looked, &mut self.finder, deliver);
         }

@@ -9,11 +9,11 @@ mod offers;
 
 pub(crate) use offers::{DESTINATION_WORDS, Manifest, Offers, encode_destination};
 
-use crate::connection::{read_some, unless_blocked};
 use crate::handshake::Purpose;
 use crate::link::{Link, connect};
 use crate::paths::Trial;
 use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
+use crate::socket::{read_some, unless_blocked};
 use crate::waker::{Readiness, lock, wait_for};
 use crate::{Secret, frame};
 use offers::OFFER_LIFETIME;

@@ -3,10 +3,10 @@
 //! Every client that waits makes offers, and most share the dead links of a node. So an agent keeps and takes offers by
 //! where they lead, or those would crowd out the one that can help.
 
-use crate::connection::read_some;
 use crate::frame;
+use crate::socket::read_some;
 use crate::waker::lock;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -42,7 +42,7 @@ impl Manifest {
     }
 
     /// Reads what has come of it, and says whether it is whole.
-    pub fn receive(&mut self, stream: &TcpStream) -> io::Result<bool> {
+    pub fn receive(&mut self, stream: impl Read + Copy) -> io::Result<bool> {
         let count = self.words.first().filter(|_| self.arrived_bytes >= 8).map_or(0, |&count| count as usize);
         if count > NAMES_MAX {
             return Err(io::Error::other("a ferry names too many agents"));

@@ -4,61 +4,77 @@
 //! and a bridge needs to know nothing of queues or of their order. Each of the two links has its own handshake,
 //! checksums and TLS.
 
-use super::UNSENT_BYTES_MAX;
+use super::{UNSENT_BYTES_MAX, goes_on};
 use crate::connection::Connection;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
+use crate::poller::Poller;
 use crate::reserve::Reserve;
 use crate::reverse_connections::Waiting;
-use crate::waker::Readiness;
-use crate::{Secret, frame};
+use crate::{AgentCounters, Secret, frame};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
-use rustix::event::PollFd;
-use std::net::SocketAddr;
 
 /// One side is not read while the other has this much unsent. So the slower hop sets the pace, as on a direct link.
 const AHEAD_BYTES_MAX: usize = 1 << 20;
 
-/// Opens the link that a [`frame::BRIDGE`] asks for.
-pub fn open_onward(
-    header: Header,
-    body: &[u64],
-    secret: &Secret,
+/// All those of one relay.
+pub struct Bridges {
+    open: Vec<Bridge>,
+    secret: Secret,
     reserve: Reserve,
-    reverse_connections: &Waiting,
-) -> Result<Link, Fault> {
-    let purpose = if header.key == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve };
-    let mut secret = secret.clone();
-    // A client must not get the descriptors that the agent keeps for nodes by coming over a bridge.
-    secret.is_for_node &= header.tag != 0;
-    let address = frame::decode_address(header, body)?;
-    let onward = match reverse_connections.take(address) {
-        Some(stream) => Link::open_ferried(stream, address, &secret, purpose),
-        None => Link::open(address, &secret, purpose)?,
-    };
-    // Nor those that are kept here.
-    reserve.admit(&onward.connection().stream, secret.is_for_node)?;
-    Ok(onward)
+    reverse_connections: Waiting,
 }
 
-pub struct Bridge {
-    pub caller: Connection,
+impl Bridges {
+    pub fn new(secret: Secret, reverse_connections: Waiting) -> Bridges {
+        Bridges { open: Vec::new(), secret, reserve: Reserve::of_this_process(), reverse_connections }
+    }
+
+    /// Opens the link that a [`frame::BRIDGE`] asks for.
+    pub fn open_onward(&self, header: Header, body: &[u64]) -> Result<Link, Fault> {
+        let purpose = if header.key == Purpose::Relay as u64 { Purpose::Relay } else { Purpose::Serve };
+        let mut secret = self.secret.clone();
+        // A client must not get the descriptors that the agent keeps for nodes by coming over a bridge.
+        secret.is_for_node &= header.tag != 0;
+        let address = frame::decode_address(header, body)?;
+        let onward = match self.reverse_connections.take(address) {
+            Some(stream) => Link::open_ferried(stream, address, &secret, purpose),
+            None => Link::open(address, &secret, purpose)?,
+        };
+        // Nor those that are kept here.
+        self.reserve.admit(&onward.connection().socket, secret.is_for_node)?;
+        Ok(onward)
+    }
+
+    pub fn add(&mut self, caller: Connection, onward: Link) {
+        self.open.push(Bridge { caller, onward });
+    }
+
+    pub fn register(&self, poller: &mut Poller) {
+        self.open.iter().for_each(|bridge| bridge.register(poller));
+    }
+
+    pub fn turn(&mut self, poller: &Poller, counters: &mut AgentCounters) {
+        self.open.retain_mut(|bridge| {
+            let turned = bridge.turn(poller);
+            goes_on(&mut bridge.caller, turned, counters)
+        });
+        self.open
+            .iter_mut()
+            .for_each(|it| it.take_reverse_connection(&self.reverse_connections, self.reserve));
+    }
+}
+
+struct Bridge {
+    caller: Connection,
     onward: Link,
 }
 
 impl Bridge {
-    pub fn new(caller: Connection, onward: Link) -> Bridge {
-        Bridge { caller, onward }
-    }
-
-    pub fn destination(&self) -> SocketAddr {
-        self.onward.address()
-    }
-
     /// A caller does not ask the same bridge again for seconds, so one that is waiting must not miss a later call.
-    pub fn take_reverse_connection(&mut self, reverse_connections: &Waiting, reserve: Reserve) {
-        let address = self.destination();
+    fn take_reverse_connection(&mut self, reverse_connections: &Waiting, reserve: Reserve) {
+        let address = self.onward.address();
         self.onward.take_reverse_connection(|secret| {
             reverse_connections
                 .take(address)
@@ -66,15 +82,17 @@ impl Bridge {
         });
     }
 
-    pub fn interests(&self) -> [PollFd<'_>; 2] {
+    fn register(&self, poller: &mut Poller) {
         let (caller, onward) = (&self.caller, self.onward.connection());
         let has_room = |connection: &Connection| connection.outbound.unsent_bytes() < AHEAD_BYTES_MAX;
-        [caller.interest_if_reading(has_room(onward)), onward.interest_if_reading(has_room(caller))]
+        poller.watch_if_reading(caller, has_room(onward));
+        poller.watch_if_reading(onward, has_room(caller));
     }
 
     /// Passes on what has come from either side. An error ends the bridge. Silence does not: the caller times that.
-    pub fn turn(&mut self, [from_caller, from_agent]: [Readiness; 2]) -> Result<(), Fault> {
+    fn turn(&mut self, poller: &Poller) -> Result<(), Fault> {
         let Bridge { caller, onward } = self;
+        let (from_caller, from_agent) = (poller.found(caller), poller.found(onward.connection()));
         let lost = |error: std::io::Error| Fault::Broken(error.to_string());
         let mut owes_word = from_agent.readable && onward.is_established();
         onward.turn(from_agent, |header, body| {
@@ -128,7 +146,7 @@ mod tests {
         for is_node in [false, true] {
             let header = frame::header(frame::BRIDGE, 0, is_node.into());
             let mut link =
-                open_onward(header, &body, &secret, Reserve::of_this_process(), &Waiting::default()).unwrap();
+                Bridges::new(secret.clone(), Waiting::default()).open_onward(header, &body).unwrap();
             let (mut stream, mut hello) = (listener.accept().unwrap().0, Hello::default());
             link.send();
             let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();

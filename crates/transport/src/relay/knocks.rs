@@ -11,8 +11,8 @@ use crate::handshake::Purpose;
 use crate::link::Link;
 use crate::path_finder::PathFinder;
 use crate::paths::timing::{BRIDGED_INTERVAL, SILENCE_LIMIT};
-use crate::waker::{Readiness, lock};
-use rustix::event::PollFd;
+use crate::poller::Poller;
+use crate::waker::lock;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -76,20 +76,20 @@ impl Knocks {
         self.doors.is_empty()
     }
 
-    pub fn interests(&self) -> impl Iterator<Item = PollFd<'_>> {
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
         let knocks = self.doors.iter().flat_map(|door| &door.knocks);
-        self.controls.iter().chain(knocks).map(|knock| knock.link.interest())
+        self.controls.iter().chain(knocks).map(|knock| &knock.link)
     }
 
-    /// Acts on what a wait found for each of the [`interests`](Self::interests). It goes on with a member that trails,
+    /// Acts on what a wait found for each of the [`links`](Self::links). It goes on with a member that trails,
     /// which would otherwise come back while it is still shut.
-    pub fn turn(&mut self, mut next: impl FnMut() -> Readiness, looked: Instant, finder: &PathFinder) {
+    pub fn turn(&mut self, poller: &Poller, looked: Instant, finder: &PathFinder) {
         if self.is_idle() {
             return;
         }
-        let control = take_answered(&mut self.controls, &mut next, looked);
+        let control = take_answered(&mut self.controls, poller, looked);
         self.doors.retain_mut(|door| {
-            let is_answered = take_answered(&mut door.knocks, &mut next, looked).is_some();
+            let is_answered = take_answered(&mut door.knocks, poller, looked).is_some();
             let is_wanted = !is_answered && finder.table.is_neighbour(door.address);
             if is_wanted {
                 door.note_control(control, looked);
@@ -157,11 +157,10 @@ impl Knock {
 }
 
 /// Drops the knocks that are over, and says when the latest was sent that has been answered.
-fn take_answered(
-    knocks: &mut Vec<Knock>,
-    mut next: impl FnMut() -> Readiness,
-    looked: Instant,
-) -> Option<Instant> {
-    knocks.retain_mut(|it| it.link.turn(next(), |_, _| Ok(())).is_ok() && looked < it.sent + SILENCE_LIMIT);
+fn take_answered(knocks: &mut Vec<Knock>, poller: &Poller, looked: Instant) -> Option<Instant> {
+    knocks.retain_mut(|it| {
+        it.link.turn(poller.found(it.link.connection()), |_, _| Ok(())).is_ok()
+            && looked < it.sent + SILENCE_LIMIT
+    });
     knocks.extract_if(.., |knock| knock.link.is_established()).map(|knock| knock.sent).max()
 }

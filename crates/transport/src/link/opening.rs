@@ -1,0 +1,237 @@
+//! How a link connects and shakes hands, and starts again if it must.
+
+use super::{Link, broken};
+use crate::connection::Connection;
+use crate::handshake::{Hello, PROOF_WORDS, Purpose, Reply};
+use crate::machine::{Call, CallPacer};
+use crate::paths::Path;
+use crate::paths::crawl_detector::CrawlDetector;
+use crate::socket::{self, unconnected};
+use crate::tls::Tls;
+use crate::{Secret, frame};
+use farline_verbs::Fault;
+use farline_verbs::outbox::Header;
+use std::io::Write;
+use std::net::{SocketAddr, TcpStream};
+use std::time::Instant;
+use zerocopy::IntoBytes;
+
+#[derive(Debug)]
+pub struct Handshake {
+    pub hello: Hello,
+    pub hello_sent: bool,
+    /// No later than the connection began.
+    pub started: Instant,
+}
+
+impl Handshake {
+    fn new(purpose: Purpose, secret: &Secret) -> Handshake {
+        Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() }
+    }
+}
+
+impl Link {
+    /// Starts to connect. Frames can be queued at once.
+    pub fn open(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let handshake = Handshake::new(purpose, secret);
+        Ok(Link::on(connect(address)?, handshake, address, secret))
+    }
+
+    /// The same, but it connects only when its [pacer](Self::paced_by) lets it. To its owner it
+    /// is a link that is slow to open, so whatever would be sent again after each failure waits here instead.
+    pub fn hold(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
+        let stream = unconnected().map_err(|error| broken(address, error))?.into();
+        Ok(Link { is_held: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) })
+    }
+
+    #[must_use]
+    pub fn paced_by(self, pacer: &CallPacer) -> Link {
+        Link { pacer: pacer.clone(), ..self }
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.is_held
+    }
+
+    pub(super) fn call_if_due(&mut self) -> Result<(), Fault> {
+        if self.is_held && self.pacer.take_turn(Call::Direct(self.address)) {
+            self.is_held = false;
+            self.call_again()?;
+        }
+        Ok(())
+    }
+
+    /// The same on a connection that a ferry is taking to `address`, or on which that has called back.
+    pub fn open_ferried(stream: TcpStream, address: SocketAddr, secret: &Secret, purpose: Purpose) -> Link {
+        Link { is_ferried: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) }
+    }
+
+    fn on(stream: TcpStream, handshake: Handshake, address: SocketAddr, secret: &Secret) -> Link {
+        let mut connection = Connection::new(stream);
+        // The proof goes here, to leave in the same write as the first frames.
+        connection.outbound.push_preamble(&[0; PROOF_WORDS]);
+        Link {
+            address,
+            bridge: None,
+            is_ferried: false,
+            secret: secret.clone(),
+            purpose: handshake.hello.purpose(),
+            opened: Instant::now(),
+            connection,
+            handshake: Some(handshake),
+            pacer: CallPacer::default(),
+            is_held: false,
+            silent_since: None,
+            stall_detector: None,
+            standby: None,
+            crawl_detector: CrawlDetector::default(),
+            has_echoed: false,
+            proved: None,
+            awaits_requests: false,
+            send_error: None,
+        }
+    }
+
+    /// The same over the relay at `bridge`.
+    pub fn open_over(
+        bridge: SocketAddr,
+        address: SocketAddr,
+        secret: &Secret,
+        purpose: Purpose,
+    ) -> Result<Link, Fault> {
+        let mut link =
+            Link { address, bridge: Some(bridge), purpose, ..Link::open(bridge, secret, Purpose::Relay)? };
+        let header =
+            Header { key: purpose as u64, ..frame::header(frame::BRIDGE, 0, secret.is_for_node.into()) };
+        link.outbound().push(header, &frame::encode_text(&address.to_string()));
+        Ok(link)
+    }
+
+    /// Whether the other machine has taken the connection.
+    pub fn is_connected(&self) -> bool {
+        self.handshake.as_ref().is_none_or(|handshake| handshake.hello_sent)
+    }
+
+    /// Whether the agent that it has called has proved itself.
+    pub fn is_established(&self) -> bool {
+        self.handshake.is_none() && !self.connection.is_shaking_hands()
+    }
+
+    /// Whom its connection goes to, and for what.
+    fn called(&self) -> (SocketAddr, Purpose) {
+        self.bridge.map_or((self.address, self.purpose), |bridge| (bridge, Purpose::Relay))
+    }
+
+    /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
+    pub(super) fn call_again(&mut self) -> Result<(), Fault> {
+        let (called, purpose) = self.called();
+        let handshake = Handshake::new(purpose, &self.secret);
+        self.start_again(connect(called)?, handshake, false);
+        Ok(())
+    }
+
+    /// The same on a connection that `take` may have, if its own call has had no answer yet.
+    pub fn take_reverse_connection(&mut self, take: impl FnOnce(&Secret) -> Option<TcpStream>) {
+        if self.handshake.is_some()
+            && !self.is_ferried
+            && let Some(stream) = take(&self.secret)
+        {
+            self.start_again(stream, Handshake::new(self.purpose, &self.secret), true);
+        }
+    }
+
+    fn start_again(&mut self, stream: TcpStream, handshake: Handshake, is_ferried: bool) {
+        (self.connection.socket, self.handshake) = (stream.into(), Some(handshake));
+        (self.connection.blocked, self.is_ferried) = (false, is_ferried);
+        self.connection.take_wire_bytes();
+        (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
+        self.end_stall_detection();
+        // Its owner has sent all that it had, and may not send again.
+        self.write();
+    }
+
+    /// Answers the agent's challenge, if that is awaited and has arrived.
+    pub(super) fn take_challenge(&mut self) -> Result<(), Fault> {
+        let Some(handshake) = &self.handshake else { return Ok(()) };
+        let (called, _) = self.called();
+        let (reply, proof) = match self.connection.inbound.next_bare_frame() {
+            Ok(None) => return Ok(()),
+            Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
+                handshake.hello.respond(&self.secret, (called, handshake.started.elapsed()), body)?
+            }
+            Ok(Some((header, body))) if header.kind == frame::CLOSING => {
+                return Err(frame::decode_fault(header, body));
+            }
+            _ => return Err(Fault::Denied("what listens there is not a farline agent".into())),
+        };
+        if reply == Reply::Withdrawal {
+            // It only keeps the agent from counting a denial.
+            let _ = (&self.connection.socket).write(proof.as_bytes());
+            return self.call_again();
+        }
+        let [outbound, inbound] = handshake.hello.first_places();
+        self.connection.count_from(outbound, inbound);
+        if !self.secret.uses_tls {
+            self.connection.outbound.replace_preamble(&proof);
+        } else if self.connection.inbound.waiting_bytes() > 0 {
+            // They would pass for frames that had come through TLS.
+            return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
+        } else {
+            self.connection.outbound.advance(size_of_val(&proof));
+            let tls = Tls::for_endpoint(&self.secret, called, proof.as_bytes());
+            self.connection.tls = Some(Box::new(tls));
+        }
+        if self.path() == Path::Direct {
+            self.pacer.succeed(Call::Direct(self.address), handshake.started.elapsed());
+        }
+        self.handshake = None;
+        self.write();
+        Ok(())
+    }
+}
+
+pub fn connect(address: SocketAddr) -> Result<TcpStream, Fault> {
+    socket::connect(address).map_err(|error| broken(address, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::handshake::HANDSHAKE_LIMIT;
+    use crate::waker::wait_for;
+    use crate::{Agent, AgentOptions, Disorder, Waker};
+    use crate::{SILENCE_LIMIT, WATCH_INTERVAL};
+    use farline_verbs::Memory;
+
+    #[test]
+    fn a_handshake_left_too_long_starts_again_and_loses_no_frame() {
+        let options = AgentOptions {
+            secret: Secret::generate(),
+            advertised: None,
+            threads: 1,
+            disorder: Disorder::Mild,
+        };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let agent =
+            Agent::start(listener, options.clone(), Memory::default(), Waker::new().unwrap()).unwrap();
+        let mut link = Link::open(agent.address(), &options.secret, Purpose::Serve).unwrap();
+        link.outbound().push(frame::header(Header::REQUEST, 0, 5), &[]);
+        link.send();
+        let first_socket = link.connection.socket.ends();
+        link.handshake.as_mut().unwrap().started -= HANDSHAKE_LIMIT;
+
+        let mut answered = None;
+        while answered.is_none() {
+            let looked = Instant::now();
+            let readiness = wait_for([link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
+            let on_frame = |header: Header, _: &[u64]| {
+                answered = Some(header.tag);
+                Ok(())
+            };
+            link.turn(readiness, on_frame).and_then(|()| link.watch(SILENCE_LIMIT, true, looked)).unwrap();
+            link.send();
+        }
+        assert_eq!(answered, Some(5));
+        assert_ne!(link.connection.socket.ends(), first_socket);
+    }
+}
