@@ -57,5 +57,5 @@ With sleeps put in the worker's loop, 2 runs of 5 reported it, and none of 5 onc
 
 ## What remains
 
-A hidden pause is still missed if it strikes while the client connects, or if all three witnesses have gone since the last reading.
+A hidden pause was still missed if it struck while the client connected, or if all three witnesses had gone since the last reading. [That has been mended](bugs/bug-93-hidden-pause.md#the-rest).
 One carrier serves all the clients of a process in turn, so a long turn of one can get another evicted, which costs only time.

@@ -1,6 +1,6 @@
 # Bug 93: a pause that a hypervisor hides from the writer's clock
 
-The long idle time has since been mended by [a thread of the client](../a-thread-for-the-client.md), which reads the clocks every minute or two. What follows is from before that.
+The long idle time has since been mended by [a thread of the client](../a-thread-for-the-client.md), which reads the clocks every minute or two. [The last section](#the-rest) mends the other cases of a writer. What comes before it is older than both.
 
 This is fixed only in part. The documents had it as an exception to the 2 s, and a review of the fixes of bugs 62 to 66 asked for it to go.
 
@@ -56,3 +56,25 @@ A call now counts from when it began to wait, if a hidden pause has been found s
 - **A reader whose hidden pause ends while a cut is held up** finds no fresh word of the sequencer's to check its comparison by, and may miss that cut's updates until it closes.
 
 The story `a_hidden_pause_is_found_after_a_long_idle_time` shows the first of these, and is expected to fail.
+
+## The rest
+
+**Cause.** The writer looked for proof of a pause, and went on if it had none. It had none just after connecting, and when all the witnesses had gone. Two more cases had the same cause.
+It threw its readings away on finding a pause, and so missed a second one just after. And it asked the old witnesses and a new one at the same time, so a pause could fall between the old ones' answers and the new one's.
+
+**Fix.** It now needs proof that there was no pause. It starts batches only under a sequencer whose clock is linked to a reading from before any handover. `client/commit/hidden.rs` has the four rules.
+
+| When all the known clocks have gone | |
+|---|---|
+| End the updates in hand. | A rolling restart would cost every idle client its next update. This is now only the last resort. |
+| Compare the nodes' calendar clocks. | Nothing else assumes that those agree. |
+| One clock for the cluster, which each new member takes over. | It jumps when a member learns better, and a jump looks like a pause. |
+| **Each member reads the witnesses' clocks, and answers for them later.** | Chosen, and the only one built. It gives an upper bound, which can rule a pause out but never proves one. |
+
+An idle client also never learnt of new witnesses, so its readings wore out once the old ones had gone. It now asks for the map when one fails to answer.
+
+**Tests.** The last six stories in `cluster/unseen_pauses.rs`. The one about a writer that was only idle needs the members' answers, and the other five failed before.
+
+**Cost.** Each member makes three small calls in 10 s. A client whose first answers come in different turns makes up to three more. If they take over 0.1 s, connecting takes one more round trip. `Paused` comes one round trip later.
+
+**What no store could tell.** A pause can hide in the time that the best reading took, and in the drift since then. That matters only on a link that takes seconds, or after many minutes with no node in reach. The README states it.

@@ -6,6 +6,7 @@
 //! of which uses only those after it.
 
 pub mod client;
+mod comparison;
 pub mod map;
 pub mod model;
 pub mod node;

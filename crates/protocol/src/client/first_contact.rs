@@ -16,6 +16,8 @@ pub struct FirstContact {
     cluster: Option<u64>,
     /// Whether the client has a view.
     pub is_over: bool,
+    /// Until it has, it could not find a hidden pause, and so must not finish connecting.
+    pub has_read_a_clock: bool,
     /// Whether any node has responded, if only to say that it cannot go on.
     is_answered: bool,
     /// The addresses that have given no response since they last failed.

@@ -7,8 +7,9 @@
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::rpcs;
+use crate::comparison::Comparison;
 use crate::model::ids::CutNumber;
-use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, DRIFT_ONE_IN, GAP_MIN, VIEW_STALE_AFTER};
+use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, GAP_MIN, VIEW_STALE_AFTER};
 use crate::wire::layout::control;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -19,21 +20,6 @@ use farline_verbs::{Fault, Outbox};
 pub struct Assurance {
     pub closed: CutNumber,
     pub until: Time,
-}
-
-/// When this client's clock showed `asked`, the sequencer's showed no more than `shown`.
-#[derive(Clone, Copy, Debug)]
-struct Comparison {
-    asked: Time,
-    shown: Time,
-}
-
-impl Comparison {
-    /// Before this, by the client's clock, the sequencer's had not reached `moment`.
-    fn earliest(self, moment: Time) -> Time {
-        let drift = moment.abs_diff(self.shown) / DRIFT_ONE_IN;
-        (self.asked + moment).saturating_sub(self.shown + drift)
-    }
 }
 
 #[derive(Debug, Default)]

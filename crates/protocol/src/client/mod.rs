@@ -139,6 +139,7 @@ impl ClientEngine {
         self.view = None;
         self.shared.obstacle = None;
         self.rpcs.first_contact = Default::default();
+        self.writer.hidden_pauses = Default::default();
         self.rpcs.take_learnt();
         self.rpcs.restart();
     }
@@ -268,7 +269,9 @@ impl ClientEngine {
             return;
         }
         if label.purpose == purpose::HIDDEN_PAUSE {
-            return self.writer.hidden_pauses.on_response(label, result);
+            self.writer.hidden_pauses.on_response(self.shared.now, label, result);
+            self.rpcs.first_contact.has_read_a_clock |= self.writer.hidden_pauses.has_baseline();
+            return;
         }
         if label.purpose == purpose::NAMES {
             return self.names.on_response(&mut self.shared, label, result);
@@ -344,9 +347,13 @@ impl ClientEngine {
                 self.writer.lapse(&mut self.shared, lapsed_before);
             }
         }
-        if self.writer.hidden_pauses.find(now) && !self.resends_after_pause {
-            self.hidden_pause_found_at = Some(now);
-            self.writer.lapse(&mut self.shared, Time::MAX);
+        match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
+            Some(commit::Finding::Halt) => self.writer.end_session(),
+            Some(commit::Finding::Report) => {
+                self.hidden_pause_found_at = Some(now);
+                self.writer.lapse(&mut self.shared, Time::MAX);
+            }
+            None => {}
         }
         let shared = &mut self.shared;
         if let Some(view) = &self.view {

@@ -290,7 +290,12 @@ impl Rpcs {
             pending.fence.iter_mut().for_each(|fence| fence.ticket = Some(*ticket));
             pending.next_try = shared.now;
         }
-        if is_turned_away || (response.is_none() && self.pending[index].node.is_none()) {
+        let is_early = !self.first_contact.has_read_a_clock
+            && matches!(self.pending[index].request, Request::Command(Command::Describe));
+        if is_early && response.is_some() {
+            shared.trouble = "no witness has told the time".into();
+        }
+        if is_turned_away || ((response.is_none() || is_early) && self.pending[index].node.is_none()) {
             self.pending[index].serial = None;
         } else {
             let token = self.pending.remove(index).token;

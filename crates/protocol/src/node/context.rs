@@ -33,6 +33,7 @@ pub mod purpose {
     pub const RESCUE: u8 = 12;
     pub const FORESIGHT: u8 = 13;
     pub const CONFIRMATION: u8 = 14;
+    pub const CLOCK: u8 = 15;
 }
 
 /// The host's name for a call that waits for its answer.

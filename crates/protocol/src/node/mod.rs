@@ -7,6 +7,7 @@
 
 mod applier;
 mod busiest;
+mod clocks;
 mod combiner;
 mod context;
 mod delays;
@@ -55,6 +56,7 @@ pub struct Node {
     replica: Replica,
     reconfig: Reconfiguration,
     ending: Ending,
+    clocks: clocks::Clocks,
     requests: VecDeque<(RpcId, Request)>,
 }
 
@@ -88,6 +90,7 @@ impl Node {
             reconfig: Reconfiguration::new(&settings),
             replica: Replica::new(memory, settings),
             ending: Ending::default(),
+            clocks: Default::default(),
             requests: VecDeque::new(),
         }
     }
@@ -245,6 +248,7 @@ impl Node {
         let label = tags::label(tag);
         match label.purpose {
             purpose::ANNOUNCE => {}
+            purpose::CLOCK => self.clocks.on_response(now, label, result.ok()),
             purpose::PROBE | purpose::PROPOSAL | purpose::RESCUE => {
                 let response = result.map(|words| message::decode(words).ok());
                 self.reconfig.on_response(&self.shared, label, response);
@@ -267,6 +271,7 @@ impl Node {
         self.reconfig.drive(&mut self.shared, &mut self.replica, outbox)?;
         self.replica.drive(&mut self.shared, outbox)?;
         self.ending.drive(&mut self.shared, &self.replica, outbox);
+        self.replica.map().inspect(|map| self.clocks.drive(&mut self.shared, map, outbox));
         Ok(self.shared.wake)
     }
 
@@ -321,8 +326,7 @@ impl Node {
             }
             Request::Rescued(edition, first) => replica.list_rescued(edition, first),
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
-            Request::ClockOf(node) if node == shared.me.id => Response::clock(shared.now),
-            Request::ClockOf(_) => Response::Rejected(Rejection::Invalid("this is another node".into())),
+            Request::ClockOf(node) => self.clocks.tell(shared, node),
             Request::End(dismissal) => ending::obey(shared, replica, dismissal),
             Request::Remnants(from) => Response::Remnants(replica.remnants(from)),
             Request::Tables => replica.list_tables(),

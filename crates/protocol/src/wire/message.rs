@@ -144,7 +144,7 @@ pub enum Request {
     Clock(u64, Epoch),
     /// Any active member: some pages of the names of rescued records, from this one on.
     Rescued(Edition, u64),
-    /// This node, whatever its part: what its clock shows.
+    /// This node, or a member that has read its clock: the most that the clock can show.
     ClockOf(NodeId),
     /// Any node: end at once, since a stop has saved all that it has.
     End(Dismissal),

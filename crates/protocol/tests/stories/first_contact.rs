@@ -39,8 +39,11 @@ fn connect(
             assert!(engine.description().is_none_or(|description| description.map.cluster == CLUSTER));
             return (result.map(drop), now_ms);
         }
-        for (header, _) in outbox.frames() {
+        for (header, request) in outbox.frames() {
             let words = answer(outbox.address(Peer(header.peer)).port(), now_ms).map(|cluster| {
+                if matches!(message::decode(request), Ok(Request::ClockOf(_))) {
+                    return message::encode(&Response::clock(Time::from_millis(now_ms)));
+                }
                 let map = Arc::new(Map { cluster, ..Map::clone(&map(1, &[1, 2, 3], 3)) });
                 message::encode(&Response::Described(ClientMetadata {
                     rescued: Default::default(),

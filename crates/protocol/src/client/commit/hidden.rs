@@ -1,64 +1,106 @@
 //! Pauses that the writer's own clock does not show, as when a hypervisor stops its whole machine.
 //!
 //! A node's clock does show them: it gets further ahead of the writer's than drift explains. That does not say when
-//! the pause was, so it ends all the updates in hand. It takes an earlier reading of the same node's clock, so a
-//! client reads those of all the witnesses as soon as it knows them. One of those outlives any two crashes.
-//! Drift wears a reading out, so even an idle client takes new ones, every minute or two.
+//! the pause was, so it ends all the updates in hand. Drift wears a reading out, so even an idle client takes new ones,
+//! every minute or two.
+//!
+//! A clock shows only the pauses since it was first read. So a writer starts batches only under a sequencer whose clock
+//! is *trusted*, which means that no pause can lie unseen between a handover and its first reading.
+//!
+//! - The first clocks are trusted, since a client does not finish connecting until it has read one.
+//! - A later one is trusted once a trusted one has been read after it. Any witness may answer for one that has gone
+//!   (`node/clocks.rs`).
+//! - If none of them can rule a pause out, that counts as a pause.
+//! - After a pause all readings are void. It is reported only with the next, so what is sent again has one before it.
 
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
-use crate::model::ids::NodeId;
-use crate::timing::{DRIFT_ONE_IN, HEARTBEAT_INTERVAL, PAUSE_MIN};
+use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
+use crate::timing::{PAUSE_MIN, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
-use farline_verbs::{Fault, Outbox, Peer};
+use farline_verbs::{Fault, Outbox};
 use std::time::Duration;
 
-/// Drift could hide 10 ms in this time.
-const COMPARISON_LIFETIME: Duration = Duration::from_secs(10);
-/// And up to twice this in an idle client, where it could hide 120 ms. Each witness of 8,192 idle clients is then asked
-/// 90 times a second.
+/// An idle client's readings last up to twice this, in which drift could hide 120 ms. Each witness of 8,192 idle clients
+/// is then asked 90 times a second.
 const IDLE_COMPARISON_LIFETIME: Duration = Duration::from_secs(60);
-const QUESTION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What the writer must do about a hidden pause.
+#[derive(Clone, Copy, Debug)]
+pub enum Finding {
+    /// Send nothing more.
+    Halt,
+    /// End all the updates in hand.
+    Report,
+}
 
 #[derive(Debug, Default)]
 pub struct HiddenPauses {
+    /// The witnesses' clocks, and while none of those is trusted, the last that were.
     clocks: Vec<NodeClock>,
+    /// That of the map whose witnesses these are.
+    epoch: Epoch,
     /// Whose readings the heartbeats bring.
     sequencer: Option<NodeId>,
+    /// The RPCs that are under way, by their serials.
+    questions: Vec<(u32, Question)>,
+    /// What has been shown, if anything, until the writer's clock has been read after that.
+    answers: Vec<(Question, Option<Time>)>,
+    /// Whether some clock has been read as closely as its link allows. Until then, all that are read are trusted.
+    has_baseline: bool,
+    /// When the last pause was found. A reading that was asked for before could show it once more.
+    found_at: Time,
+    is_halted: bool,
+    /// When the trusted clocks were last asked for the sake of a new one, unless there has been news since.
+    inquired: Option<Time>,
+    /// A client with no work has no other reason to learn who has succeeded a witness.
+    seeks_view_until: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Question {
+    about: NodeId,
+    to: NodeId,
+    asked: Time,
 }
 
 impl HiddenPauses {
     /// The writer has `asked` to join, and `sequencer` has let it when its clock had `shown` this.
     pub fn note_join(&mut self, sequencer: NodeId, asked: Time, shown: Time) {
         self.sequencer = Some(sequencer);
-        let clock = self.clock_of(sequencer);
-        (clock.fresh, clock.question) = (Some((asked, shown)), None);
-        clock.rest(asked);
+        self.include(sequencer);
+        self.note_reading(shown);
+        if asked >= self.found_at {
+            self.answers.push((Question { about: sequencer, to: sequencer, asked }, Some(shown)));
+        }
     }
 
-    /// A clock that is new cannot show a pause that is over, so the others are then read again.
-    fn clock_of(&mut self, node: NodeId) -> &mut NodeClock {
-        let index = self.clocks.iter().position(|clock| clock.node == node).unwrap_or_else(|| {
-            for known in self.clocks.iter_mut().filter(|clock| clock.comparison.is_some()) {
-                (known.question, known.next_question, known.is_awaited) = (None, Time::ZERO, true);
-            }
+    fn include(&mut self, node: NodeId) {
+        if self.clocks.iter().all(|clock| clock.node != node) {
             self.clocks.push(NodeClock::new(node));
-            self.clocks.len() - 1
-        });
-        &mut self.clocks[index]
+        }
     }
 
-    pub fn on_response(&mut self, label: Label, result: Result<&[u64], Fault>) {
-        let shown = match result.map(message::decode) {
-            Ok(Ok(Response::Clock(milliseconds))) => Some(Time::from_millis(milliseconds)),
-            _ => None,
+    /// Takes a response that has come after `now`.
+    pub fn on_response(&mut self, now: Time, label: Label, result: Result<&[u64], Fault>) {
+        let Some(index) = self.questions.iter().position(|&(serial, _)| serial == label.serial) else {
+            return;
         };
-        for clock in &mut self.clocks {
-            if let Some((_, asked)) = clock.question.take_if(|(serial, _)| *serial == label.serial) {
-                clock.fresh = shown.map(|shown| (asked, shown));
-                clock.is_awaited &= shown.is_some();
+        let (_, question) = self.questions.swap_remove(index);
+        let was_read = self.clocks.iter().any(|it| it.node == question.to && it.comparison.is_some());
+        match result.map(message::decode) {
+            Ok(Ok(Response::Clock(milliseconds))) => {
+                let shown = Time::from_millis(milliseconds);
+                self.has_baseline |= was_read || Comparison { asked: question.asked, shown }.is_prompt(now);
+                self.answers.push((question, Some(shown)));
             }
+            Ok(Ok(Response::Rejected(_))) if question.to != question.about => {
+                self.answers.push((question, None))
+            }
+            _ if was_read => self.seeks_view_until = now + VIEW_STALE_AFTER,
+            _ => {}
         }
     }
 
@@ -69,126 +111,203 @@ impl HiddenPauses {
         }
     }
 
-    /// Whether the responses until `now` show a pause that has not been reported yet.
-    pub fn find(&mut self, now: Time) -> bool {
-        let is_found = self.clocks.iter().any(|clock| clock.has_outrun(now));
-        if is_found {
-            // Any reading that was asked for until now could show the same pause once more.
-            self.clocks.clear();
-        } else if self.clocks.iter().any(|clock| clock.is_awaited && clock.fresh.is_some()) {
-            self.clocks.iter_mut().for_each(|clock| clock.is_awaited = false);
+    /// Whether a pause would be found that began now.
+    pub fn has_baseline(&self) -> bool {
+        self.has_baseline
+    }
+
+    /// What follows from the responses until `now`.
+    pub fn find(&mut self, now: Time) -> Option<Finding> {
+        let mut is_found = self.clocks.iter().any(|clock| clock.is_outrun_by(clock.reached, now));
+        let is_first = !self.clocks.iter().any(|clock| clock.is_trusted) || !self.has_baseline;
+        for (question, shown) in std::mem::take(&mut self.answers) {
+            is_found |= self.weigh(question, shown, now);
         }
-        self.clocks.iter_mut().for_each(|clock| clock.compare(now));
-        is_found
+        if is_first {
+            self.clocks.iter_mut().for_each(|clock| clock.is_trusted = clock.comparison.is_some());
+        }
+        let is_beyond_telling = |clock: &NodeClock| !clock.is_trusted || clock.tellers.is_empty();
+        if is_found || (!is_first && self.clocks.iter().all(is_beyond_telling)) {
+            let sequencer = self.sequencer;
+            *self = HiddenPauses { sequencer, found_at: now, is_halted: true, ..HiddenPauses::default() };
+            return Some(Finding::Halt);
+        }
+        (self.has_baseline && std::mem::take(&mut self.is_halted)).then_some(Finding::Report)
     }
 
-    /// Whether updates wait until an earlier witness has told the time. They could not commit without it anyway.
-    pub fn is_in_doubt(&self, now: Time) -> bool {
-        let mut questions =
-            self.clocks.iter().filter(|clock| clock.is_awaited).filter_map(|clock| clock.question);
-        questions.any(|(_, asked)| now < asked + QUESTION_INTERVAL)
+    /// Takes an answer, and returns whether it proves a pause.
+    fn weigh(&mut self, Question { about, to, asked }: Question, shown: Option<Time>, now: Time) -> bool {
+        let Some(clock) = self.clocks.iter_mut().find(|clock| clock.node == about) else { return false };
+        let Some(shown) = shown.filter(|&shown| !clock.is_outrun_by(shown, now)) else {
+            // Another node gives only a bound, which a slow trip of its own may have left too high.
+            clock.tellers.retain(|&(teller, _)| teller != to);
+            return to == about;
+        };
+        self.inquired = None;
+        if to == about {
+            clock.compare(Comparison { asked, shown }, now);
+        }
+        if clock.is_trusted {
+            for other in &mut self.clocks {
+                other.is_trusted |= other.first_read.is_some_and(|first_read| first_read <= asked);
+            }
+        }
+        false
     }
 
-    /// When a client with nothing else to do should next be driven, or `None` while it expects a reading.
+    /// Whether updates must wait, since a pause could lie before the first reading of the sequencer's clock.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_halted
+            || !self.clocks.iter().any(|clock| clock.is_trusted && Some(clock.node) == self.sequencer)
+    }
+
+    /// When a client with nothing else to do should next be driven, or `None` while it expects an answer.
     pub fn idle_until(&self, now: Time) -> Option<Time> {
-        self.clocks.iter().try_fold(Time::MAX, |earliest, clock| {
-            let next = match clock.question {
-                Some((_, asked)) if now < asked + QUESTION_INTERVAL => return None,
-                Some(_) => now + IDLE_COMPARISON_LIFETIME,
-                None => clock.next_idle_question,
-            };
-            Some(earliest.min(next))
-        })
+        let expects_answer = now < self.seeks_view_until
+            || self.questions.iter().any(|(_, question)| now < question.asked + QUESTION_INTERVAL);
+        let next = |clock: &NodeClock| {
+            Some(clock.next_idle_question)
+                .filter(|&next| next > now)
+                .unwrap_or(now + IDLE_COMPARISON_LIFETIME)
+        };
+        (!expects_answer).then(|| self.clocks.iter().map(next).min().unwrap_or(Time::MAX))
     }
 
     /// Reads each witness's clock once, and again now and then, more often while the writer `is_busy`.
     pub fn compare_clocks(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, is_busy: bool) {
-        let witnesses =
-            view.map().witnesses().iter().map(|&it| (view.map().members[it.index()].id, view.peer(it)));
-        self.clocks.retain(|clock| witnesses.clone().any(|(node, _)| node == clock.node));
-        witnesses.clone().for_each(|(node, _)| _ = self.clock_of(node));
-        for (node, peer) in witnesses {
-            let clock = self.clock_of(node);
-            let is_due = clock.next_question == Time::ZERO
-                || shared.now >= if is_busy { clock.next_question } else { clock.next_idle_question };
-            if is_due && clock.question.is_none() {
-                clock.ask(shared, peer, outbox);
+        if std::mem::replace(&mut self.epoch, view.map().epoch) != view.map().epoch {
+            self.follow(view);
+        }
+        let (now, is_urgent) = (shared.now, !self.has_baseline || (is_busy && self.is_in_doubt()));
+        let interval = if is_urgent { RETRY_INTERVAL_MAX } else { QUESTION_INTERVAL };
+        for witness @ (node, _) in witnesses(view) {
+            let Some(clock) = self.clocks.iter_mut().find(|clock| clock.node == node) else { continue };
+            let is_eager = is_busy || is_urgent || clock.next_question == Time::ZERO;
+            if now >= if is_eager { clock.next_question } else { clock.next_idle_question } {
+                clock.rest(now, interval);
+                self.ask(shared, view, outbox, node, witness);
+            }
+        }
+        shared.is_view_stale |= now < self.seeks_view_until;
+        let untrusted = self.clocks.iter().filter(|clock| !clock.is_trusted);
+        if let Some(since) = untrusted.filter_map(|clock| clock.first_read).min() {
+            shared.is_view_stale |= is_urgent && now > since + VIEW_STALE_AFTER;
+            if self.inquired.is_none_or(|inquired| now >= inquired + interval) {
+                self.inquire(shared, view, outbox, is_urgent);
             }
         }
     }
+
+    /// Takes the witnesses of a new map.
+    fn follow(&mut self, view: &View) {
+        let is_witness = |clock: &NodeClock| witnesses(view).any(|(node, _)| node == clock.node);
+        let trusts_a_witness = self.clocks.iter().any(|clock| clock.is_trusted && is_witness(clock));
+        let trusted_a_witness = self.clocks.iter().any(|clock| clock.is_trusted && clock.is_witness);
+        let is_needed = |clock: &NodeClock| {
+            clock.is_trusted && !trusts_a_witness && clock.is_witness == trusted_a_witness
+        };
+        self.clocks.retain(|clock| is_witness(clock) || is_needed(clock));
+        witnesses(view).for_each(|(node, _)| self.include(node));
+        for clock in &mut self.clocks {
+            clock.is_witness = is_witness(clock);
+            let mut active = view.map().active().map(|it| (view.map().members[it.index()].id, it));
+            let itself = active.find(|&(node, _)| node == clock.node && !clock.is_witness);
+            clock.tellers = witnesses(view).chain(itself).collect();
+        }
+        let clocks = &self.clocks;
+        self.questions.retain(|(_, question)| clocks.iter().any(|clock| clock.node == question.about));
+        (self.inquired, self.seeks_view_until) = (None, Time::ZERO);
+    }
+
+    /// Reads the trusted clocks again. Each is asked itself, and others about it only if that may not do.
+    fn inquire(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, is_urgent: bool) {
+        self.inquired = Some(shared.now);
+        let trusted = self.clocks.iter().filter(|clock| clock.is_trusted);
+        let asks_all = is_urgent || !trusted.clone().any(|clock| clock.is_witness);
+        let pairs = trusted.flat_map(|clock| clock.tellers.iter().map(|&teller| (clock.node, teller)));
+        for (about, teller) in Vec::from_iter(pairs.filter(|&(about, (to, _))| asks_all || to == about)) {
+            self.ask(shared, view, outbox, about, teller);
+        }
+    }
+
+    /// Sends a question, unless the same is under way.
+    fn ask(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        outbox: &mut Outbox,
+        about: NodeId,
+        (to, member): Teller,
+    ) {
+        if self.questions.iter().all(|(_, question)| (question.about, question.to) != (about, to)) {
+            let serial = shared.serials.take(purpose::HIDDEN_PAUSE);
+            let request = message::encode(&Request::ClockOf(about));
+            outbox.rpc(view.peer(member), tags::tag(purpose::HIDDEN_PAUSE, serial, 0), &request);
+            self.questions.push((serial, Question { about, to, asked: shared.now }));
+        }
+    }
+}
+
+/// A member that may be asked about a clock.
+type Teller = (NodeId, MemberIndex);
+
+fn witnesses(view: &View) -> impl Iterator<Item = Teller> {
+    view.map().witnesses().iter().map(|&it| (view.map().members[it.index()].id, it))
 }
 
 /// What is known of one node's clock.
 #[derive(Debug)]
 struct NodeClock {
     node: NodeId,
-    /// When the writer's clock showed the first time, the node's showed no more than the second.
-    comparison: Option<(Time, Time)>,
-    /// The same of the last response, until the writer's clock has been read after that.
-    fresh: Option<(Time, Time)>,
+    is_witness: bool,
+    is_trusted: bool,
+    comparison: Option<Comparison>,
+    /// By when its first answer had come.
+    first_read: Option<Time>,
     /// The most that heartbeats have seen it show.
     reached: Time,
-    /// The RPC that is under way, and when it was sent.
-    question: Option<(u32, Time)>,
+    /// Those in the present map that may yet rule out a pause by it.
+    tellers: Vec<Teller>,
     /// Zero if even an idle client should ask.
     next_question: Time,
     next_idle_question: Time,
-    /// Whether the witnesses have changed, and no clock from before has been read since.
-    is_awaited: bool,
 }
 
 impl NodeClock {
     fn new(node: NodeId) -> NodeClock {
-        let (reached, next_question) = (Time::ZERO, Time::ZERO);
         NodeClock {
             node,
+            is_witness: true,
+            is_trusted: false,
             comparison: None,
-            fresh: None,
-            reached,
-            question: None,
-            next_question,
-            next_idle_question: next_question,
-            is_awaited: false,
+            first_read: None,
+            reached: Time::ZERO,
+            tellers: Vec::new(),
+            next_question: Time::ZERO,
+            next_idle_question: Time::ZERO,
         }
     }
 
-    fn ask(&mut self, shared: &mut Shared, peer: Peer, outbox: &mut Outbox) {
-        let serial = shared.serials.take(purpose::HIDDEN_PAUSE);
-        let request = message::encode(&Request::ClockOf(self.node));
-        outbox.rpc(peer, tags::tag(purpose::HIDDEN_PAUSE, serial, 0), &request);
-        self.question = Some((serial, shared.now));
-        self.next_question = shared.now + QUESTION_INTERVAL;
-        self.rest(shared.now);
-    }
-
-    /// The clock's last digits keep clients that began together from asking together.
-    fn rest(&mut self, now: Time) {
+    /// Puts off the next question, for a busy writer by `interval`. The clock's last digits keep idle clients that began
+    /// together from asking together.
+    fn rest(&mut self, now: Time, interval: Duration) {
         let spread = IDLE_COMPARISON_LIFETIME / 1000 * (now.subsec_micros() % 1000);
-        self.next_idle_question = now + IDLE_COMPARISON_LIFETIME + spread;
+        (self.next_question, self.next_idle_question) =
+            (now + interval, now + IDLE_COMPARISON_LIFETIME + spread);
     }
 
-    fn has_outrun(&self, now: Time) -> bool {
-        let reached = self.fresh.map_or(self.reached, |(_, shown)| shown.max(self.reached));
-        self.comparison.is_some_and(|(asked, shown)| {
-            let since = now - asked;
-            reached > shown + since + since / DRIFT_ONE_IN + PAUSE_MIN
-        })
+    fn is_outrun_by(&self, shown: Time, now: Time) -> bool {
+        self.comparison.is_some_and(|comparison| shown > comparison.at_most(now) + PAUSE_MIN)
     }
 
-    /// Keeps the last response for a comparison, unless an earlier one is better.
-    fn compare(&mut self, now: Time) {
-        let Some(fresh @ (asked, shown)) = self.fresh.take() else { return };
-        // A pause could hide in the time that a slow trip took.
-        let is_prompt = now < asked + HEARTBEAT_INTERVAL;
-        let is_better = |&(earlier, shown_earlier): &(Time, Time)| {
-            !is_prompt && now < earlier + 2 * COMPARISON_LIFETIME && shown_earlier + asked < shown + earlier
-        };
-        self.next_question = match (is_prompt, self.comparison) {
-            (true, _) => now + COMPARISON_LIFETIME,
-            (false, Some(_)) => now + QUESTION_INTERVAL,
+    /// Keeps a `fresh` comparison, unless the earlier one is better.
+    fn compare(&mut self, fresh: Comparison, now: Time) {
+        self.rest(now, if fresh.is_prompt(now) { COMPARISON_LIFETIME } else { QUESTION_INTERVAL });
+        if !fresh.is_prompt(now) && self.comparison.is_none() {
             // The writer may have no work left in a moment, and would keep this one.
-            (false, None) => Time::ZERO,
-        };
-        self.comparison = self.comparison.filter(is_better).or(Some(fresh));
+            self.next_question = Time::ZERO;
+        }
+        self.first_read.get_or_insert(now);
+        self.comparison = Some(fresh.or_better(self.comparison, now));
     }
 }

@@ -20,6 +20,7 @@ mod session;
 mod step;
 mod window;
 
+pub use hidden::Finding;
 pub use step::CommitStep;
 
 use crate::Time;
@@ -186,7 +187,7 @@ impl Writer {
         if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
             shared.trouble = SHARDS_ARE_CLOSED.into();
         }
-        if self.may_start_batch() && !self.hidden_pauses.is_in_doubt(shared.now) {
+        if self.may_start_batch() && !self.hidden_pauses.is_in_doubt() {
             // Until it has heard how many writers there are, it knows that all lower ids were taken.
             let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
             let writers = writers.unwrap_or(session.writer_id.index());

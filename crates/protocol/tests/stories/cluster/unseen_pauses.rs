@@ -4,12 +4,17 @@ use super::unseen_updates::stores_an_update;
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::wire::message::Command;
 
 fn hide_a_pause(rig: &mut Rig, pause_ms: u64) {
     rig.client_turn_ms = u64::MAX;
     rig.run(pause_ms);
     rig.client_turn_ms = 1;
     rig.client_behind_ms += pause_ms;
+}
+
+fn asks_the_time(message: &Message) -> bool {
+    matches!(message.request(), Some(Request::ClockOf(_)))
 }
 
 fn await_failure(rig: &mut Rig) -> Option<Failure> {
@@ -70,7 +75,6 @@ fn a_hidden_pause_is_found_before_the_first_session() {
 /// It lets the writer join before the one witness whose clock is known has told the time.
 #[test]
 fn a_hidden_pause_is_found_under_a_sequencer_whose_clock_was_never_read() {
-    let asks_the_time = |message: &rig::Message| matches!(message.request(), Some(Request::ClockOf(_)));
     let mut rig = Rig::new(7);
     let earlier = rig.witnesses();
     let successor = earlier[1];
@@ -201,4 +205,132 @@ fn a_hidden_pause_is_found_after_a_long_idle_time() {
     rig.begin_adding(table, 0..4);
     hide_a_pause(&mut rig, 2100);
     assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+}
+
+/// The first questions are lost with their links, or take so long that a pause would fit in their answers.
+#[test]
+fn a_hidden_pause_is_found_just_after_connecting() {
+    for are_lost in [true, false] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.run(10);
+        rig.client = ClientEngine::new(1);
+        rig.client.introduce(rig.configuration.addresses());
+        rig.hold(asks_the_time);
+        rig.begin_asking(None, &Request::Command(Command::Describe));
+        let until_ms = rig.now_ms + 3000;
+        rig.run_until(3000, |rig| rig.client.has_done() || rig.now_ms == until_ms);
+        if !rig.client.has_done() {
+            rig.reset(|message| are_lost && asks_the_time(message));
+            rig.release();
+        }
+        rig.await_response();
+        rig.hold(asks_the_time);
+        rig.begin_adding(table, 0..4);
+        hide_a_pause(&mut rig, 3000);
+        rig.release();
+        assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+        rig.assert_reads(table, 0);
+    }
+}
+
+#[test]
+fn a_hidden_pause_is_found_just_after_another_has_been_reported() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    for _ in 0..3 {
+        rig.hold(asks_the_time);
+        rig.begin_adding(table, 0..4);
+        hide_a_pause(&mut rig, 3000);
+        rig.release();
+        assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    }
+    rig.add(table);
+    rig.assert_reads(table, 2);
+}
+
+/// Restarts these nodes one by one while the client is not driven, and returns how long that took.
+fn restart_unnoticed(rig: &mut Rig, nodes: impl IntoIterator<Item = u16>) -> u64 {
+    let began_ms = rig.now_ms;
+    rig.client_turn_ms = u64::MAX;
+    for node in nodes {
+        rig.crash(node);
+        rig.start(node);
+        let id = rig.host(node).id;
+        rig.run_until(10_000, |rig| rig.map().members.iter().any(|member| member.id == id));
+        rig.run(1000);
+        rig.run_until_calm();
+    }
+    rig.client_turn_ms = 1;
+    rig.now_ms - began_ms
+}
+
+/// After the second round no node is left that has read any clock which the client knows.
+#[test]
+fn a_hidden_pause_is_found_though_every_node_is_restarted_in_it() {
+    for (nodes, rounds) in [(3, 1), (5, 1), (3, 2)] {
+        let mut rig = Rig::new(nodes);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.begin_adding(table, 0..4);
+        rig.client_behind_ms += restart_unnoticed(&mut rig, (0..rounds).flat_map(|_| 1..=nodes));
+        assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+#[test]
+fn a_writer_that_was_only_idle_while_every_node_was_restarted_loses_no_update() {
+    for nodes in [3, 5] {
+        let mut rig = Rig::new(nodes);
+        let table = rig.create(4);
+        rig.add(table);
+        restart_unnoticed(&mut rig, 1..=nodes);
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
+/// It is driven only for as long as it asks to be.
+#[test]
+fn an_idle_client_follows_the_witnesses_through_any_number_of_restarts() {
+    for (pause_ms, failure) in [(0, None), (3000, Some(Failure::Paused))] {
+        let mut rig = Rig::new(3);
+        let table = rig.create(4);
+        rig.run(10);
+        for _ in 0..3 {
+            restart_unnoticed(&mut rig, 1..=3);
+            let due = rig.client.idle_until().expect("an idle client has nothing under way");
+            rig.client_turn_ms = u64::MAX;
+            rig.run((due.as_millis() as u64).saturating_sub(rig.now_ms));
+            rig.client_turn_ms = 1;
+            rig.run(1);
+            rig.run_until(1000, |rig| rig.client.idle_until().is_some());
+        }
+        rig.begin_adding(table, 0..4);
+        hide_a_pause(&mut rig, pause_ms);
+        assert_eq!(await_failure(&mut rig), failure);
+    }
+}
+
+/// The clocks that it knows are read again before the pause, and the new sequencer's for the first time after it.
+#[test]
+fn a_hidden_pause_is_found_between_the_readings_of_an_old_clock_and_a_new_one() {
+    let mut rig = Rig::new(7);
+    let earlier = rig.witnesses();
+    let successor = earlier[1];
+    rig.hold(move |message| message.from == rig::CLIENT && message.to == successor && asks_the_time(message));
+    let table = rig.create(4);
+    rig.add(table);
+    rig.crash(earlier[0]);
+    rig.hold(move |message| message.from == rig::CLIENT && message.to == successor);
+    rig.begin_adding(table, 0..4);
+    rig.run(2500);
+    assert_eq!(rig.witnesses()[0], successor);
+    hide_a_pause(&mut rig, 3000);
+    rig.release();
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 1);
 }

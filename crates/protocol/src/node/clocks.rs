@@ -1,0 +1,73 @@
+//! The clocks of the witnesses, past and present, as far as this member has read them.
+//!
+//! A writer finds a pause that is hidden from its own clock by reading one that it has read before
+//! (`client/commit/hidden.rs`). If all of those have gone, a member tells it the most that they could show by now.
+
+use super::context::{Shared, purpose};
+use crate::Time;
+use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
+use crate::map::Map;
+use crate::model::ids::NodeId;
+use crate::wire::message::{self, Rejection, Request, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+use std::collections::BTreeMap;
+
+/// Beyond so many, the one that has been no witness for longest is forgotten.
+const CLOCKS_MAX: usize = 64;
+
+#[derive(Debug, Default)]
+pub struct Clocks(BTreeMap<NodeId, WitnessClock>);
+
+#[derive(Debug, Default)]
+struct WitnessClock {
+    comparison: Option<Comparison>,
+    /// The RPC that is under way, and when it was sent.
+    question: Option<(u32, Time)>,
+    next_question: Time,
+}
+
+impl Clocks {
+    /// The answer to [`Request::ClockOf`].
+    pub fn tell(&self, shared: &Shared, node: NodeId) -> Response {
+        match self.0.get(&node).and_then(|clock| clock.comparison) {
+            _ if node == shared.me.id => Response::clock(shared.now),
+            Some(comparison) => Response::clock(comparison.at_most(shared.now)),
+            None => Response::Rejected(Rejection::Invalid("this node has never read that clock".into())),
+        }
+    }
+
+    pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
+        for clock in self.0.values_mut() {
+            if let Some((_, asked)) = clock.question.take_if(|(serial, _)| *serial == label.serial)
+                && let Some(Ok(Response::Clock(milliseconds))) = words.map(message::decode)
+            {
+                let fresh = Comparison { asked, shown: Time::from_millis(milliseconds) };
+                clock.comparison = Some(fresh.or_better(clock.comparison, now));
+                if fresh.is_prompt(now) {
+                    clock.next_question = now + COMPARISON_LIFETIME;
+                }
+            }
+        }
+    }
+
+    /// Reads those that are due. It asks for no turn, since the witnesses' probes give it enough.
+    pub fn drive(&mut self, shared: &mut Shared, map: &Map, outbox: &mut Outbox) {
+        let witnesses = map.witnesses().iter().map(|it| &map.members[it.index()]);
+        for witness in witnesses.filter(|it| it.id != shared.me.id) {
+            let clock = self.0.entry(witness.id).or_default();
+            if clock.question.is_none() && shared.now >= clock.next_question {
+                let (peer, serial) = (outbox.peer(witness.address), shared.serials.take(purpose::CLOCK));
+                let request = message::encode(&Request::ClockOf(witness.id));
+                outbox.priority_rpc(peer, tags::tag(purpose::CLOCK, serial, 0), &request);
+                clock.question = Some((serial, shared.now));
+                clock.next_question = shared.now + QUESTION_INTERVAL;
+            }
+        }
+        if self.0.len() > CLOCKS_MAX
+            && let Some((&oldest, _)) = self.0.iter().min_by_key(|(_, clock)| clock.next_question)
+        {
+            self.0.remove(&oldest);
+        }
+    }
+}
