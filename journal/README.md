@@ -60,6 +60,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [errors.md](errors.md): how an error says that a part of a load has happened.
 - [graph-files.md](graph-files.md): misread graphs, lost output, restarted parts, and files as other programs write them.
 - [connected-communities.md](connected-communities.md): how communities are made connected without gathering the graph.
+- [surviving-job.md](surviving-job.md): community detection that outlives its machines, in bounded memory, and Leiden.
 - [groups-of-workers.md](groups-of-workers.md): the fence, finding losses, cheap waiting, and updates that happen once.
 - [small-machines.md](small-machines.md): the test command on two cores, and what was tried without root.
 - [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.

@@ -21,3 +21,7 @@ What cannot be had is that the killed part's older file is still under its own n
 
 The tests are in `crates/cli/tests/louvain/publishing.rs`. A run of several parts costs
 one more meeting, update, read and rename, and for a moment its files hold the notice.
+
+## How it ended
+
+The notice and the verdict are gone. A lost part no longer fails the run: the others write its lines, and a manifest names the files that count ([surviving-job.md](../surviving-job.md)).

@@ -24,3 +24,7 @@ a suspended run's links break too when the network does. A port that part 0 list
 
 A later look found no safe rule either. A run could take a machine's new boot for the end of the runs of its earlier ones. But that needs a name for the machine that outlasts a boot, and cloned machines and containers share
 both the host name and `/etc/machine-id`, so it could drop the tables of a live run on a twin. The run's heartbeat is of no use, since a suspended run stops beating too.
+
+## How it ended
+
+The watcher is gone. A run that has not finished now keeps its tables on purpose, so that it can be resumed. `status` lists it, and `farline discard` drops it ([surviving-job.md](../surviving-job.md)).

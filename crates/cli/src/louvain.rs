@@ -1,11 +1,11 @@
-//! `farline louvain`: finds the communities of a graph, with the labels and totals in a cluster.
+//! `farline louvain` and `farline leiden`: find the communities of a graph, with the labels and totals in a cluster.
 
 use std::io::BufWriter;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use farline_graph::{self as louvain, Columns, Layout, Options, Planted, Separator, Source, Summary};
+use farline_graph::{self as louvain, Columns, Layout, Method, Options, Planted, Separator, Source, Summary};
 use farline_workers::output::Destination;
 use farline_workers::{Launcher, eprintln, interruption, println};
 
@@ -20,6 +20,16 @@ pub struct Arguments {
     /// Write "vertex community" lines to this file, which a run that fails leaves as it was
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    // It adds columns, and has no gain to measure. It is off because scripts expect two (journal/surviving-job.md).
+    /// Write each vertex's group on every level of the hierarchy, from the finest, before its community
+    #[arg(long, requires = "out")]
+    levels: bool,
+    /// Above 1 gives more and smaller communities, and below 1 fewer and larger ones
+    #[arg(long, default_value_t = 1.0)]
+    resolution: f64,
+    /// The same seed gives the same generated graph, and with one worker the same result [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
     /// Worker processes on this machine [default: half its cores, and at least 2]
     #[arg(long)]
     workers: Option<NonZeroUsize>,
@@ -65,9 +75,6 @@ struct Generated {
     /// How many edges [default: 15 for each vertex]
     #[arg(long, conflicts_with = "graph")]
     edges: Option<u64>,
-    /// The same seed gives the same graph [default: random]
-    #[arg(long, conflicts_with = "graph")]
-    seed: Option<u64>,
     /// Only write the graph to this file, for other tools; no cluster is used
     #[arg(long, value_name = "FILE", conflicts_with_all = ["graph", "out", "json", "parts"])]
     write_graph: Option<PathBuf>,
@@ -79,13 +86,14 @@ struct Parts {
     // It spreads a run over several machines (journal/louvain.md). It is unset because every part must then be
     // started, each with its share. Give it when one machine cannot hold the graph.
     /// Run as one of this many parts. Each reads its own share of the graph's lines, split in any
-    /// way, or generates its share; and each writes a share of the output's lines, to a file of its own
+    /// way, or generates its share; and each writes a share of the output's lines, to a file of its own.
+    /// If parts are lost, the others take over
     #[arg(long, requires_all = ["part", "run", "cluster"])]
     parts: Option<NonZeroUsize>,
     /// Which part this is, from 0
     #[arg(long, requires = "parts")]
     part: Option<usize>,
-    /// A name for the run, the same in all its parts
+    /// A name for the run, the same in all its parts. The same command resumes a run that was stopped, with or without a name
     #[arg(long, value_name = "NAME")]
     run: Option<String>,
 }
@@ -96,16 +104,15 @@ impl Arguments {
     }
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { graph, out, workers, json, cluster, layout, generated, parts } = arguments;
+pub fn run(method: Method, arguments: Arguments) -> Result<()> {
+    let Arguments { graph, out, levels, resolution, seed, workers, json, cluster, layout, generated, parts } =
+        arguments;
     let LayoutArguments { header, no_header, separator, columns } = layout;
     let layout = Layout { header: (header || no_header).then_some(header), separator, columns };
-    let planted = Planted {
-        vertices: generated.vertices,
-        edges: generated.edges.unwrap_or(15 * u64::from(generated.vertices)),
-        seed: generated.seed.unwrap_or_else(new_seed),
-    };
+    let (vertices, edges) =
+        (generated.vertices, generated.edges.unwrap_or(15 * u64::from(generated.vertices)));
     if let Some(path) = generated.write_graph {
+        let planted = Planted { vertices, edges, seed: seed.unwrap_or_else(new_seed) };
         eprintln!("writing {planted}");
         let destination = Destination::check(&path)?;
         // Signals end the writing with an error, and not the process, so that the draft is removed.
@@ -121,15 +128,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ensure!(path.exists(), "there is no file {}", path.display());
     }
 
-    let watcher = cluster.named().map(|_| Launcher::this_program(&["louvain-watcher"])).transpose()?;
     let cluster = cluster.open_or_temporary()?;
     let half_the_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
     let options = Options {
         cluster: cluster.name().to_owned(),
-        watcher,
-        run: parts.run.unwrap_or_else(|| format!("{:08x}", fastrand::u32(..))),
-        source: graph.map_or(Source::Planted(planted), |path| Source::File(path, layout)),
+        run: parts.run,
+        method,
+        resolution,
+        seed,
+        source: graph.map_or(Source::Generated { vertices, edges }, |path| Source::File(path, layout)),
         out,
+        has_levels: levels,
         workers: workers.map_or(half_the_cores.max(2), NonZeroUsize::get),
         part: parts.part.unwrap_or(0),
         parts: parts.parts.map_or(1, NonZeroUsize::get),

@@ -5,6 +5,7 @@ mod bench;
 mod chaos;
 mod checkpoint;
 mod cluster;
+mod discard;
 mod down;
 mod drain;
 mod exit;
@@ -34,6 +35,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
+use farline_graph::Method;
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
@@ -74,6 +76,10 @@ enum Command {
     Drain(drain::Arguments),
     /// Find the communities of a graph, on a temporary cluster unless one is named
     Louvain(louvain::Arguments),
+    /// The same by Leiden's method, which takes longer and finds better communities
+    Leiden(louvain::Arguments),
+    /// Drop the tables of a run of `louvain` or `leiden` that has not finished
+    Discard(discard::Arguments),
     /// Run one node of a cluster
     Node(node::Arguments),
     /// Make the secret of a cluster whose nodes are started by hand
@@ -95,8 +101,6 @@ enum Command {
     Reaper(reaper::Arguments),
     #[command(hide = true)]
     LouvainWorker,
-    #[command(hide = true)]
-    LouvainWatcher,
 }
 
 fn main() -> ExitCode {
@@ -116,7 +120,7 @@ impl Command {
             Command::Checkpoint(arguments) => arguments.makes_a_change(),
             Command::Salvage(arguments) => arguments.makes_a_change(),
             Command::Repair(arguments) => arguments.makes_a_change(),
-            Command::Louvain(arguments) => arguments.makes_a_change(),
+            Command::Louvain(arguments) | Command::Leiden(arguments) => arguments.makes_a_change(),
             Command::Up(_)
             | Command::Down(_)
             | Command::Update(_)
@@ -125,6 +129,7 @@ impl Command {
             | Command::Stop(_)
             | Command::Restore(_)
             | Command::Drain(_)
+            | Command::Discard(_)
             | Command::Secret(_) => true,
             _ => false,
         }
@@ -150,7 +155,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Repair(arguments) => repair::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Drain(arguments) => drain::run(arguments),
-        Command::Louvain(arguments) => louvain::run(arguments),
+        Command::Louvain(arguments) => louvain::run(Method::Louvain, arguments),
+        Command::Leiden(arguments) => louvain::run(Method::Leiden, arguments),
+        Command::Discard(arguments) => discard::run(arguments),
         Command::Node(arguments) => return node::run(arguments),
         Command::Secret(arguments) => secret::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
@@ -160,7 +167,6 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::ChaosWorker => farline_chaos::run_worker(),
         Command::Reaper(arguments) => reaper::run(arguments),
         Command::LouvainWorker => farline_graph::run_worker(),
-        Command::LouvainWatcher => farline_graph::run_watcher(),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

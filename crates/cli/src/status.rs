@@ -1,4 +1,4 @@
-//! `farline status`: the cluster's epoch, its members, which of them trail, and how many shards lack replicas.
+//! `farline status`: the cluster's epoch, its members, which of them trail, how many shards lack replicas, and its unfinished runs.
 
 use std::time::{Duration, Instant};
 
@@ -7,18 +7,31 @@ use bytesize::ByteSize;
 use farline::Options;
 use farline::rpc::Rpc;
 use farline_admin::{NodeStatus, Repair, Status};
+use farline_graph::{Run, Standing};
 use farline_workers::println;
+use serde::Serialize;
 
 use crate::arguments::Reporting;
 use crate::salvage;
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// A run whose records cannot be read in this time is listed by its name alone.
+const RUNS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: Status,
+    /// Those of `louvain` and `leiden` that have not finished.
+    runs: Vec<Standing>,
+}
 
 pub fn run(arguments: Reporting) -> Result<()> {
     let options = || Options { timeout: TIMEOUT, ..Options::default() };
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
+    let print = |status, runs| arguments.print(&Report { status, runs }, print_table);
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
     // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
     loop {
@@ -27,19 +40,20 @@ pub fn run(arguments: Reporting) -> Result<()> {
             let state = farline_admin::repair(&cluster, Repair::default());
             state.into_iter().flat_map(|it| it.store_trouble).for_each(|trouble| eprintln!("{trouble}"));
         })?;
-        let epoch = match arguments.cluster.connect_with(options()) {
-            Ok(client) => u64::from(client.description().map.epoch.0),
-            Err(error) => return arguments.print(&survey().unwrap_or(status), print_table).and(Err(error)),
+        let mut client = match arguments.cluster.connect_with(options()) {
+            Ok(client) => client,
+            Err(error) => return print(survey().unwrap_or(status), Vec::new()).and(Err(error)),
         };
-        if epoch == status.epoch {
-            return arguments.print(&status, print_table);
-        } else if started.elapsed() > TIMEOUT {
-            return arguments.print(&survey()?, print_table);
+        let is_current = u64::from(client.description().map.epoch.0) == status.epoch;
+        if is_current || started.elapsed() > TIMEOUT {
+            client.set_timeout(RUNS_TIMEOUT);
+            let runs = Run::list(&mut client);
+            return print(if is_current { status } else { survey()? }, runs);
         }
     }
 }
 
-fn print_table(status: &Status) {
+fn print_table(Report { status, runs }: &Report) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -58,6 +72,11 @@ fn print_table(status: &Status) {
         );
     }
     salvage::print_losses(&status.lost_records);
+    for Standing { run, settings, progress } in runs {
+        println!("the run {run} has not finished: {}", progress.with_age());
+        let resuming = settings.as_ref().map_or(String::new(), |it| format!("it was begun as `{it}`, and "));
+        println!("  {resuming}`farline discard {run}` drops it");
+    }
     println!();
     println!(
         "{:<22} {:<16} {:<17} {:>11} {:>8} {:>10} {:>11}  metrics",

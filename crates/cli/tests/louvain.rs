@@ -11,6 +11,12 @@ mod endings;
 mod misreadings;
 #[path = "louvain/publishing.rs"]
 mod publishing;
+#[path = "louvain/settings.rs"]
+mod settings;
+#[path = "louvain/stepping.rs"]
+mod stepping;
+#[path = "louvain/surviving.rs"]
+mod surviving;
 #[path = "louvain/writers.rs"]
 mod writers;
 
@@ -19,7 +25,7 @@ use std::fmt::Write as _;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use common::Sandbox;
 use farline_admin::local::LocalCluster;
@@ -46,10 +52,38 @@ impl Scene {
         fs::read_to_string(self.sandbox.path(name)).unwrap()
     }
 
-    fn start(&self, arguments: &str) -> Child {
+    fn command(&self, arguments: &str) -> Command {
         let mut command = self.sandbox.farline(arguments);
-        command.env("FARLINE_CLUSTER", self.cluster.name());
-        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        command.env("FARLINE_CLUSTER", self.cluster.name()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
+    }
+
+    fn start(&self, arguments: &str) -> Child {
+        self.command(arguments).spawn().unwrap()
+    }
+
+    /// Compiles C that takes the place of calls in what is [started with it](Self::start_with_shim).
+    fn make_shim(&self, source: &str) {
+        self.write("shim.c", source);
+        let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
+        common::succeed(Command::new("cc").args(compile).current_dir(self.sandbox.path("")));
+    }
+
+    fn start_with_shim(&self, arguments: &str) -> Child {
+        self.command(arguments).env("LD_PRELOAD", self.sandbox.path("shim.so")).spawn().unwrap()
+    }
+
+    /// The files that the manifest beside `out` names, joined, once they are found to be as it says.
+    fn read_by_manifest(&self, out: &str) -> String {
+        let manifest: Value = serde_json::from_str(&self.read(&format!(".{out}.manifest"))).unwrap();
+        let all = String::from_iter(manifest["files"].as_array().unwrap().iter().map(|file| {
+            let text = fs::read_to_string(file["path"].as_str().unwrap()).unwrap();
+            assert_eq!([&file["lines"], &file["bytes"]], [text.lines().count(), text.len()]);
+            assert_eq!(file["blake3"], blake3::hash(text.as_bytes()).to_string());
+            text
+        }));
+        assert_eq!(manifest["vertices"], communities(&all).len());
+        all
     }
 
     /// Runs the parts of one run together, each with its own arguments. Returns their common
@@ -176,26 +210,6 @@ fn a_bad_graph_is_explained_and_leaves_no_table() {
         fail(scene.start("louvain graph --workers 2"), expected);
         assert_eq!(scene.tables(), [""; 0]);
     }
-}
-
-#[test]
-fn an_interrupted_run_drops_its_tables() {
-    let scene = Scene::new();
-    let (child, _) = scene.start_stuck("--seed 1");
-    common::signal(child.id(), Signal::INT);
-    fail(child, "interrupted");
-    assert_eq!(scene.tables(), [""; 0]);
-}
-
-#[test]
-fn a_dead_worker_ends_every_part() {
-    let scene = Scene::new();
-    let other = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
-    let (child, worker) = scene.start_stuck("--run test --parts 2 --part 1");
-    common::signal(worker, Signal::KILL);
-    fail(child, "worker 0 died");
-    fail(other, "louvain-test-");
-    assert_eq!(scene.tables(), [""; 0]);
 }
 
 #[test]
@@ -376,48 +390,6 @@ fn output_goes_through_links_and_streams_and_a_bad_path_is_found_first() {
     redirected.env("FARLINE_CLUSTER", scene.cluster.name());
     common::succeed(redirected.stdout(fs::File::create(scene.sandbox.path("log")).unwrap()));
     assert_eq!(scene.read("log").lines().count(), 7);
-}
-
-/// Kills a part in the middle of a run, and starts it again.
-fn restart_part(lost: usize) {
-    let scene = Scene::new();
-    let arguments = |part| format!("--run test --parts 2 --part {part}");
-    let mut other = scene.start(&format!("louvain --workers 2 {}", arguments(1 - lost)));
-    let (mut killed, _) = scene.start_stuck(&arguments(lost));
-    killed.kill().unwrap();
-    killed.wait().unwrap();
-    let mut again = scene.start(&format!("louvain --workers 2 {}", arguments(lost)));
-    common::wait_until("every part has ended", || {
-        [&mut other, &mut again].iter_mut().all(|part| part.try_wait().unwrap().is_some())
-    });
-    fail(again, "cannot join a run that has begun");
-    fail(other, &format!("part {lost} was lost and started again"));
-    assert_eq!(scene.tables(), [""; 0]);
-}
-
-#[test]
-fn a_restarted_part_ends_every_part() {
-    restart_part(1);
-}
-
-#[test]
-fn a_restarted_first_part_ends_every_part() {
-    restart_part(0);
-}
-
-#[test]
-fn a_second_copy_of_a_living_part_is_refused_and_does_no_harm() {
-    let scene = Scene::new();
-    let start = |part| scene.start(&format!("louvain --workers 2 --run test --parts 2 --part {part}"));
-    let first = start(0);
-    let (second, worker) = scene.start_stuck("--run test --parts 2 --part 1");
-    for part in 0..2 {
-        let mut copy = start(part);
-        common::wait_until("the copy has ended", || copy.try_wait().unwrap().is_some());
-        fail(copy, "cannot join a run that has begun");
-    }
-    common::signal(worker, Signal::CONT);
-    [first, second].into_iter().for_each(|part| drop(succeed(part)));
 }
 
 #[test]

@@ -1,94 +1,103 @@
-//! The parts of a run, or its workers, as a group in which each has one partition and a loss ends the run.
+//! The workers of a run as one generation of their group sees them, with calls that address them by rank.
 
-use std::time::Duration;
+use std::fmt;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use farline::Client;
-use farline_group::{Group, PARCEL_OVERHEAD_BYTES, Plan, Policy};
+use farline::{Client, Schema, Table};
+use farline_group::{Group, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// A member of such a group, and its client.
-pub struct Crew {
-    pub client: Client,
-    pub group: Group,
-    pub rank: usize,
-    pub size: usize,
+/// An error that every worker has, and that would only come again if others took over.
+#[derive(Debug)]
+pub struct Refusal(pub String);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }
 
-impl Crew {
-    /// For members that send about `window_bytes` at a time, and may take `patience` to start or stay silent for as long.
-    pub fn create(
-        client: &mut Client,
-        name: &str,
-        size: usize,
-        window_bytes: usize,
-        patience: Duration,
-    ) -> Result<()> {
-        let plan = Plan {
-            min_members: size.try_into()?,
-            start_timeout: patience,
-            silence: patience,
-            window_bytes: window_bytes + size * PARCEL_OVERHEAD_BYTES,
-            policy: Policy::End,
-            ..Plan::new(size.try_into()?)
-        };
-        Ok(Group::create(client, name, &plan)?)
-    }
+impl std::error::Error for Refusal {}
 
-    pub fn new(client: Client, group: Group, rank: usize) -> Self {
-        Self { client, rank, size: group.plan().partitions as usize, group }
-    }
+/// One worker's side. All must make the same calls in the same order.
+pub struct Crew<'a> {
+    pub client: &'a mut Client,
+    pub group: &'a mut Group,
+    pub view: &'a View,
+    pub rank: usize,
+    pub size: usize,
+    /// By partition, the rank that has it.
+    pub holders: Arc<[u32]>,
+    /// By rank, one of its partitions.
+    addresses: Vec<u32>,
+    /// The records that it has read from levels' tables, and not yet counted in the run's figures.
+    pub reads: u64,
+}
 
-    /// It fails with [`farline::Error::Invalid`] if this rank's place has been taken before.
-    pub fn join(&mut self) -> farline::Result<()> {
-        let view = self.group.join(&mut self.client)?;
-        view.map(drop).ok_or_else(|| farline::Error::Invalid("the run is over".into()))
+impl<'a> Crew<'a> {
+    /// No more workers may have joined than there are partitions.
+    pub fn new(client: &'a mut Client, group: &'a mut Group, view: &'a View) -> Self {
+        let (rank, size) = (view.rank, view.members.len());
+        let mut addresses = vec![0; size];
+        view.owners.iter().zip(0..).for_each(|(&rank, partition)| addresses[rank as usize] = partition);
+        Self { client, group, view, rank, size, holders: view.owners[..].into(), addresses, reads: 0 }
     }
 
     pub fn barrier(&mut self) -> Result<()> {
-        Ok(self.group.barrier(&mut self.client)?)
+        Ok(self.group.barrier(self.client)?)
     }
 
-    /// Returns the value that each member brought.
+    /// Returns the value that each worker brought.
     pub fn gather<T: Serialize + DeserializeOwned>(&mut self, value: T) -> Result<Vec<T>> {
-        Ok(self.group.gather(&mut self.client, value)?)
+        Ok(self.group.gather(self.client, value)?)
     }
 
-    pub fn sum(&mut self, value: u64) -> Result<u64> {
-        Ok(self.group.all_reduce_with(&mut self.client, value, |one, other| one + other)?)
+    /// Combines the workers' values in the order of their ranks. All get the same result.
+    pub fn reduce<T: Serialize + DeserializeOwned>(&mut self, value: T, combine: fn(T, T) -> T) -> Result<T> {
+        Ok(self.group.all_reduce_with(self.client, value, combine)?)
     }
 
-    pub fn max(&mut self, value: u64) -> Result<u64> {
-        Ok(self.group.all_reduce_with(&mut self.client, value, u64::max)?)
+    pub fn sum<T: Serialize + DeserializeOwned + std::ops::Add<Output = T>>(
+        &mut self,
+        value: T,
+    ) -> Result<T> {
+        self.reduce(value, T::add)
     }
 
-    /// Sends a message to each member, and returns the message from each.
-    pub fn exchange<T: Serialize + DeserializeOwned>(&mut self, messages: Vec<T>) -> Result<Vec<T>> {
-        let encode = |message: T| postcard::to_stdvec(&message);
-        let outgoing: Vec<_> = messages.into_iter().map(encode).collect::<Result<_, _>>()?;
-        let mut received = vec![Vec::new(); self.size];
-        self.exchange_bytes(&outgoing, &mut received)?;
-        let decode = |(sender, bytes): (usize, Vec<u8>)| {
-            postcard::from_bytes(&bytes).with_context(|| format!("bad message from member {sender}"))
+    /// If any worker has an error, all get the first as a [`Refusal`].
+    pub fn agree<T>(&mut self, result: Result<T>) -> Result<T> {
+        let own = result.as_ref().err().map(|error| format!("{error:#}"));
+        self.reduce(own, Option::or)?.map_or(result, |reason| Err(Refusal(reason).into()))
+    }
+
+    /// Opens a table of the run, which the first worker creates if it is not there.
+    pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        let fits = match (self.rank == 0).then(|| self.group.table(self.client, name, schema, record_count)) {
+            Some(Err(error @ farline::Error::TooLarge(_))) => Err(error.into()),
+            other => Ok(other.transpose()?),
         };
-        received.into_iter().enumerate().map(decode).collect()
+        match self.agree(fits)? {
+            Some(table) => Ok(table),
+            None => Ok(self.group.table(self.client, name, schema, record_count)?),
+        }
     }
 
-    /// How much a member can send in all, for an exchange to take one window.
-    pub fn window_room_bytes(&self) -> usize {
-        self.group.plan().window_bytes - self.size * PARCEL_OVERHEAD_BYTES
-    }
-
-    /// Sends bytes to each member, and appends those from each to `received`.
-    pub fn exchange_bytes(&mut self, outgoing: &[Vec<u8>], received: &mut [Vec<u8>]) -> Result<()> {
-        received[self.rank].extend_from_slice(&outgoing[self.rank]);
-        let others =
-            (0..).zip(outgoing).filter(|&(rank, bytes)| rank as usize != self.rank && !bytes.is_empty());
-        let parcels =
-            Vec::from_iter(others.flat_map(|(rank, bytes)| bytes.chunks(1 << 30).map(move |it| (rank, it))));
-        let delivery = self.group.exchange_step(&mut self.client, &parcels, false, None)?;
-        delivery.parcels.for_each(|parcel| received[parcel.sender].extend_from_slice(parcel.bytes));
-        Ok(())
+    /// Sends a message to each worker, and returns the message from each.
+    pub fn exchange<T: Serialize + DeserializeOwned>(&mut self, messages: Vec<T>) -> Result<Vec<T>> {
+        let (mut received, mut parcels) = (Vec::from_iter((0..self.size).map(|_| None)), Vec::new());
+        for (rank, message) in messages.into_iter().enumerate() {
+            match rank == self.rank {
+                true => received[rank] = Some(message),
+                false => parcels.push((self.addresses[rank], postcard::to_stdvec(&message)?)),
+            }
+        }
+        let delivery = self.group.exchange_step(self.client, &parcels, false, None)?;
+        drop(parcels);
+        for parcel in delivery.parcels {
+            received[parcel.sender] = postcard::from_bytes(parcel.bytes).ok();
+        }
+        received.into_iter().collect::<Option<_>>().context("cannot understand another worker")
     }
 }

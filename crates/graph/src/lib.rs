@@ -1,50 +1,34 @@
-//! Multi-level Louvain community detection, with every label and total in the store.
+//! Community detection by Louvain's method or Leiden's, with every label and total in the store.
 //!
-//! A run has one *part* on each machine: a parent process ([`run`]) that reads its share of the
-//! edges, and its workers ([`run_worker`]). They meet only in the store, so machines need no shared disk.
+//! A run has one *part* on each machine: a parent process ([`run()`]) and its workers ([`run_worker`]). The workers of all parts
+//! are one group of `farline-group`. They meet only in the store, so machines need no shared disk, and any of them may be lost.
 //!
-//! | file | role |
+//! | module | role |
 //! | --- | --- |
-//! | `part` | the parent: input, workers, progress and output |
-//! | `publishing`, `tables`, `watcher` | replacing every part's output or none, and leaving no table behind |
-//! | `input`, `edge_list`, `planted` | graphs from a file, and generated ones |
-//! | `worker` | the way up through the levels, and back down |
-//! | `moving` | sweeps of visits and moves |
-//! | `connecting`, `forest` | the last step, which leaves every community connected |
-//! | `block` | the pipelined reads and updates of those visits |
-//! | `level` | one level's table, and the check of its totals |
-//! | `share`, `dealing` | a worker's edges, and how they reach it |
-//! | `numbering` | the small hash tables of blocks and visits |
-//! | `crew` | the parts and the workers as two groups of `farline-group` |
+//! | `run` | the processes, their places in a run, its progress and its output |
+//! | `input`, `planted` | graphs from files, and generated ones |
+//! | `clustering` | the algorithm, in stages that are safe to do again |
+//! | `crew` | the calls that all workers make together |
+//! | `edges`, `scramble` | edges in bulk, and a permutation of vertices |
 
-mod block;
-mod connecting;
+mod clustering;
 mod crew;
-mod dealing;
-mod edge_list;
-mod forest;
+mod edges;
 mod input;
-mod level;
-mod moving;
-mod numbering;
-mod part;
 mod planted;
-mod publishing;
-mod share;
-mod tables;
-mod watcher;
-mod worker;
+mod run;
+mod scramble;
 
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
 pub use input::{Columns, Layout, Separator};
-pub use part::run;
 pub use planted::Planted;
-pub use publishing::InDoubt;
-pub use watcher::run_watcher;
-pub use worker::run_worker;
+pub use run::charter::{Run, Standing};
+pub use run::part::{InDoubt, run};
+pub use run::progress::Progress;
+pub use run::worker::run_worker;
 
 /// Asked now and then during long work, which an error ends.
 type Check<'a> = &'a dyn Fn() -> anyhow::Result<()>;
@@ -54,8 +38,31 @@ type Check<'a> = &'a dyn Fn() -> anyhow::Result<()>;
 pub enum Source {
     /// This part's share of the edges: an edge list or a Matrix Market file, plain or gzipped.
     File(PathBuf, Layout),
-    /// Generated. Every part uses the first part's description.
-    Planted(Planted),
+    /// Generated from the run's seed, as a [`Planted`].
+    Generated {
+        /// Numbered from zero.
+        vertices: u32,
+        /// Exactly this many.
+        edges: u64,
+    },
+}
+
+/// What becomes a vertex of the next level.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Method {
+    /// A whole community.
+    Louvain,
+    /// A connected part of one. It takes longer, and finds better communities.
+    Leiden,
+}
+
+impl std::fmt::Display for Method {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Method::Louvain => "louvain",
+            Method::Leiden => "leiden",
+        })
+    }
 }
 
 /// What one part of a run is to do.
@@ -63,14 +70,20 @@ pub enum Source {
 pub struct Options {
     /// The cluster's name.
     pub cluster: String,
-    /// Starts a process that calls [`run_watcher`]. A cluster that ends with the run needs none.
-    pub watcher: Option<farline_workers::Launcher>,
-    /// The same in all parts of a run and in no other run. It names the tables.
-    pub run: String,
+    /// The same in all parts of a run and in no other run. With one part, it may be left to follow from the other options.
+    pub run: Option<String>,
+    /// The algorithm.
+    pub method: Method,
+    /// One gives the usual modularity, and more gives smaller communities.
+    pub resolution: f64,
+    /// Without one, the run draws its own.
+    pub seed: Option<u64>,
     /// The graph.
     pub source: Source,
     /// Where to write this part's share of the "vertex community" lines.
     pub out: Option<PathBuf>,
+    /// Whether a line has the vertex's group on each level of the hierarchy before its community.
+    pub has_levels: bool,
     /// Worker processes in each part.
     pub workers: usize,
     /// This part's number, from zero.
@@ -100,6 +113,8 @@ pub struct Summary {
     pub communities: u64,
     /// The graph itself counts as one.
     pub levels: usize,
+    /// The one that was given or drawn.
+    pub seed: u64,
     /// Before `seconds` began: reading or generating the edges, and starting the workers.
     pub input_seconds: f64,
 }

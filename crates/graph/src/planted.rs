@@ -13,13 +13,16 @@ use fastrand::Rng;
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::share::Edge;
+use crate::edges::Edge;
+use crate::scramble::Scramble;
 
 /// The share of edges that join two communities.
 const MIXING: f64 = 0.3;
 const COMMUNITY_VERTICES_MAX: u64 = 20_000;
 /// A member is drawn as a uniform number to this power, which gives degrees an exponent of 2.7.
 const MEMBER_SKEW: f64 = 2.5;
+/// After about so many vertices the communities' sizes repeat, so that no process needs a list of them all.
+const PERIOD_VERTICES: u64 = 1 << 26;
 
 /// A graph to generate.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -67,8 +70,8 @@ impl Planted {
     /// One of `shares` shares of the edges.
     pub(crate) fn edges(self, share: usize, shares: usize) -> Result<impl Iterator<Item = Edge>> {
         self.check()?;
-        let layout = Layout::new(self);
-        let communities = (share..layout.starts.len() - 1).step_by(shares);
+        let layout = Layout::new(self, PERIOD_VERTICES);
+        let communities = (share..layout.community_count).step_by(shares);
         Ok(communities.flat_map(move |community| layout.edges_of(community)))
     }
 }
@@ -76,43 +79,60 @@ impl Planted {
 /// The communities, as ranges of positions. A vertex's id is its position, scrambled.
 struct Layout {
     planted: Planted,
-    starts: Vec<u64>,
-    multiplier: u64,
+    /// Those of the first period, and its end.
+    starts: Vec<u32>,
+    community_count: usize,
+    scramble: Scramble,
 }
 
 impl Layout {
-    fn new(planted: Planted) -> Self {
+    fn new(planted: Planted, period_vertices: u64) -> Self {
         let (vertices, smallest) = (u64::from(planted.vertices), planted.smallest_community());
         let largest = (vertices / 50).min(COMMUNITY_VERTICES_MAX).max(smallest);
         let mut random = Rng::with_seed(planted.seed);
         let (mut starts, mut start) = (Vec::new(), 0);
-        while vertices.saturating_sub(start) >= smallest {
-            starts.push(start);
+        while vertices.saturating_sub(start) >= smallest && start < period_vertices {
+            starts.push(start as u32);
             // A uniform reciprocal gives sizes an exponent of 2.
             let (low, high) = (1.0 / largest as f64, 1.0 / smallest as f64);
             start += ((1.0 / (low + random.f64() * (high - low))) as u64).max(smallest);
         }
-        starts.push(vertices);
-        // Steps of the golden ratio spread each community evenly over the ids.
-        let multiplier = ((vertices as f64 * 0.618_034) as u64..).find(|&step| coprime(step, vertices));
-        Self { planted, starts, multiplier: multiplier.expect("the next number after `vertices` will do") }
+        starts.push(if vertices.saturating_sub(start) >= smallest { start as u32 } else { planted.vertices });
+        let layout =
+            Self { planted, starts, community_count: usize::MAX, scramble: Scramble::new(planted.vertices) };
+        // The last takes in what is too little for another.
+        Self { community_count: layout.community_at(vertices - smallest) + 1, ..layout }
+    }
+
+    /// How many communities and positions a period has.
+    fn period(&self) -> (usize, u64) {
+        (self.starts.len() - 1, self.starts[self.starts.len() - 1].into())
+    }
+
+    fn community_at(&self, position: u64) -> usize {
+        let (communities, positions) = self.period();
+        let within = self.starts.partition_point(|&start| start <= (position % positions) as u32) - 1;
+        ((position / positions) as usize * communities + within).min(self.community_count - 1)
     }
 
     fn members(&self, community: usize) -> Range<u64> {
-        self.starts[community]..self.starts[community + 1]
+        let (communities, positions) = self.period();
+        let (offset, within) = ((community / communities) as u64 * positions, community % communities);
+        let [start, end] = [within, within + 1].map(|at| offset + u64::from(self.starts[at]));
+        start..if community + 1 == self.community_count { self.planted.vertices.into() } else { end }
     }
 
     fn draw_member(&self, community: usize, random: &mut Rng) -> u32 {
         let Range { start, end } = self.members(community);
         let position = start + (random.f64().powf(MEMBER_SKEW) * (end - start) as f64) as u64;
-        (position * self.multiplier % u64::from(self.planted.vertices)) as u32
+        self.scramble.apply(position)
     }
 
     /// Another community, by size. Of any two, only one draws the other, so no edge is made twice.
     fn draw_partner(&self, community: usize, random: &mut Rng) -> usize {
         loop {
             let position = random.u64(..u64::from(self.planted.vertices));
-            let other = self.starts.partition_point(|&start| start <= position) - 1;
+            let other = self.community_at(position);
             if other != community && (other < community) == (other + community).is_multiple_of(2) {
                 return other;
             }
@@ -138,10 +158,6 @@ impl Layout {
     }
 }
 
-fn coprime(one: u64, other: u64) -> bool {
-    if other == 0 { one == 1 } else { coprime(other, one % other) }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -163,6 +179,23 @@ mod tests {
             assert!(whole.iter().all(|&(low, high)| low < high && high < vertices));
             assert_eq!(whole, sorted_edges(planted, 5));
             assert_ne!(whole, sorted_edges(Planted { seed: 8, ..planted }, 1));
+        }
+    }
+
+    #[test]
+    fn communities_cover_the_positions_when_their_sizes_repeat() {
+        for vertices in 3000..3100 {
+            let layout = Layout::new(Planted { vertices, edges: 9000, seed: 7 }, 1000);
+            let all = Vec::from_iter((0..layout.community_count).map(|community| layout.members(community)));
+            assert!(
+                all.iter().cloned().flatten().eq(0..vertices.into()) && layout.starts.len() < all.len() / 2
+            );
+            for (community, mut members) in all.into_iter().enumerate() {
+                assert!(
+                    members.end - members.start >= 16
+                        && members.all(|it| layout.community_at(it) == community)
+                );
+            }
         }
     }
 

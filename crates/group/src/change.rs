@@ -24,8 +24,8 @@ pub fn fence(client: &mut Client, tables: &Tables, ended: u32) -> Result<()> {
     Ok(())
 }
 
-/// Opens the generation after `ended`, unless another member does so first.
-pub fn open_next(client: &mut Client, tables: &Tables, ended: u32, nonce: u64) -> Result<()> {
+/// Opens the generation after `ended`, unless another member does so first, or it would have fewer than `needed` members.
+pub fn open_next(client: &mut Client, tables: &Tables, ended: u32, needed: u32, nonce: u64) -> Result<()> {
     let Tables { plan, roster, .. } = tables;
     fence(client, tables, ended)?;
     // With the nonce, a member that wakes late cannot bring a guard's name back to life.
@@ -37,7 +37,6 @@ pub fn open_next(client: &mut Client, tables: &Tables, ended: u32, nonce: u64) -
         if ended > 0 && plan.policy != Policy::Replace {
             members.retain(|&seat| before.rank_of(seat).is_some());
         }
-        let needed = if ended == 0 { plan.min_members } else { 1 };
         if head.generation != ended || head.phase == Phase::Closed || members.len() < needed as usize {
             return client.drop_table(&guard);
         }

@@ -6,11 +6,12 @@
 use farline::{Client, Error, Result};
 
 use crate::Group;
-use crate::meeting::{PIECES_MAX, Session, call};
+use crate::meeting::{Session, call};
 
 /// How many members one hop can reach. Two hops serve over 8,192.
 const RADIX_MAX: usize = 96;
-const _: () = assert!(RADIX_MAX <= PIECES_MAX);
+/// A window with this much for each member is worth a read from each, and a second hop would only double the bytes.
+const DIRECT_BYTES_MIN: usize = 4 << 10;
 
 /// What a parcel takes of a window beyond its bytes: its partition, its sender and its length.
 pub const PARCEL_OVERHEAD_BYTES: usize = 12;
@@ -129,7 +130,10 @@ impl Group {
 }
 
 /// The number of hops, and how many members each reaches.
-fn route(size: usize) -> (u32, usize) {
+fn route(size: usize, window_bytes: usize) -> (u32, usize) {
+    if window_bytes >= size * DIRECT_BYTES_MIN {
+        return (1, size);
+    }
     let hops = (1..).find(|&hops| RADIX_MAX.pow(hops) >= size).expect("some power is large enough");
     (hops, (1..).find(|radix: &usize| radix.pow(hops) >= size).expect("the largest radix is enough"))
 }
@@ -156,7 +160,7 @@ impl Session {
                 return Err(Error::Invalid("a parcel must be smaller than 4 GiB".into()));
             }
         }
-        let (hops, radix) = route(size);
+        let (hops, radix) = route(size, self.window_bytes);
         let Buffers { mut outgoing, mut incoming } = std::mem::take(&mut self.buffers);
         outgoing.resize(radix, Vec::new());
         incoming.resize(radix, Vec::new());
@@ -208,8 +212,9 @@ mod tests {
     #[test]
     fn a_member_reads_the_mail_of_few_others_in_a_group_of_any_size() {
         assert_eq!(
-            [1, 96, 97, 512, 8192, 65_536].map(route),
+            [1, 96, 97, 512, 8192, 65_536].map(|size| route(size, 256 << 10)),
             [(1, 1), (1, 96), (2, 10), (2, 23), (2, 91), (3, 41)]
         );
+        assert_eq!(route(512, 2 << 20), (1, 512));
     }
 }

@@ -13,7 +13,7 @@ use crate::meeting::{Session, call};
 use crate::patience::Patience;
 use crate::plan::Plan;
 use crate::roster::{Loss, Phase};
-use crate::tables::{STAGE_PAGE, Tables, insist};
+use crate::tables::{STAGE_PAGE, Tables};
 use crate::{CHANGED, pages, watch};
 
 /// The most that [`Group::commit`] keeps with a stage.
@@ -37,6 +37,8 @@ pub struct View {
     pub lost: Vec<u32>,
     /// The partitions that this member has, in rising order.
     pub partitions: Vec<u32>,
+    /// By partition, the rank of the member that has it.
+    pub owners: Vec<u32>,
     /// The stage that was last committed, or 0.
     pub stage: u64,
     /// What was committed with it.
@@ -52,6 +54,8 @@ pub struct View {
 pub struct Group {
     pub(crate) tables: Tables,
     number: Option<u32>,
+    /// See [`begin_after`](Self::begin_after).
+    pub(crate) lull: Duration,
     heart: Option<Heart>,
     /// `None` until it has joined, and from when it knows that its generation has ended.
     pub(crate) session: Option<Session>,
@@ -92,6 +96,7 @@ impl Group {
         Ok(Group {
             tables,
             number,
+            lull: Duration::MAX,
             heart: None,
             session: None,
             tried: 0,
@@ -194,6 +199,7 @@ impl Group {
                     .filter(|it| *it.1 as usize == rank)
                     .map(|it| it.0)
                     .collect(),
+                owners: layout.owners.clone(),
                 stage,
                 state,
             }));
@@ -203,7 +209,7 @@ impl Group {
     fn await_generation(&mut self, client: &mut Client) -> Result<Option<(Arc<Generation>, usize)>> {
         let heart = match self.heart.take() {
             Some(heart) => heart,
-            None => Heart::start(client.cluster(), self.tables.clone(), self.number)?,
+            None => Heart::start(client.cluster(), self.tables.clone(), self.number, self.lull)?,
         };
         let heart = self.heart.insert(heart);
         if heart.is_inherited() {
@@ -288,9 +294,8 @@ impl Group {
             let mut update = Update::new();
             if session.rank == 0 {
                 pages::set_value(&mut update, &board, STAGE_PAGE, &(stage, state))?;
-                let _unconditional = insist(client, &update)?;
             }
-            session.barrier(client, call("committed", ()))
+            session.meet(client, call("committed", ()), 0, update).map(drop)
         })?;
         self.stage = stage;
         Ok(())

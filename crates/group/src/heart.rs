@@ -75,13 +75,13 @@ pub struct Heart {
 }
 
 impl Heart {
-    pub fn start(cluster: String, tables: Tables, number: Option<u32>) -> Result<Heart> {
+    pub fn start(cluster: String, tables: Tables, number: Option<u32>, lull: Duration) -> Result<Heart> {
         let shared = Arc::new(Shared::default());
         let seed = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
         let theirs = Arc::clone(&shared);
         let thread = std::thread::Builder::new().name("group".into()).spawn(move || {
             let live = std::panic::AssertUnwindSafe(|| match connect(&cluster, &theirs) {
-                Ok(client) => Member::new(client, tables, number, &theirs, seed).live(),
+                Ok(client) => Member::new(client, tables, number, lull, &theirs, seed).live(),
                 Err(error) => News::Failed(error.to_string()),
             });
             let end = std::panic::catch_unwind(live);
@@ -172,10 +172,21 @@ struct Member<'a> {
     claim_seen: Option<((u32, u32), Instant)>,
     /// How long it has waited for the first generation, less its own stops.
     waited: Duration,
+    /// How many seats it has last seen taken meanwhile, and how long it had waited by then.
+    last_arrival: (u32, Duration),
+    /// After so long with no arrival, the group begins with those who have come.
+    lull: Duration,
 }
 
 impl<'a> Member<'a> {
-    fn new(client: Client, tables: Tables, number: Option<u32>, shared: &'a Shared, seed: u64) -> Self {
+    fn new(
+        client: Client,
+        tables: Tables,
+        number: Option<u32>,
+        lull: Duration,
+        shared: &'a Shared,
+        seed: u64,
+    ) -> Self {
         let (random, watch, waited) = (fastrand::Rng::with_seed(seed), Watch::default(), Duration::ZERO);
         Member {
             client,
@@ -188,6 +199,8 @@ impl<'a> Member<'a> {
             watch,
             claim_seen: None,
             waited,
+            last_arrival: (0, waited),
+            lull,
         }
     }
 
@@ -364,7 +377,7 @@ impl<'a> Member<'a> {
 
     /// Takes the change on if nobody has, or if whoever did seems to be stuck.
     fn help_change(&mut self, head: &Head) -> Result<Next> {
-        if head.generation == 0 && head.seated < self.tables.plan.min_members {
+        if head.generation == 0 && head.seated < self.needed(head) {
             return Ok(Next::Soon);
         }
         let seen = (head.generation, head.claims);
@@ -391,8 +404,18 @@ impl<'a> Member<'a> {
         if !self.tables.roster.claim(&mut self.client, head)? {
             return Ok(Next::Soon);
         }
-        change::open_next(&mut self.client, &self.tables, head.generation, self.random.u64(..))
+        let needed = self.needed(head);
+        change::open_next(&mut self.client, &self.tables, head.generation, needed, self.random.u64(..))
             .map(|()| Next::AtOnce)
+    }
+
+    /// How many members the next generation must have.
+    fn needed(&mut self, head: &Head) -> u32 {
+        if head.seated != self.last_arrival.0 {
+            self.last_arrival = (head.seated, self.waited);
+        }
+        let is_gathering = head.generation == 0 && self.waited - self.last_arrival.1 < self.lull;
+        if is_gathering { self.tables.plan.min_members } else { 1 }
     }
 
     /// Whether no generation is to follow this one.

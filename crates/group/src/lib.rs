@@ -28,6 +28,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `plan`, `group` | what a group is made with, and a member's way through it: join, commit, close |
+//! | `supervising` | what a program that starts its own workers needs besides |
 //! | `meeting`, `reduce`, `exchange`, `kept` | the calls that all members make together |
 //! | `ledger`, `keys`, `queue` | changes that happen once, however often their work is done |
 //! | `heart`, `watch`, `change` | the member's thread, which beats, finds losses, and opens the next generation |
@@ -49,6 +50,7 @@ mod plan;
 mod queue;
 mod reduce;
 mod roster;
+mod supervising;
 mod tables;
 mod watch;
 

@@ -20,8 +20,6 @@ use crate::plan::Plan;
 use crate::queue::Queue;
 use crate::tables::insist;
 
-/// A member's mail begins with where each piece starts and the last ends, in one page.
-pub const PIECES_MAX: usize = PAGE_BYTES / 8 - 1;
 /// So much mail travels in the update with which its sender arrives.
 const CARRIED_BYTES_MAX: usize = 32 << 10;
 
@@ -37,7 +35,7 @@ pub struct Session {
     pub generation: Arc<Generation>,
     pub rank: usize,
     pub meetings: u64,
-    window_bytes: usize,
+    pub window_bytes: usize,
     /// The counters of each of the barrier's records, as its last meeting left them: arrivals, calls and words.
     sums: [[u64; 3]; 2],
     /// Kept from one step to the next, since fresh memory is slow.
@@ -71,7 +69,7 @@ impl Session {
     }
 
     /// Arrives with `update`, waits for every member, and returns the sum of their words.
-    fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
+    pub fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
         let Generation { guard, count, calls, words, .. } = &*self.generation;
         let (turn, size) = (self.meetings % 2, self.generation.size() as u64);
         self.meetings += 1;
@@ -107,7 +105,8 @@ impl Session {
         wanted: &[(usize, usize)],
         received: &mut [Vec<u8>],
     ) -> Result<bool> {
-        assert!(pieces.len() <= PIECES_MAX && wanted.len() == received.len());
+        // A member's mail begins with where each piece starts and the last ends.
+        assert!(8 * pieces.len() < self.window_bytes && wanted.len() == received.len());
         let generation = Arc::clone(&self.generation);
         let Some(mail) = &generation.mail else { return Ok(flag) };
         let mut stream = std::mem::take(&mut self.stream);
@@ -128,13 +127,17 @@ impl Session {
             let words = self.meet(client, call, u64::from(flag) << 32 | u64::from(has_more), update)?;
 
             if start == 0 {
-                let first_pages =
-                    Vec::from_iter(wanted.iter().map(|it| (mail, window(it.0)..window(it.0) + PAGE_BYTES)));
+                // The rest of the first page comes with the piece's bounds, and a short piece is in it.
+                let first_pages = Vec::from_iter(wanted.iter().map(|&(rank, piece)| {
+                    (mail, window(rank) + 8 * piece..window(rank) + PAGE_BYTES.max(8 * piece + 16))
+                }));
                 let mut pages = vec![Vec::new(); wanted.len()];
                 pages::fetch(client, guard, &first_pages, &mut pages)?;
                 for ((&(_, piece), page), buffer) in wanted.iter().zip(&pages).zip(&mut *received) {
-                    let (from, to) = (pages::word(&page[8 * piece..]), pages::word(&page[8 * piece + 8..]));
-                    buffer.extend_from_slice(&page[from.min(PAGE_BYTES)..to.min(PAGE_BYTES)]);
+                    let (from, to) = (pages::word(page), pages::word(&page[8..]));
+                    if from < PAGE_BYTES {
+                        buffer.extend_from_slice(&page[from - 8 * piece..to.min(PAGE_BYTES) - 8 * piece]);
+                    }
                     ranges.push(from.max(PAGE_BYTES)..to.max(PAGE_BYTES));
                 }
             }

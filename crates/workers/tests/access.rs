@@ -63,14 +63,11 @@ fn another_users_file_does_not_say_who_may_read() {
 }
 
 #[test]
-fn the_group_is_kept_with_the_mode_and_by_the_notice_too() {
-    let (folder, path) = older_file(0o640);
+fn the_group_is_kept_with_the_mode() {
+    let (_folder, path) = older_file(0o640);
     if give_away(&path, None, Some(LAB)) {
         draft(&path).publish().unwrap();
         assert_eq!(mode_and_group(&path), (0o640, LAB));
-        let _undecided = draft(&path).await_decision().unwrap();
-        let all = fs::read_dir(&folder).unwrap().map(|entry| mode_and_group(&entry.unwrap().path()));
-        assert_eq!(Vec::from_iter(all), [(0o640, LAB); 3]);
     }
 }
 

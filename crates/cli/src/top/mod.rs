@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use farline::{Client, Options};
 use farline_admin::{Admin, Status};
+use farline_graph::Run;
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, KeyCode, KeyModifiers};
 
@@ -48,7 +49,7 @@ pub fn run(Arguments { cluster, interval, once, json }: Arguments) -> Result<()>
     let first = client.status()?;
     if json || once || !std::io::stdout().is_terminal() {
         thread::sleep(interval);
-        let rates = Rates::between(&first, &client.status()?);
+        let rates = look(&mut client, &mut { first })?;
         let text = if json { serde_json::to_string(&rates)? } else { screen::as_text(&rates) };
         return Ok(writeln!(std::io::stdout(), "{text}")?);
     }
@@ -57,6 +58,12 @@ pub fn run(Arguments { cluster, interval, once, json }: Arguments) -> Result<()>
     let result = ratatui::try_init().map_err(Into::into).and_then(|terminal| show(terminal, rates, &news));
     ratatui::restore();
     result
+}
+
+/// What has happened since `last`, which it brings up to date.
+fn look(client: &mut Client, last: &mut Status) -> farline::Result<Rates> {
+    let before = std::mem::replace(last, client.status()?);
+    Ok(Rates { runs: Run::list(client), ..Rates::between(&before, last) })
 }
 
 fn parse_interval(text: &str) -> Result<Duration> {
@@ -71,8 +78,7 @@ fn watch(mut client: Client, mut last: Status, interval: Duration) -> Receiver<f
     thread::spawn(move || {
         loop {
             thread::sleep(interval);
-            let compare = |status| Rates::between(&std::mem::replace(&mut last, status), &last);
-            if sender.send(client.status().map(compare)).is_err() {
+            if sender.send(look(&mut client, &mut last)).is_err() {
                 return;
             }
         }

@@ -15,6 +15,7 @@ pub struct Rates {
     pub short_shards: usize,
     pub rebuilding: bool,
     pub rebuild_left_bytes: u64,
+    pub runs: Vec<farline_graph::Standing>,
     pub writers: u64,
     pub committed_per_second: f64,
     pub refused_per_second: f64,
@@ -129,6 +130,7 @@ impl Rates {
         nodes.sort_by_key(|node| node.healthy);
         Rates {
             epoch: after.epoch,
+            runs: Vec::new(),
             short_shards: after.short_shards,
             rebuilding: after.rebuilding,
             rebuild_left_bytes: activities().map(|activity| activity.rebuild_left_bytes).sum(),

@@ -25,7 +25,8 @@ pub struct Screen<'a> {
 
 pub fn as_text(rates: &Rates) -> String {
     let records = rates.hottest.len().max(rates.most_contended.len());
-    let area = Rect::new(0, 0, TEXT_COLUMNS, SUMMARY_LINES + (rates.nodes.len() + 2 + records + 2) as u16);
+    let area =
+        Rect::new(0, 0, TEXT_COLUMNS, summary_lines(rates) + (rates.nodes.len() + 2 + records + 2) as u16);
     let mut buffer = Buffer::empty(area);
     Screen { rates, history: None, trouble: None, first_node: 0 }.render(area, &mut buffer);
     let line = |cells: &[ratatui::buffer::Cell]| {
@@ -38,14 +39,18 @@ impl Widget for Screen<'_> {
     fn render(self, area: Rect, buffer: &mut Buffer) {
         let Screen { rates, history, trouble, first_node } = self;
         let chart_lines = if history.is_some() { 4 } else { 0 };
-        let room = area.height.saturating_sub(SUMMARY_LINES + chart_lines);
+        let room = area.height.saturating_sub(summary_lines(rates) + chart_lines);
         let node_lines = rates.nodes.len() as u16 + 2;
         // On a terminal, the records keep some room however many nodes there are.
         let node_lines =
             if history.is_some() { node_lines.min(room - (room / 2).min(12)) } else { node_lines };
-        let [top, chart, nodes, records] =
-            Layout::vertical([Length(SUMMARY_LINES), Length(chart_lines), Length(node_lines), Fill(1)])
-                .areas(area);
+        let [top, chart, nodes, records] = Layout::vertical([
+            Length(summary_lines(rates)),
+            Length(chart_lines),
+            Length(node_lines),
+            Fill(1),
+        ])
+        .areas(area);
         summary(rates, trouble).render(top, buffer);
         if let Some(history) = history {
             let peak = history.iter().take(area.width.into()).max().map_or(0.0, |&peak| peak as f64);
@@ -59,6 +64,10 @@ impl Widget for Screen<'_> {
         record_table("hottest", "batches/s", &rates.hottest).render(left, buffer);
         record_table("most contended", "updates/s", &rates.most_contended).render(right, buffer);
     }
+}
+
+fn summary_lines(rates: &Rates) -> u16 {
+    SUMMARY_LINES + rates.runs.len() as u16
 }
 
 fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
@@ -88,7 +97,7 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
     );
     let (conflicts, troubled, routine) =
         (short(rates.lock_conflicts_per_second), evicted(false), evicted(true));
-    Paragraph::new(vec![
+    let mut lines = vec![
         trouble.map_or(Line::from_iter([heading.bold(), health]), |trouble| trouble.red().bold().into()),
         line("updates", updates),
         line("reads", format!("{}/s lines of 64 bytes", short(rates.lines_read_per_second))),
@@ -100,7 +109,9 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
             "writers",
             format!("{conflicts}/s lock conflicts; evicted: {troubled} in trouble, {routine} routine"),
         ),
-    ])
+    ];
+    lines.extend(rates.runs.iter().map(|it| line("run", format!("{}: {}", it.run, it.progress.with_age()))));
+    Paragraph::new(lines)
 }
 
 fn waits(durations: &Durations) -> String {

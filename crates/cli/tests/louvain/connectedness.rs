@@ -6,7 +6,7 @@ use std::fmt::Write as _;
 use super::{Scene, assert_modularity, communities};
 
 /// Edges of no weight connect nothing. A vertex with edges and no loop always gains by joining some neighbour.
-fn assert_connected(graph: &str, output: &str) {
+pub fn assert_connected(graph: &str, output: &str) {
     let labels = communities(output);
     let mut inner = HashMap::<&str, Vec<&str>>::new();
     let mut linked = HashSet::new();
@@ -32,7 +32,7 @@ fn assert_connected(graph: &str, output: &str) {
 }
 
 /// Each vertex takes one to three neighbours, mostly of high degree. A hub that moves leaves its leaves behind.
-fn hubs_and_leaves(weight: impl Fn(usize) -> &'static str) -> String {
+pub fn hubs_and_leaves(weight: impl Fn(usize) -> &'static str) -> String {
     let mut random = fastrand::Rng::with_seed(1);
     let (mut ends, mut graph) = (vec![0], String::new());
     for vertex in 1..20_000 {

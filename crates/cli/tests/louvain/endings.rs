@@ -17,7 +17,7 @@ fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() 
     scene.cluster.pids().into_iter().for_each(common::stop);
     let signalled = Instant::now();
     common::signal(child.id(), Signal::TERM);
-    fail(child, "farline table drop");
+    fail(child, "farline discard test");
     assert!(signalled.elapsed() < PATIENCE / 2);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
 }
@@ -64,14 +64,14 @@ fn a_run_does_not_need_its_standard_error() {
 }
 
 #[test]
-fn a_limit_on_the_size_of_files_fails_a_run_and_nothing_is_left() {
+fn a_limit_on_the_size_of_files_fails_a_run_and_no_file_is_left() {
     let scene = Scene::new();
     for output in ["--out", "--write-graph"] {
         let mut command = Command::new("bash");
         command.args(["-c", "ulimit -f 4; exec \"$@\"", "bash", FARLINE, "louvain", "--vertices=3000"]);
         command.arg(output).arg(scene.sandbox.path("out")).env("FARLINE_CLUSTER", scene.cluster.name());
         common::fail(&mut command, "File too large");
-        assert_eq!((scene.sandbox.files(), scene.tables()), (vec![], vec![]));
+        assert!(scene.sandbox.files().is_empty());
     }
 }
 
@@ -110,81 +110,7 @@ fn a_stray_part_that_is_refused_does_no_harm() {
     let scene = Scene::new();
     let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
     let (second, worker) = scene.start_stuck("--run test --parts 2 --part 1");
-    fail(scene.start("louvain --run test --parts 3 --part 2"), "there are 2 parts");
+    fail(scene.start("louvain --run test --parts 3 --part 2"), "--parts 2`, and this is");
     common::signal(worker, Signal::CONT);
     [first, second].into_iter().for_each(|part| drop(succeed(part)));
-}
-
-#[test]
-fn the_next_run_drops_the_tables_of_one_that_was_killed_but_not_of_one_that_stands_still() {
-    let scene = Scene::new();
-    let (mut killed, _) = scene.start_stuck("--run killed");
-    let (still, worker) = scene.start_stuck("--run still");
-    common::stop(still.id());
-    killed.kill().unwrap();
-    killed.wait().unwrap();
-    succeed(scene.start("louvain --vertices 3000 --workers 1"));
-    [still.id(), worker].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
-    succeed(still);
-    assert_eq!(scene.tables(), [""; 0]);
-}
-
-/// To a run in another process namespace, this is another machine.
-#[test]
-fn so_does_a_run_on_another_machine() {
-    let elsewhere = |program: &str| {
-        let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--pid", "--fork", program]);
-        command
-    };
-    if !elsewhere("true").status().is_ok_and(|status| status.success()) {
-        return eprintln!("skipped, since it needs a process namespace");
-    }
-    let scene = Scene::new();
-    let (mut killed, _) = scene.start_stuck("--run killed");
-    let (still, worker) = scene.start_stuck("--run still");
-    common::stop(still.id());
-    killed.kill().unwrap();
-    killed.wait().unwrap();
-    common::wait_until("a later run has dropped them", || {
-        let arguments = ["louvain", "--vertices=3000", "--workers=1", "--cluster", scene.cluster.name()];
-        common::succeed(elsewhere(FARLINE).args(arguments));
-        scene.tables().iter().all(|name| !name.starts_with("louvain-killed-"))
-    });
-    [still.id(), worker].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
-    succeed(still);
-    assert_eq!(scene.tables(), [""; 0]);
-    let is_watcher =
-        |pid| std::fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.ends_with(b"watcher\0"));
-    common::wait_until("no watcher is left", || !scene.sandbox.processes().into_iter().any(is_watcher));
-}
-
-#[test]
-fn a_part_of_a_failed_run_that_wakes_late_leaves_a_new_run_of_that_name_alone() {
-    let scene = Scene::new();
-    let arguments = |part| format!("--run test --parts 2 --part {part}");
-    let first = scene.start(&format!("louvain --workers 2 {}", arguments(0)));
-    let (stale, stale_worker) = scene.start_stuck(&arguments(1));
-    common::children(&stale).into_iter().chain([stale.id()]).for_each(common::stop);
-    common::signal(first.id(), Signal::TERM);
-    fail(first, "interrupted");
-
-    let first = scene.start(&format!("louvain --workers 2 {}", arguments(0)));
-    let (second, worker) = scene.start_stuck(&arguments(1));
-    [stale_worker, stale.id()].into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
-    fail(stale, "");
-    common::signal(worker, Signal::CONT);
-    [first, second].into_iter().for_each(|part| drop(succeed(part)));
-}
-
-#[test]
-fn a_killed_runs_verdict_that_its_output_stands_is_kept_for_its_other_parts() {
-    let scene = Scene::new();
-    let (mut killed, _) = scene.start_stuck("--run killed");
-    killed.kill().unwrap();
-    killed.wait().unwrap();
-    let mut publish = scene.sandbox.farline("update louvain-killed-verdict 0.verdict=1");
-    common::succeed(publish.env("FARLINE_CLUSTER", scene.cluster.name()));
-    succeed(scene.start("louvain --vertices 3000 --workers 1"));
-    assert_eq!(scene.tables(), ["louvain-killed-verdict"]);
 }

@@ -1,96 +1,84 @@
-//! The parts of a run replace their older output all together, or not at all.
+//! Whichever part fails as the output is published, the manifest names files that hold each vertex once.
 
 use std::fs;
 use std::io::Write;
-use std::process::{Child, Command, Stdio};
 
-use farline_workers::output::Destination;
-use rustix::process::Signal;
+use farline_workers::output::{self, Destination};
 
-use super::{Sandbox, Scene, common, fail};
+use super::{Sandbox, Scene, common, fail, succeed};
 
-fn arguments(part: usize) -> String {
-    format!("--run test --parts 3 --part {part} --out out{part}")
-}
-
-/// Starts three parts that have older files. `shim` is C that takes the place of calls in part 1.
-fn start_with_fault(scene: &Scene, shim: &str) -> [Child; 3] {
-    scene.write("shim.c", shim);
-    let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
-    common::succeed(Command::new("cc").args(compile).current_dir(scene.sandbox.path("")));
-    [0, 1, 2].map(|part| {
+/// Runs three parts that have older files. `shim` is C that takes the place of calls in part 1, whose end is returned.
+fn run_with_fault(scene: &Scene, shim: &str, meanwhile: impl FnOnce()) -> (Option<i32>, String) {
+    scene.make_shim(shim);
+    let [first, faulty, last] = [0, 1, 2].map(|part| {
         scene.write(&format!("out{part}"), "old");
-        let mut command = scene.sandbox.farline(&format!("louvain --workers 1 {}", arguments(part)));
-        command.envs((part == 1).then(|| ("LD_PRELOAD", scene.sandbox.path("shim.so"))));
-        command.stdout(Stdio::null());
-        command.env("FARLINE_CLUSTER", scene.cluster.name()).stderr(Stdio::piped()).spawn().unwrap()
-    })
-}
-
-#[test]
-fn a_part_that_is_killed_as_it_publishes_leaves_no_communities_beside_the_older_ones() {
-    let scene = Scene::new();
-    let [first, mut killed, last] = start_with_fault(&scene, include_str!("killed_after_rename.c"));
-    assert_eq!(killed.wait().unwrap().code(), None);
-    [first, last].into_iter().for_each(|part| fail(part, ""));
-    assert_eq!([scene.read("out0"), scene.read("out2")], ["old"; 2]);
-    let notice = scene.read("out1");
-    assert!(notice.starts_with("This file was being replaced"), "{} lines", notice.lines().count());
-    let older = notice.split(' ').find(|word| word.contains(".farline-older-")).unwrap();
-    assert_eq!(fs::read_to_string(older.trim_end_matches('.')).unwrap(), "old");
-}
-
-#[test]
-fn a_part_that_cannot_follow_the_verdict_says_where_its_communities_are() {
-    let scene = Scene::new();
-    let [first, stuck, last] = start_with_fault(&scene, include_str!("second_rename_fails.c"));
-    let stuck = stuck.wait_with_output().unwrap();
-    let said = String::from_utf8(stuck.stderr).unwrap();
-    assert_eq!(stuck.status.code(), Some(4), "{said}");
-    assert!(said.contains("the other parts replace") && said.contains(scene.read("out1").trim()), "{said}");
-    [first, last].into_iter().for_each(|part| assert!(part.wait_with_output().unwrap().status.success()));
-    let newer = said.split(' ').find(|word| word.contains(".farline-draft-")).unwrap();
-    let all =
-        scene.read("out0") + &fs::read_to_string(newer.trim_end_matches('.')).unwrap() + &scene.read("out2");
-    assert_eq!(all.lines().count(), 50_000);
-}
-
-#[test]
-fn a_part_whose_disk_is_full_leaves_every_older_file() {
-    let scene = Scene::new();
-    let parts = start_with_fault(&scene, include_str!("full_disk.c"));
-    parts.into_iter().zip(["", "No space left", ""]).for_each(|(part, reason)| fail(part, reason));
-    assert_eq!([0, 1, 2].map(|part| scene.read(&format!("out{part}"))), ["old"; 3]);
-    assert_eq!((scene.sandbox.files().len(), scene.tables().len()), (5, 0));
-}
-
-#[test]
-fn a_part_that_cannot_rename_its_file_has_the_others_put_theirs_back() {
-    let scene = Scene::new();
-    // Part 2 has no older file, and must leave none.
-    scene.write("out0", "old");
-    let others = [0, 2].map(|part| scene.start(&format!("louvain --workers 2 {}", arguments(part))));
-    let (blocked, worker) = scene.start_stuck(&arguments(1));
-    fs::create_dir(scene.sandbox.path("out1")).unwrap();
-    common::signal(worker, Signal::CONT);
-    fail(blocked, "cannot write the communities");
-    others.into_iter().for_each(|part| fail(part, "another part has failed"));
-    assert_eq!((scene.read("out0"), scene.sandbox.files().len()), ("old".into(), 2));
+        let arguments =
+            format!("louvain --vertices 9000 --workers 1 --run test --parts 3 --part {part} --out out{part}");
+        if part == 1 { scene.start_with_shim(&arguments) } else { scene.start(&arguments) }
+    });
+    meanwhile();
+    let faulty = faulty.wait_with_output().unwrap();
+    [first, last].into_iter().for_each(|part| drop(succeed(part)));
+    let joined = scene.read("out0") + &scene.read("out2");
+    assert!(
+        joined.lines().count() == 9000
+            && ["out0", "out2"].iter().all(|it| scene.read_by_manifest(it) == joined)
+    );
+    assert!(!scene.sandbox.path(".out1.manifest").exists());
     assert_eq!(scene.tables(), [""; 0]);
+    (faulty.status.code(), String::from_utf8(faulty.stderr).unwrap())
 }
 
 #[test]
-fn a_part_that_stalled_puts_no_file_over_that_of_a_later_run() {
+fn a_part_that_is_killed_after_its_rename_is_left_out_of_the_manifest() {
+    let scene = Scene::new();
+    assert_eq!(run_with_fault(&scene, include_str!("killed_after_rename.c"), || ()).0, None);
+    assert_ne!(scene.read("out1"), "old");
+}
+
+#[test]
+fn a_part_whose_disk_is_full_keeps_its_older_file_and_leaves_no_draft() {
+    let scene = Scene::new();
+    let (status, said) = run_with_fault(&scene, include_str!("full_disk.c"), || ());
+    assert!(status == Some(1) && said.contains("No space left"), "{said}");
+    assert_eq!((scene.read("out1"), scene.sandbox.files().len()), ("old".into(), 7));
+}
+
+#[test]
+fn no_file_is_replaced_before_all_drafts_are_synced_and_the_others_write_for_a_part_that_cannot_rename() {
+    let scene = Scene::new();
+    let path = |name| scene.sandbox.path(name);
+    let (status, said) = run_with_fault(&scene, include_str!("waits_at_a_gate.c"), || {
+        common::wait_until("it syncs its draft", || path("gate").exists());
+        assert_eq!([scene.read("out0"), scene.read("out2")], ["old"; 2]);
+        fs::remove_file(path("out1")).and_then(|()| fs::rename(path("gate"), path("out1"))).unwrap();
+    });
+    assert!(status == Some(1) && said.contains("cannot write the communities"), "{said}");
+    assert_eq!(scene.sandbox.files().len(), 7);
+}
+
+#[test]
+fn a_run_whose_disk_was_full_is_written_by_the_same_command_without_being_done_again() {
+    const COMMAND: &str = "louvain --vertices 3000 --workers 2 --out out";
+    let scene = Scene::new();
+    scene.make_shim(include_str!("full_disk.c"));
+    scene.write("out", "old");
+    fail(scene.start_with_shim(COMMAND), "the same command resumes it");
+    assert_eq!(scene.read("out"), "old");
+    let said = String::from_utf8(scene.start(COMMAND).wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("workers: writing") && !said.contains("sweeps"), "{said}");
+    assert_eq!((scene.read("out").lines().count(), scene.tables()), (3000, vec![]));
+}
+
+#[test]
+fn a_worker_that_stalled_puts_no_file_over_that_of_a_later_generation() {
     let sandbox = Sandbox::new();
     let path = sandbox.path("out");
-    fs::write(&path, "oldest").unwrap();
-    let draft = || Destination::check(&path).unwrap().draft().unwrap();
-    for is_replaced in [false, true] {
-        let stalled = draft().await_decision().unwrap();
-        let later = draft();
-        later.file().write_all(b"later").unwrap();
-        later.publish().unwrap();
-        assert_eq!(stalled.decide(is_replaced).is_err(), is_replaced);
-        assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
-    }
+    let [stalled, later] =
+        [9, 10].map(|it| Destination::check(&path).unwrap().shared_draft("run", it).unwrap());
+    [9, 10].into_iter().for_each(|generation| output::remove_shared_drafts(&path, "run", generation));
+    later.file().write_all(b"later").unwrap();
+    later.publish().unwrap();
+    assert!(stalled.publish().is_err());
+    assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
 }

@@ -1,14 +1,15 @@
 //! Notices comments that may be rows, as `#rust ann` is in a graph of hashtags. To skip those would lose edges unseen.
 
 use farline_files::{Line, is_number};
+use serde::{Deserialize, Serialize};
 
 use super::header::is_title_of_an_end;
 use super::parser::Parser;
 use super::remarks::is_comment_mark;
-use crate::edge_list::EdgeList;
+use super::survey::Findings;
 
 /// The lines of the first comments of some kinds.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Comments {
     /// With no blank after its mark.
     pub first_without_blank: Option<u64>,
@@ -48,10 +49,10 @@ impl Comments {
         }
     }
 
-    /// The first that could be an edge of the graph of which `list` is the rest.
-    pub fn like_a_row_of(&self, list: &EdgeList) -> Option<u64> {
+    /// The first that could be an edge of the graph in whose other rows this was `found`.
+    pub fn like_a_row_of(&self, found: &Findings) -> Option<u64> {
         let line = self.like_a_row?;
-        match list.numbers.count() > 0 && list.names().all(is_number) {
+        match found.name_count > 0 && found.words.is_empty() {
             true => self.like_a_row_among_numbers,
             false => Some(line),
         }

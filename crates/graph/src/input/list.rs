@@ -43,6 +43,7 @@ pub fn read(lines: &mut Lines, preamble: &Preamble, layout: Layout, rows: &mut R
     list.take_preamble(lines, preamble);
     let (repeated, mut held) = list.open(lines, opening, layout)?;
 
+    let mut row_numbers = 0..;
     while lines.advance()? {
         let line = lines.line();
         if remarks::is_comment(line.text) {
@@ -51,13 +52,15 @@ pub fn read(lines: &mut Lines, preamble: &Preamble, layout: Layout, rows: &mut R
         } else if repeated.as_deref() == Some(line.text) {
             held.iter_mut().for_each(|first| first.count += 1);
             list.edge_count += u64::from(held.is_some());
-        } else {
+        } else if list.rows.turns.has(row_numbers.next().filter(|_| lines.has_ending()).unwrap_or(0)) {
             list.take_row(lines)?;
+        } else {
+            list.pass_row(lines)?;
         }
     }
     list.close(lines);
-    rows.first_rows.extend(held);
-    rows.weight_column = dialect.columns.weight;
+    rows.doubts.files.first_rows.extend(held);
+    rows.doubts.files.weight_column = dialect.columns.weight;
     Ok(())
 }
 
@@ -76,7 +79,7 @@ pub fn read_only_comments(lines: &Lines, preamble: &Preamble, layout: Layout, ro
 
 impl<'a> List<'a> {
     fn new(rows: &'a mut Rows, dialect: Dialect) -> Self {
-        let (first_promise, parser) = (rows.list.promises.len(), Parser::new(dialect));
+        let (first_promise, parser) = (rows.doubts.files.promises.len(), Parser::new(dialect));
         Self {
             rows,
             parser,
@@ -103,7 +106,8 @@ impl<'a> List<'a> {
         let dialect = self.parser.dialect;
         let (mut has_words, mut held, mut role) = (false, None, "the first edge");
         match opening {
-            Opening::Edge => self.take_row(lines)?,
+            Opening::Edge if self.rows.turns.is_first() => self.take_row(lines)?,
+            Opening::Edge => self.pass_row(lines)?,
             Opening::Header { number, row } => {
                 while lines.line().number < number && lines.advance()? {}
                 (has_words, role) = (!row.filled().all(is_number), "skipped as a header");
@@ -111,28 +115,21 @@ impl<'a> List<'a> {
                 let is_beyond_doubt = header::has_usual_titles(&row) && row.filled_width() > 2;
                 if layout.header.is_none() && !is_beyond_doubt && !header::has_numbers_for_titles(&row) {
                     let titles = dialect.columns.ends.map(|column| row.get(column).to_vec());
-                    self.rows.headers.push((lines.place(), titles));
+                    self.rows.doubts.files.headers.push((lines.place(), titles));
                 }
             }
             Opening::Undecided => {
                 held = lines.parse_row(|line| {
                     let edge = self.parser.parse(line.text).or_else(|error| name_format(line, error))?;
-                    let place = line.place();
-                    Ok(edge.map(|edge| FirstRow {
-                        place,
-                        row: edge.row.clone(),
-                        dialect,
-                        weight: edge.weight,
-                        count: 1,
-                    }))
+                    Ok(edge.map(|edge| FirstRow::new(edge, dialect.separator, line.place())))
                 })?;
-                has_words = held.as_ref().is_some_and(|first| !first.row.filled().any(is_number));
+                has_words = held.as_ref().is_some_and(|first| first.has_only_words);
                 self.edge_count += u64::from(held.is_some());
-                self.rows.notes.extend((!lines.has_ending()).then(|| unended(lines)));
+                self.rows.doubts.files.notes.extend((!lines.has_ending()).then(|| unended(lines)));
             }
         }
         let ([from, to], line) = (dialect.columns.ends.map(|column| column + 1), lines.line());
-        self.rows.description.get_or_insert(format!(
+        self.rows.doubts.files.description.get_or_insert(format!(
             "separated by {}, with vertices in columns {from} and {to}; line {}, {}, is {role}",
             dialect.separator,
             line.number,
@@ -144,7 +141,7 @@ impl<'a> List<'a> {
     #[inline(always)]
     fn take_row(&mut self, lines: &mut Lines) -> Result<()> {
         let Self { rows, parser, edge_count, .. } = self;
-        let has_only_weights = rows.first_unweighted.is_none() && rows.weighted > 0;
+        let has_only_weights = rows.doubts.rows.first_unweighted.is_none() && rows.doubts.rows.weighted > 0;
         lines.parse_row(|line| {
             let Some(edge) = parser.parse(line.text).or_else(|error| name_format(line, error))? else {
                 return Ok(());
@@ -154,12 +151,23 @@ impl<'a> List<'a> {
         })?;
         if !lines.has_ending() {
             ensure!(
-                !(has_only_weights && rows.first_unweighted.is_some()),
+                !(has_only_weights && rows.doubts.rows.first_unweighted.is_some()),
                 "{}: the line has no ending, and lacks the weight that all others have, so the file seems cut short",
                 lines.place()
             );
-            rows.notes.push(unended(lines));
+            rows.doubts.files.notes.push(unended(lines));
         }
+        Ok(())
+    }
+
+    /// Counts a row that another worker takes. It is parsed only if it may be empty, or go on in the next line.
+    #[inline]
+    fn pass_row(&mut self, lines: &mut Lines) -> Result<()> {
+        let text = lines.line().text;
+        let is_plain = text[0].is_ascii_alphanumeric() && !text.contains(&b'"');
+        let mut parse =
+            |line: Line| Ok(self.parser.parse(line.text).or_else(|it| name_format(line, it))?.is_some());
+        self.edge_count += u64::from(is_plain || lines.parse_row(&mut parse)?);
         Ok(())
     }
 
@@ -172,23 +180,23 @@ impl<'a> List<'a> {
     fn promise(&mut self, line: Line, count: Option<u64>) {
         let Some(count) = count else { return };
         self.settle_promise();
-        self.rows.list.promises.push(Promise { place: line.place(), count, found: 0 });
+        self.rows.doubts.files.promises.push(Promise { place: line.place(), count, found: 0 });
     }
 
     fn settle_promise(&mut self) {
         let found = std::mem::take(&mut self.edge_count);
-        if let Some(promise) = self.rows.list.promises[self.first_promise..].last_mut() {
+        if let Some(promise) = self.rows.doubts.files.promises[self.first_promise..].last_mut() {
             promise.found = found;
         }
     }
 
     fn close(mut self, lines: &Lines) {
         self.settle_promise();
-        self.rows.notes.extend(self.comments.first_without_blank.map(|number| {
+        self.rows.doubts.files.notes.extend(self.comments.first_without_blank.map(|number| {
             let place = lines.place_of(number);
             format!("warning: {place} and any like it are skipped as comments; a name that begins with # or % needs quotes")
         }));
-        self.rows.comments.push((lines.line().path.to_owned(), self.comments));
+        self.rows.doubts.files.comments.push((lines.line().path.display().to_string(), self.comments));
     }
 }
 

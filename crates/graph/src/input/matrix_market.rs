@@ -33,8 +33,7 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
     let mut cells =
         (0..vertices).flat_map(|column| (first_row(column)..vertices).map(move |row| (row, column)));
 
-    let (edges, mut found, mut side) = (&mut rows.list.edges, 0, None);
-    let first_edge = edges.len();
+    let (mut found, mut side, mut from, mut to) = (0, None, itoa::Buffer::new(), itoa::Buffer::new());
     while advance_to_row(lines)? {
         let (row, column, weight) = lines.parse_row(|line| {
             let fields = split(&mut splitter, line.text)?;
@@ -55,10 +54,13 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
              twice; keep one side, or call it general in the banner to add them up",
             lines.place()
         );
+        if rows.turns.has(found) && (!kind.is_dense || weight > 0.0) {
+            rows.list.push([from.format(row + 1), to.format(column + 1)].map(str::as_bytes), weight)?;
+            rows.doubts.rows.edges += 1;
+        }
         found += 1;
-        edges.extend((!kind.is_dense || weight > 0.0).then_some((row, column, weight)));
         if !lines.has_ending() {
-            rows.notes.push(unended(lines));
+            rows.doubts.files.notes.push(unended(lines));
         }
     }
     ensure!(
@@ -66,12 +68,11 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
         "{size_place}: {entries} entries are promised, but {found} follow; a part's share of a matrix needs a \
          banner and a size line of its own"
     );
-    let numbers = (1..=vertices).map(|row| rows.list.numbers.number(row.to_string().as_bytes()));
-    let numbers: Vec<u32> = numbers.collect::<Result<_>>()?;
-    let edges = &mut rows.list.edges[first_edge..];
-    edges.iter_mut().for_each(|edge| (edge.0, edge.1) = (numbers[edge.0 as usize], numbers[edge.1 as usize]));
+    for row in (0..vertices).filter(|&row| rows.turns.has(row.into())) {
+        rows.list.push_vertex(from.format(row + 1).as_bytes())?;
+    }
     let mirrors = if kind.is_symmetric { "" } else { "; one and its mirror image add up" };
-    rows.notes.push(format!(
+    rows.doubts.files.notes.push(format!(
         "read as Matrix Market, with vertices 1 to {vertices}; each entry is an edge{mirrors}"
     ));
     Ok(())

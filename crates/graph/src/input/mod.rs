@@ -4,32 +4,41 @@
 //!
 //! | file | role |
 //! | --- | --- |
+//! | `intake`, `kept` | the whole stage, and what it leaves in the store |
+//! | `files` | where a part's files are, and their digest |
 //! | `dialect` | how a list is laid out, from its first lines |
 //! | `separator`, `header`, `row_names` | the three questions of that |
 //! | `parser`, `remarks` | from a row to an edge, given the dialect |
-//! | `list`, `rows` | one file's lines, and the edges of all files |
-//! | `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
-//! | `names` | the vertices' numbers |
+//! | `list`, `rows`, `edge_list` | one file's lines, a worker's turns at them, and its edges |
+//! | `doubts`, `survey`, `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
+//! | `names`, `homes` | the vertices' numbers |
 //! | `matrix_market` | a matrix |
 //! | `foreign` | the formats that are recognised only to be refused |
 //! | `aside` | reading on another thread |
 
 mod aside;
 mod comments;
-pub mod counts;
+mod counts;
 mod dialect;
+mod doubts;
+mod edge_list;
+mod files;
 mod first_row;
 mod foreign;
 mod header;
+mod homes;
+pub mod intake;
+pub mod kept;
 mod list;
 mod matrix_market;
-pub mod names;
+mod names;
 mod oddities;
 mod parser;
 mod remarks;
 mod row_names;
 mod rows;
 mod separator;
+mod survey;
 #[cfg(test)]
 mod tests;
 
@@ -40,15 +49,15 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 pub use farline_files::Separator;
 use farline_files::{Lines, parse_word, quote};
-use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize};
 
-use super::edge_list::EdgeList;
 use crate::Check;
 use aside::ReadAside;
-use rows::Rows;
+pub use files::Files;
+use rows::{Rows, Turns};
 
 /// What the user has said about an edge list. The rest is found out from the file.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
     /// Whether the first line, comments aside, is to be skipped.
     pub header: Option<bool>,
@@ -59,7 +68,7 @@ pub struct Layout {
 }
 
 /// Where an edge's ends and its weight are in a row. As text, `2,3` or `2,3,5`, counted from one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Columns {
     ends: [usize; 2],
     weight: Option<usize>,
@@ -88,27 +97,18 @@ impl FromStr for Columns {
     }
 }
 
-/// Returns the edges of a file or a folder of parts, and notes on how they were read. `is_share` says that other parts
-/// of the run have more of the graph.
-pub fn read(
-    path: &Path,
-    layout: Layout,
-    is_share: bool,
-    bar: &ProgressBar,
-    check: Check,
-) -> Result<(EdgeList, Vec<String>)> {
-    let files = farline_files::parts(path)?;
-    let size = |file: &Path| {
-        file.metadata().with_context(|| format!("cannot open {}", file.display())).map(|it| it.len())
-    };
-    bar.set_length(files.iter().map(|file| size(file)).sum::<Result<u64>>()?);
-    let mut rows = Rows::default();
-    for file in &files {
-        let input = BufReader::with_capacity(1 << 16, bar.wrap_read(ReadAside::start(file, check)?));
-        // A wait that was given up says nothing about the file.
-        parse(input, file, layout, &mut rows).or_else(|error| check().and(Err(error)))?;
+/// Reads this worker's share of a part's files. With a file for each reader, each takes whole ones.
+fn read(files: &Files, turns: Turns, check: Check) -> Result<Rows> {
+    let (layout, mut files, mut rows) = (files.layout, files.each()?, Rows::default());
+    match files.len() >= turns.readers {
+        true => files = files.into_iter().skip(turns.place).step_by(turns.readers).collect(),
+        false => rows.turns = turns,
     }
-    rows.finish(path, layout, is_share)
+    for (name, path) in files {
+        let input = BufReader::with_capacity(1 << 16, ReadAside::start(&path, check)?);
+        parse(input, &name, layout, &mut rows)?;
+    }
+    rows.finish()
 }
 
 fn parse(input: impl BufRead, path: &Path, layout: Layout, rows: &mut Rows) -> Result<()> {

@@ -4,9 +4,13 @@
 use std::hash::{Hash, Hasher};
 
 use anyhow::{Context, Result};
+use farline_files::whole_number;
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::edge_list::Name;
+/// A vertex as the file spells it.
+pub type Name = SmallVec<[u8; 16]>;
 
 /// How many bytes must follow the start of a name for [`Names::number_first`].
 pub const WORD_BYTES: usize = 16;
@@ -63,6 +67,20 @@ impl Names {
         self.find(name).map_or_else(|| self.add(name), Ok)
     }
 
+    pub fn number_all(&mut self, NameList { mut bytes, ends }: NameList) -> Result<Vec<u32>> {
+        bytes.extend([0; WORD_BYTES]);
+        let starts = std::iter::once(&0).chain(&ends);
+        starts.zip(&ends).map(|(&start, end)| self.number_first(&bytes[start..], end - start)).collect()
+    }
+
+    /// Lists the names, each at the `place` of its number.
+    pub fn list(self, place: impl Fn(u32) -> u32) -> NameList {
+        let (mut names, mut list) = (vec![&[][..]; self.count()], NameList::default());
+        self.iter().for_each(|(name, number)| names[place(number) as usize] = name);
+        names.into_iter().for_each(|name| list.push(name));
+        list
+    }
+
     fn add(&mut self, name: &[u8]) -> Result<u32> {
         let next = u32::try_from(self.count()).context("the graph has too many vertices")?;
         match name.len() < WORD_BYTES {
@@ -84,6 +102,70 @@ impl Names {
         let short = self.short.iter().map(|(short, &number)| (short.name(), number));
         short.chain(self.long.iter().map(|(name, &number)| (name.as_slice(), number)))
     }
+}
+
+/// Names, one after another. Between processes, a line ending follows each, which no name can hold.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<u8>", into = "Vec<u8>")]
+pub struct NameList {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl NameList {
+    pub fn push(&mut self, name: &[u8]) {
+        self.bytes.extend_from_slice(name);
+        self.ends.push(self.bytes.len());
+    }
+
+    pub fn count(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn get(&self, place: u32) -> &[u8] {
+        &self.bytes
+            [place.checked_sub(1).map_or(0, |before| self.ends[before as usize])..self.ends[place as usize]]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.count() as u32).map(|place| self.get(place))
+    }
+}
+
+impl From<NameList> for Vec<u8> {
+    fn from(list: NameList) -> Self {
+        let mut lines = Vec::with_capacity(list.bytes.len() + list.count());
+        for name in list.iter() {
+            lines.extend_from_slice(name);
+            lines.push(b'\n');
+        }
+        lines
+    }
+}
+
+impl From<Vec<u8>> for NameList {
+    fn from(lines: Vec<u8>) -> Self {
+        let mut list = Self::default();
+        lines.split_inclusive(|&byte| byte == b'\n').for_each(|line| list.push(&line[..line.len() - 1]));
+        list
+    }
+}
+
+/// If all names are, `2`, `2.0` and `2e+00` are one vertex: pandas, R and NumPy write ids as their columns' types have it.
+pub fn is_whole_number(name: &[u8]) -> bool {
+    is_integer(name) || float_as_integer(name).is_some()
+}
+
+/// With a leading zero it is a code, and not the same as the number.
+pub fn is_integer(name: &[u8]) -> bool {
+    let digits = name.strip_prefix(b"-").unwrap_or(name);
+    digits.iter().all(u8::is_ascii_digit) && !matches!(digits, [] | [b'0', _, ..])
+}
+
+/// With neither a point nor a sign in its exponent, as in `12e3`, it is more likely hexadecimal.
+pub fn float_as_integer(name: &[u8]) -> Option<Name> {
+    let is_float = name.iter().any(|byte| b".+".contains(byte));
+    is_float.then(|| whole_number(name))?.map(|digits| Name::from_slice(digits.as_bytes()))
 }
 
 #[cfg(test)]

@@ -9,10 +9,39 @@ use super::*;
 
 const TEXT: &[u8] = b"# heading\n% too\n\n18446744073709551615 ann\r\n ann\tbob 2.5 # why\nbob bob\n";
 
+/// Each edge as `from-to:weight`, in order.
+type EdgeList = Vec<String>;
+
+/// Does what two workers do, with no store between them.
 fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
-    let mut rows = Rows::default();
-    super::parse(bytes, Path::new(name), layout, &mut rows)?;
-    rows.finish(Path::new(name), layout, is_share)
+    let read = |place| {
+        let mut rows = Rows { turns: Turns { place, readers: 2 }, ..Rows::default() };
+        super::parse(bytes, Path::new(name), layout, &mut rows).and_then(|()| rows.finish())
+    };
+    let readers = [read(0)?, read(1)?];
+    let doubts = readers[0].doubts.clone().merge(readers[1].doubts.clone());
+    let [one, other] = readers.each_ref().map(|rows| survey::Survey::of(&rows.list.batches, &doubts));
+    let (mut survey, mut names, mut edges) = (one.merge(other), names::Names::default(), Vec::new());
+    for (index, found) in [&mut survey.rest, &mut survey.first_rows].into_iter().enumerate() {
+        let before = names.count();
+        for batch in readers.iter().map(|rows| &rows.list.batches[index]) {
+            names.number_all(batch.names.clone())?;
+            let name = |place| String::from_utf8_lossy(batch.names.get(place));
+            edges.extend(
+                batch
+                    .edges()
+                    .map(|it| format!("{}-{}:{}", name(it.from), name(it.to), edge_list::weight(it))),
+            );
+        }
+        found.name_count = (names.count() - before) as u64;
+    }
+    let mut notes = doubts.clone().settle(&survey, Path::new(name), layout, is_share)?;
+    counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
+    if !names.iter().all(|(name, _)| names::is_whole_number(name)) {
+        notes.extend(oddities::OddNames::of(&names).warnings());
+    }
+    edges.sort();
+    Ok((edges, notes))
 }
 
 fn parse(bytes: &[u8]) -> Result<(EdgeList, Vec<String>)> {
@@ -25,8 +54,7 @@ fn plain_and_gzipped_lists_are_read_alike() {
     encoder.write_all(TEXT).unwrap();
     let zipped = encoder.finish().unwrap();
     for bytes in [TEXT, &zipped] {
-        // The first row is added last.
-        assert_eq!(parse(bytes).unwrap().0.edges, [(0, 1, 2.5), (1, 1, 1.0), (2, 0, 1.0)]);
+        assert_eq!(parse(bytes).unwrap().0, ["18446744073709551615-ann:1", "ann-bob:2.5", "bob-bob:1"]);
     }
     for length in 2..zipped.len() {
         assert!(parse(&zipped[..length]).is_err(), "a file cut to {length} bytes was accepted");
@@ -63,16 +91,14 @@ fn of_several_gzip_members_only_a_cut_between_two_that_are_not_of_bgzip_passes()
         let bytes = members.concat();
         let passes = |&length: &usize| parse_share(&bytes[..length], "1.gz").is_ok();
         assert_eq!(Vec::from_iter((0..=bytes.len()).filter(passes)), whole);
-        assert_eq!(parse_share(&bytes, "1.gz").unwrap().0.edges.len(), 3);
+        assert_eq!(parse_share(&bytes, "1.gz").unwrap().0.len(), 3);
     }
 }
 
 #[test]
 fn two_quotes_in_a_quoted_name_are_one() {
     let (list, _) = parse(b"x,\"a\"\"b\"\na\"b,a\"\"b\n\"\"\"\"\"\",\"a\"\"b\"\n").unwrap();
-    let mut names = Vec::from_iter(list.names().map(|name| str::from_utf8(name).unwrap()));
-    names.sort();
-    assert_eq!(names, [r#""""#, r#"a""b"#, r#"a"b"#, "x"]);
+    assert_eq!(list, [r#"""-a"b:1"#, r#"a"b-a""b:1"#, r#"x-a"b:1"#]);
 }
 
 #[test]
@@ -115,17 +141,9 @@ fn edges(text: &str, options: &str) -> Result<String, String> {
             columns => layout.columns = Some(columns.parse().unwrap()),
         }
     }
-    let whole = read(text.as_bytes(), "graph", layout, false).and_then(|(list, _)| {
-        counts::refuse_shortfall(&list.promises, list.edges.len() as u64).map(|()| list)
-    });
-    let list = whole.map_err(|error| format!("{error:#}"))?;
-    let name =
-        |number| String::from_utf8_lossy(list.names().find(|name| list.find(name) == Some(number)).unwrap());
-    let mut edges = Vec::from_iter(
-        list.edges.iter().map(|&(from, to, weight)| format!("{}-{}:{weight}", name(from), name(to))),
-    );
-    edges.sort();
-    Ok(edges.join(" "))
+    read(text.as_bytes(), "graph", layout, false)
+        .map(|it| it.0.join(" "))
+        .map_err(|error| format!("{error:#}"))
 }
 
 #[test]

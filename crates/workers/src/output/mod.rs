@@ -6,7 +6,7 @@
 mod access;
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,7 @@ use access::OWNER_ONLY;
 
 /// As many as Linux follows.
 const LINKS_MAX: usize = 40;
+const DRAFT_PREFIX: &str = ".farline-draft-";
 
 /// A place that was found to be writable, and has not been changed.
 pub struct Destination(Place);
@@ -37,21 +38,15 @@ pub struct Draft {
     renaming: Option<(NamedTempFile, PathBuf)>,
 }
 
-/// A file that holds only a notice, while its old and its new contents wait beside it. A stream has nothing to wait for.
-pub struct Undecided(Option<Waiting>);
-
-struct Waiting {
-    path: PathBuf,
-    older: Option<TempPath>,
-    newer: TempPath,
-    /// Held open, so that no other file can get its number.
-    notice: File,
-}
-
 impl Destination {
     /// Call this before long work, so that a bad path does not waste it.
     pub fn check(path: &Path) -> Result<Self> {
         find(path).map(Self).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// The file's absolute path, with links followed, unless it is a stream.
+    pub fn path(&self) -> Option<&Path> {
+        if let Place::File(path) = &self.0 { Some(path) } else { None }
     }
 
     /// Puts an empty file beside this one, until the result is dropped. Processes that name one file by
@@ -67,27 +62,32 @@ impl Destination {
     }
 
     fn mark_path(&self, tag: u64) -> Option<PathBuf> {
-        let Place::File(path) = &self.0 else { return None };
+        let path = self.path()?;
         let hash = XxHash3_64::oneshot_with_seed(tag, path.file_name()?.as_encoded_bytes());
         Some(path.with_file_name(format!(".farline-mark-{hash:016x}")))
     }
 
     /// Call this only when there is something to write, since a process that is killed leaves its draft behind.
     pub fn draft(self) -> Result<Draft> {
-        self.draft_with_mode(0o666)
+        self.draft_with_mode(DRAFT_PREFIX, 0o666)
+    }
+
+    /// As [`draft`](Self::draft), under a name by which [`remove_shared_drafts`] finds it if this process is killed.
+    pub fn shared_draft(self, series: &str, number: u32) -> Result<Draft> {
+        self.draft_with_mode(&shared_prefix(series, number), 0o666)
     }
 
     /// As [`draft`](Self::draft), but a file that is new can be read only by its owner.
     pub fn private_draft(self) -> Result<Draft> {
-        self.draft_with_mode(OWNER_ONLY)
+        self.draft_with_mode(DRAFT_PREFIX, OWNER_ONLY)
     }
 
     /// The draft of a file that exists stays private until it replaces that.
-    fn draft_with_mode(self, new_mode: u32) -> Result<Draft> {
+    fn draft_with_mode(self, prefix: &str, new_mode: u32) -> Result<Draft> {
         match self.0 {
             Place::Stream(file) => Ok(Draft { file, renaming: None }),
             Place::File(path) => {
-                let draft = draft_beside(&path, if path.exists() { OWNER_ONLY } else { new_mode })?;
+                let draft = draft_beside(&path, prefix, if path.exists() { OWNER_ONLY } else { new_mode })?;
                 Ok(Draft { file: draft.as_file().try_clone()?, renaming: Some((draft, path)) })
             }
         }
@@ -105,21 +105,9 @@ impl Draft {
         Ok(self.renaming.as_ref().map_or(Ok(()), |_| self.file.sync_all())?)
     }
 
-    /// For one of several files that are replaced together. It puts a notice in the file's place, so that a process
-    /// which dies before the decision leaves nothing there that could be taken for a result of either run.
-    pub fn await_decision(self) -> Result<Undecided> {
-        let Some((draft, path)) = self.renaming else { return Ok(Undecided(None)) };
-        access::copy(&path, &self.file);
-        self.file.sync_all()?;
-        let older = path.exists().then(|| keep_beside(&path)).transpose()?;
-        let mut notice = draft_beside(&path, OWNER_ONLY)?;
-        // A later run takes over who may read from the notice.
-        access::copy(draft.path(), notice.as_file());
-        writeln!(notice, "{}", describe_waiting(older.as_deref(), draft.path()))?;
-        notice.as_file().sync_all()?;
-        let notice = notice.persist(&path)?;
-        sync_folder(&path);
-        Ok(Undecided(Some(Waiting { path, older, newer: draft.into_temp_path(), notice })))
+    /// Where other processes can add to it, unless it is a stream.
+    pub fn path(&self) -> Option<&Path> {
+        self.renaming.as_ref().map(|(draft, _)| draft.path())
     }
 
     /// Puts what was written in the place of the old contents.
@@ -133,58 +121,18 @@ impl Draft {
     }
 }
 
-impl Undecided {
-    /// Puts the new contents in place of the notice, or the old ones. If something later has come, that stays.
-    pub fn decide(self, is_replaced: bool) -> Result<()> {
-        let Some(Waiting { path, older, newer, notice }) = &self.0 else { return Ok(()) };
-        let is_overtaken = |found: Metadata| notice.metadata().is_ok_and(|own| !is_same_file(&found, &own));
-        if path.metadata().is_ok_and(is_overtaken) {
-            ensure!(!is_replaced, "something else has replaced {} meanwhile", path.display());
-            return Ok(());
+/// Removes the [shared drafts](Destination::shared_draft) of a series whose numbers are below this one, from beside `path`.
+pub fn remove_shared_drafts(path: &Path, series: &str, number: u32) {
+    let due = shared_prefix(series, 0)..shared_prefix(series, number);
+    for entry in folder(path).read_dir().into_iter().flatten().flatten() {
+        if entry.file_name().into_string().is_ok_and(|name| due.contains(&name)) {
+            let _ = fs::remove_file(entry.path());
         }
-        let decided = match if is_replaced { Some(newer) } else { older.as_ref() } {
-            Some(contents) => fs::rename(contents, path),
-            None => fs::remove_file(path),
-        };
-        sync_folder(path);
-        decided.with_context(|| self.keep_both())
-    }
-
-    /// Leaves the notice, and both contents under their other names. It returns how things stand.
-    pub fn keep_both(self) -> String {
-        let Some(Waiting { path, older, newer, .. }) = self.0 else {
-            return "the stream has the new contents".into();
-        };
-        let state = describe_waiting(older.as_deref(), &newer);
-        older.into_iter().chain([newer]).for_each(|contents| drop(contents.keep()));
-        format!("{} holds only this notice: {state}", path.display())
     }
 }
 
-fn describe_waiting(older: Option<&Path>, newer: &Path) -> String {
-    let older =
-        older.map_or("There were no old ones".into(), |it| format!("The old ones are in {}", it.display()));
-    format!(
-        "This file was being replaced together with others. Its new contents are in {}. {older}. \
-         Put here those of the same run as the other files.",
-        newer.display()
-    )
-}
-
-fn keep_beside(path: &Path) -> Result<TempPath> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix(".farline-older-");
-    if let Ok(link) = builder.make_in(folder(path), |name| fs::hard_link(path, name)) {
-        return Ok(link.into_temp_path());
-    }
-    // Some file systems have no hard links.
-    let mut copy = builder.tempfile_in(folder(path))?;
-    access::copy(path, copy.as_file());
-    File::open(path)
-        .and_then(|mut older| io::copy(&mut older, &mut copy))
-        .and_then(|_| copy.as_file().sync_all())
-        .context("cannot keep the older file")?;
-    Ok(copy.into_temp_path())
+fn shared_prefix(series: &str, number: u32) -> String {
+    format!("{DRAFT_PREFIX}{series}-{number:010}-")
 }
 
 /// The file has its name by now, and some file systems cannot sync a folder, so this does not fail.
@@ -205,7 +153,7 @@ fn find(path: &Path) -> Result<Place> {
         }
     }
     ensure!(!path.as_os_str().as_encoded_bytes().ends_with(b"/"), "it is not a file's name");
-    draft_beside(&path, OWNER_ONLY)?;
+    draft_beside(&path, DRAFT_PREFIX, OWNER_ONLY)?;
     Ok(Place::File(path))
 }
 
@@ -238,9 +186,9 @@ fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
     (one.dev(), one.ino()) == (other.dev(), other.ino())
 }
 
-fn draft_beside(path: &Path, mode: u32) -> Result<NamedTempFile> {
+fn draft_beside(path: &Path, prefix: &str, mode: u32) -> Result<NamedTempFile> {
     tempfile::Builder::new()
-        .prefix(".farline-draft-")
+        .prefix(prefix)
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(folder(path))
         .context("cannot make a draft in its folder")

@@ -11,55 +11,56 @@ use farline::{Client, Completion, Outcome};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{self, VisitState};
+use super::block::{self, VisitState};
+use super::forest::Forest;
+use super::level::Level;
+use super::moving;
+use super::numbering::Tally;
+use super::share::Share;
 use crate::crew::Crew;
-use crate::forest::{self, Forest};
-use crate::level::{Audited, Level};
-use crate::moving;
-use crate::numbering::Tally;
-use crate::share::Share;
 
 /// This many links of each vertex join up nearly all of a community. Only the time depends on it.
 const SAMPLED_LINKS: usize = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 4096;
 
-/// Makes a community of each piece of a community.
-pub fn split(group: &mut Crew, level: &mut Level, share: &Share, audited: &Audited) -> Result<()> {
+/// Fills `pieces` with a community for each piece of a community of `level`.
+pub fn split(crew: &mut Crew, level: &Level, share: &Share, pieces: &Level) -> Result<()> {
     let mut forest = Forest::new(share);
     let sample = |vertex| {
         let links = share.links(vertex);
         (vertex, links.start..links.end.min(links.start + SAMPLED_LINKS))
     };
-    let pairs = inner_edges(&mut group.client, level, share, share.vertices.clone().map(sample))?;
-    forest.join(group, pairs)?;
+    let pairs = inner_edges(crew, level, share, share.owners.vertices().map(sample))?;
+    forest.join(crew, pairs)?;
 
     // An edge with both ends in its community's core unites nothing new, and any other is followed from outside.
-    let labels = audited.entries.iter().map(|entry| entry.label);
+    let entries = level.read(crew, share.owners.vertices())?;
+    let labels = entries.iter().map(|entry| entry.label);
     let places = labels.zip(forest.roots().iter().copied());
-    let cores = choose_cores(group, share, places.clone())?;
-    let outside = share.vertices.clone().zip(places).filter(|(_, (label, root))| cores[label] != *root);
+    let cores = choose_cores(crew, share, places.clone())?;
+    let outside = share.owners.vertices().zip(places).filter(|(_, (label, root))| cores[label] != *root);
     let rows = outside.map(|(vertex, _)| (vertex, share.links(vertex)));
-    let pairs = inner_edges(&mut group.client, level, share, rows)?;
-    forest.join(group, pairs)?;
-    level.relabel(group, share, forest.roots())
+    let pairs = inner_edges(crew, level, share, rows)?;
+    forest.join(crew, pairs)?;
+    pieces.relabel(crew, share, forest.roots())?;
+    crew.barrier()
 }
 
 /// Those of the links that have some weight and stay in their community.
 fn inner_edges(
-    client: &mut Client,
-    level: &mut Level,
+    crew: &mut Crew,
+    level: &Level,
     share: &Share,
     rows: impl Iterator<Item = (u32, Range<usize>)>,
 ) -> Result<Vec<(u32, u32)>> {
     let mut pairs = Vec::new();
-    block::visit(client, level, share, rows, usize::MAX, |_, block, visit| {
+    block::survey(crew, level, share, rows, |block, visit| {
         let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
         for (label, (link, &neighbour)) in block.labels_around(visit).zip(links) {
             if label == block.label(visit) && share.weight(link) > 0 {
                 pairs.push((visit.vertex, neighbour));
             }
         }
-        VisitState::Over
     })?;
     Ok(pairs)
 }
@@ -67,7 +68,7 @@ fn inner_edges(
 /// From the label and root of each of this worker's vertices, the root of each label's *core*: a large set within the
 /// community, the same for all workers.
 fn choose_cores(
-    group: &mut Crew,
+    crew: &mut Crew,
     share: &Share,
     places: impl Iterator<Item = (u32, u32)>,
 ) -> Result<HashMap<u32, u32>> {
@@ -82,10 +83,12 @@ fn choose_cores(
     let mut sizes = HashMap::<(u32, u32), u32>::default();
     places.for_each(|place| *sizes.entry(place).or_default() += 1);
     let own = largest(sizes.into_iter().map(|((label, root), size)| (label, (size, root))));
-    forest::ask(group, share.owners, own, |offers| {
+    let own = Vec::from_iter(own);
+    let cores = share.owners.ask(crew, &own, |_, offers| {
         let chosen = largest(offers.iter().flatten().copied());
-        move |label| chosen[&label].1
-    })
+        Ok(move |(label, _): &(u32, (u32, u32))| chosen[label].1)
+    })?;
+    Ok(own.into_iter().map(|(label, _)| label).zip(cores).collect())
 }
 
 /// A vertex that is alone, and would gain by joining a community.
@@ -102,7 +105,8 @@ struct Wish {
 
 impl Wish {
     fn gains(&self, total: u64, share: &Share) -> bool {
-        u128::from(self.weight) * u128::from(share.graph_degree) > u128::from(self.degree) * u128::from(total)
+        self.weight as f64 * share.scale.graph_degree
+            > share.scale.resolution * self.degree as f64 * total as f64
     }
 }
 
@@ -111,21 +115,22 @@ impl Wish {
 ///
 /// A community's owner admits the vertices in turn, while they still gain, and none if the sole member asks to leave.
 /// So communities stay connected.
-pub fn settle_loners(group: &mut Crew, level: &mut Level, share: &Share) -> Result<u64> {
-    let entries = level.read(&mut group.client, share.vertices.clone())?;
+pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -> Result<u64> {
+    let mut random = fastrand::Rng::with_seed(seed.wrapping_add(crew.rank as u64));
+    let entries = level.read(crew, share.owners.vertices())?;
     let own =
-        share.vertices.clone().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
+        share.owners.vertices().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
     let mut loners: Vec<u32> = own.map(|(vertex, _)| vertex).collect();
     let (mut moves, mut is_first_round) = (0, true);
     loop {
-        let mut wishes = wishes(&mut group.client, level, share, &loners)?;
+        let mut wishes = wishes(crew, level, share, &loners)?;
         loners = wishes.iter().map(|wish| wish.vertex).collect();
         // Two that wish to join each other are both refused, until one of them keeps still.
-        wishes.retain(|_| is_first_round || fastrand::bool());
+        wishes.retain(|_| is_first_round || random.bool());
         is_first_round = false;
-        let mut messages = vec![(loners.len(), Vec::new()); group.size];
+        let mut messages = vec![(loners.len(), Vec::new()); crew.size];
         wishes.iter().for_each(|&wish| messages[share.owners.owner(wish.to)].1.push(wish));
-        let received = group.exchange(messages)?;
+        let received = crew.exchange(messages)?;
         if received.iter().all(|&(wish_count, _)| wish_count == 0) {
             return Ok(moves);
         }
@@ -139,10 +144,8 @@ pub fn settle_loners(group: &mut Crew, level: &mut Level, share: &Share) -> Resu
             *total += if is_granted { wish.degree } else { 0 };
             is_granted
         });
-        granted
-            .chunks(MOVES_IN_FLIGHT_MAX)
-            .try_for_each(|wishes| commit(&mut group.client, level, wishes))?;
-        moves += group.sum(granted.len() as u64)?;
+        granted.chunks(MOVES_IN_FLIGHT_MAX).try_for_each(|wishes| commit(crew.client, level, wishes))?;
+        moves += crew.sum(granted.len() as u64)?;
     }
 }
 
@@ -152,10 +155,10 @@ fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
 }
 
 /// The wishes of those of `vertices` that are still alone.
-fn wishes(client: &mut Client, level: &mut Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
+fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
     let (mut wishes, mut tally) = (Vec::new(), Tally::default());
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::visit(client, level, share, rows, usize::MAX, |_, block, visit| {
+    block::visit(crew, level, share, rows, usize::MAX, |block, visit| {
         let vertex = visit.vertex;
         if !block.total(vertex).is_some_and(|total| is_alone(share, vertex, total)) {
             return VisitState::Over;
@@ -168,6 +171,8 @@ fn wishes(client: &mut Client, level: &mut Level, share: &Share, vertices: &[u32
         wishes.extend((to != vertex && wish.gains(total, share)).then_some(wish));
         VisitState::Over
     })?;
+    // Blocks end in any order.
+    wishes.sort_unstable_by_key(|wish| wish.vertex);
     Ok(wishes)
 }
 

@@ -3,11 +3,10 @@
 //! A parent always has a lower [`rank`] than its child, so there are no cycles, in whatever order pairs are joined.
 
 use anyhow::Result;
-use foldhash::HashMap;
 
+use super::numbering::Numbering;
+use super::share::Share;
 use crate::crew::Crew;
-use crate::numbering::Numbering;
-use crate::share::{Owners, Share};
 
 /// Pairs sink towards the lowest ranks. If those were the lowest numbers, one worker would get most of them.
 fn rank(vertex: u32) -> u32 {
@@ -28,7 +27,7 @@ pub struct Forest<'a> {
 impl<'a> Forest<'a> {
     /// Each vertex is a set of its own.
     pub fn new(share: &'a Share) -> Self {
-        Self { share, parents: share.vertices.clone().collect() }
+        Self { share, parents: share.owners.vertices().collect() }
     }
 
     /// By row, the member that stands for the vertex's set.
@@ -37,15 +36,15 @@ impl<'a> Forest<'a> {
     }
 
     /// Unites the sets of each pair. A worker may bring any pairs of the level.
-    pub fn join(&mut self, group: &mut Crew, mut pairs: Vec<(u32, u32)>) -> Result<()> {
+    pub fn join(&mut self, crew: &mut Crew, mut pairs: Vec<(u32, u32)>) -> Result<()> {
         loop {
-            let mut messages = vec![(!pairs.is_empty(), Vec::new()); group.size];
+            let mut messages = vec![(!pairs.is_empty(), Vec::new()); crew.size];
             for (child, parent) in stars(&std::mem::take(&mut pairs)) {
                 messages[self.share.owners.owner(child)].1.push((child, parent));
             }
-            let received = group.exchange(messages)?;
+            let received = crew.exchange(messages)?;
             if received.iter().all(|(had_pairs, _)| !had_pairs) {
-                return self.flatten(group);
+                return self.flatten(crew);
             }
             // Of two parents a vertex keeps the lower, and those two are then a pair, of lower rank than this one.
             for (child, offered) in received.into_iter().flat_map(|(_, pairs)| pairs) {
@@ -60,41 +59,24 @@ impl<'a> Forest<'a> {
     }
 
     /// Makes every parent a root. Each round halves the depth of the trees.
-    fn flatten(&mut self, group: &mut Crew) -> Result<()> {
+    fn flatten(&mut self, crew: &mut Crew) -> Result<()> {
         let share = self.share;
         let mut open: Vec<usize> = (0..self.parents.len()).collect();
-        while group.sum(open.len() as u64)? > 0 {
-            let asked: HashMap<u32, ()> = open.iter().map(|&row| (self.parents[row], ())).collect();
-            let above = ask(group, share.owners, asked, |_| |vertex| self.parents[share.row(vertex)])?;
+        while crew.sum(open.len() as u64)? > 0 {
+            let mut asked = Numbering::default();
+            asked.reset(open.len());
+            let places = Vec::from_iter(open.iter().map(|&row| asked.number(self.parents[row])));
+            let notes = Vec::from_iter(asked.keys().iter().map(|&parent| (parent, ())));
+            let parent_of = |&(vertex, ()): &(u32, ())| self.parents[share.row(vertex)];
+            let above = share.owners.ask(crew, &notes, |_, _| Ok(parent_of))?;
+            let mut grandparents = places.into_iter().map(|place| above[place]);
             open.retain(|&row| {
-                let grandparent = above[&self.parents[row]];
+                let grandparent = grandparents.next().expect("each has one");
                 std::mem::replace(&mut self.parents[row], grandparent) != grandparent
             });
         }
         Ok(())
     }
-}
-
-/// Sends each key, with a note, to the key's owner, and returns the owners' answers by key.
-/// An owner sees every note that it was sent before it answers.
-pub fn ask<Note, Answer>(
-    group: &mut Crew,
-    owners: Owners,
-    notes: HashMap<u32, Note>,
-    consider: impl FnOnce(&[Vec<(u32, Note)>]) -> Answer,
-) -> Result<HashMap<u32, u32>>
-where
-    Note: Clone + serde::Serialize + serde::de::DeserializeOwned,
-    Answer: Fn(u32) -> u32,
-{
-    let mut questions = vec![Vec::new(); group.size];
-    notes.into_iter().for_each(|(key, note)| questions[owners.owner(key)].push((key, note)));
-    let keys: Vec<u32> = questions.iter().flatten().map(|(key, _)| *key).collect();
-    let received = group.exchange(questions)?;
-    let answer = consider(&received);
-    let answers =
-        received.iter().map(|questions| Vec::from_iter(questions.iter().map(|(key, _)| answer(*key))));
-    Ok(keys.into_iter().zip(group.exchange(answers.collect())?.into_iter().flatten()).collect())
 }
 
 /// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.

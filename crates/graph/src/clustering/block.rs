@@ -8,9 +8,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use farline::{Client, Completion, Error, Outcome, Records, Snapshot, Update};
 
-use crate::level::Level;
-use crate::numbering::{Numbering, Tally};
-use crate::share::Share;
+use super::level::{Entry, Level};
+use super::numbering::{Numbering, Tally};
+use super::share::Share;
+use crate::crew::Crew;
 
 /// The most visits that one read or snapshot may serve.
 const VISITS_MAX: usize = 4096;
@@ -36,9 +37,16 @@ pub struct Block {
     /// The state that the labels were read from. The totals come from the same one.
     snapshot: Option<Snapshot>,
     /// By place, as far as they have been read.
-    labels: Vec<u32>,
+    marks: Vec<Marks>,
     totals: Vec<i64>,
     moves: Vec<Update>,
+}
+
+/// What a record says of its vertex.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    pub label: u32,
+    pub coarse: u32,
 }
 
 /// One vertex of a block.
@@ -58,14 +66,22 @@ pub enum VisitState {
 }
 
 impl Block {
-    pub fn label(&self, visit: &Visit) -> u32 {
-        self.labels[self.rows[visit.row_start] as usize]
+    pub fn marks(&self, visit: &Visit) -> Marks {
+        self.marks[self.rows[visit.row_start] as usize]
     }
 
-    /// The label at the far end of each of the visit's links.
-    pub fn labels_around(&self, visit: &Visit) -> impl Iterator<Item = u32> {
+    /// Those at the far end of each of the visit's links.
+    pub fn marks_around(&self, visit: &Visit) -> impl Iterator<Item = Marks> {
         let places = &self.rows[visit.row_start + 1..][..visit.links.len()];
-        places.iter().map(|&place| self.labels[place as usize])
+        places.iter().map(|&place| self.marks[place as usize])
+    }
+
+    pub fn label(&self, visit: &Visit) -> u32 {
+        self.marks(visit).label
+    }
+
+    pub fn labels_around(&self, visit: &Visit) -> impl Iterator<Item = u32> {
+        self.marks_around(visit).map(|marks| marks.label)
     }
 
     /// Sums the visit's links by community. The vertex's own comes first.
@@ -86,7 +102,7 @@ impl Block {
 
     /// Moves a vertex between communities whose totals have been read. Later visits see it.
     pub fn commit_move(&mut self, level: &Level, visit: &Visit, degree: u64, to: u32) {
-        let from = std::mem::replace(&mut self.labels[self.rows[visit.row_start] as usize], to);
+        let from = std::mem::replace(&mut self.marks[self.rows[visit.row_start] as usize].label, to);
         self.totals[self.places.number(from)] -= degree as i64;
         self.totals[self.places.number(to)] += degree as i64;
         self.moves.push(level.movement(visit.vertex, degree, from, to));
@@ -112,7 +128,7 @@ impl Block {
     /// Forgets all that was read, and lists the records around the visits that are not over.
     fn begin(&mut self, share: &Share) {
         self.rows.clear();
-        self.labels.clear();
+        self.marks.clear();
         self.totals.clear();
         self.snapshot = None;
         // Each record may name one more, as its label.
@@ -125,17 +141,17 @@ impl Block {
         }
     }
 
-    fn absorb(&mut self, level: &mut Level, records: &Records) {
+    fn absorb(&mut self, records: &Records) {
         self.snapshot = Some(records.snapshot());
-        for entry in level.entries(records) {
-            self.labels.push(entry.label);
+        for entry in Entry::all(records) {
+            self.marks.push(Marks { label: entry.label, coarse: entry.coarse });
             self.totals.push(entry.total);
         }
     }
 
     /// Asks for the records that the block still lacks, unless all its visits are over.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
-        let records = self.places.keys()[self.labels.len()..].iter().map(|&id| level.record(id));
+        let records = self.places.keys()[self.marks.len()..].iter().map(|&id| level.record(id));
         match self.snapshot {
             _ if self.visits.is_empty() => {}
             Some(snapshot) => client.submit_read_at(tag, snapshot, records)?,
@@ -151,15 +167,33 @@ impl Block {
     }
 }
 
+/// Follows some links of each vertex while nothing moves. A hub's take several visits.
+pub fn survey(
+    crew: &mut Crew,
+    level: &Level,
+    share: &Share,
+    vertices: impl Iterator<Item = (u32, Range<usize>)>,
+    mut visitor: impl FnMut(&Block, &Visit),
+) -> Result<()> {
+    let most = *BLOCK_LINKS.start();
+    let pieces = vertices.flat_map(|(vertex, Range { start, end })| {
+        (start..end.max(start + 1)).step_by(most).map(move |start| (vertex, start..end.min(start + most)))
+    });
+    visit(crew, level, share, pieces, usize::MAX, |block, visit| {
+        visitor(block, visit);
+        VisitState::Over
+    })
+}
+
 /// Visits each vertex once, along the links that come with it, with at most `at_once` vertices
 /// between their read and their move. Returns when every move has been acknowledged.
 pub fn visit(
-    client: &mut Client,
-    level: &mut Level,
+    crew: &mut Crew,
+    level: &Level,
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
     at_once: usize,
-    mut visitor: impl FnMut(&Level, &mut Block, &Visit) -> VisitState,
+    mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState,
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
@@ -171,7 +205,9 @@ pub fn visit(
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block::default()).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
+    let client = &mut *crew.client;
     loop {
+        crew.group.check()?;
         let mut in_flight = moves_in_flight + lanes.iter().map(|block| block.visits.len()).sum::<usize>();
         for (block, tag) in lanes.iter_mut().zip(0..).filter(|(block, _)| block.visits.is_empty()) {
             if in_flight + block_visits > at_once || waiting.peek().is_none() {
@@ -195,8 +231,10 @@ pub fn visit(
                     if let Err(Error::SnapshotTooOld) = result {
                         block.begin(share);
                     } else {
-                        block.absorb(level, &result?);
-                        block.visit_all(|block, visit| visitor(level, block, visit));
+                        let records = result?;
+                        crew.reads += records.len() as u64;
+                        block.absorb(&records);
+                        block.visit_all(&mut visitor);
                     }
                     block.request(client, level, tag)?;
                     moves_in_flight += block.moves.len();

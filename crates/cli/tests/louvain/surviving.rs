@@ -1,0 +1,256 @@
+//! Workers, parts and nodes are lost at every stage, and the run finishes with the same modularity.
+
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::stepping::{let_begin, send};
+use super::{Scene, assert_modularity, common, fail, succeed};
+
+const GENERATED: &str = "--vertices 9000 --edges 60000 --seed 5";
+
+/// The graph is in the file `graph`, and in two shares. Returns it, and the modularity of a run with no faults.
+fn prepare(scene: &Scene) -> (String, f64) {
+    common::succeed(&mut scene.sandbox.farline(&format!("louvain {GENERATED} --write-graph graph")));
+    let graph = scene.read("graph");
+    let lines = Vec::from_iter(graph.split_inclusive('\n'));
+    scene.write("share0", &lines[..20_000].concat());
+    scene.write("share1", &lines[20_000..].concat());
+    (graph, modularity(scene.start("louvain graph --workers 2 --json")))
+}
+
+fn modularity(part: Child) -> f64 {
+    serde_json::from_str::<Value>(&succeed(part)).unwrap()["modularity"].as_f64().unwrap()
+}
+
+fn assert_as_good((graph, calm): &(String, f64), found: f64, output: &str) {
+    assert_modularity(graph, output, found);
+    assert!(found > 0.99 * calm, "{found} against {calm} with no faults");
+}
+
+#[test]
+fn a_worker_is_killed_in_every_stage() {
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    for command in ["louvain graph".into(), format!("leiden {GENERATED}")] {
+        let mut run = scene.start_stepped(&format!("{command} --workers 3 --json --out out"));
+        let (mut last, mut kills) = (None, 0);
+        while let Some((worker, stage)) = run.next_stop() {
+            let workers = common::children(&run.part);
+            let_begin(worker, stage);
+            if last.replace(stage) != Some(stage) && !workers.is_empty() {
+                send(workers[kills % workers.len()], Signal::KILL);
+                kills += 1;
+            }
+        }
+        assert_as_good(&expected, modularity(run.part), &scene.read("out"));
+        assert!(kills >= 12, "there were only {kills} stages");
+        assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 6));
+    }
+}
+
+#[test]
+fn the_same_command_resumes_a_run_that_is_ended_in_every_stage() {
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    let mut last = 0;
+    let found = loop {
+        let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
+        let (_, first) = run.next_stop().unwrap();
+        assert!(first >= last, "it had reached stage {last}, and began again with {first}");
+        last = first + 1;
+        let Some(worker) = run.lead_to(last).filter(|_| !scene.sandbox.path("out").exists()) else {
+            break modularity(run.lead_to_the_end());
+        };
+        let_begin(worker, last);
+        // After a kill, the next command takes some seconds to make sure that nobody is at work.
+        send(run.part.id(), if last == 2 { Signal::KILL } else { Signal::TERM });
+        run.part.wait().unwrap();
+    };
+    assert_as_good(&expected, found, &scene.read("out"));
+    assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 6));
+}
+
+/// Each waits out a silence, so the runs go side by side, and so do those that they are compared with.
+#[test]
+fn a_part_is_killed_or_stopped_for_good_and_the_other_finishes_in_time() {
+    const STAGES: [u64; 8] = [0, 1, 2, 3, 5, 6, 8, 10];
+    let scene = &Scene::for_stepping();
+    let expected = &prepare(scene);
+    let side_by_side = |run: &(dyn Fn(usize) + Sync)| {
+        let started = Instant::now();
+        std::thread::scope(|scope| (0..STAGES.len()).for_each(|case| _ = scope.spawn(move || run(case))));
+        started.elapsed()
+    };
+    let alone = side_by_side(&|case| {
+        drop(succeed(scene.start(&format!("louvain graph --workers 2 --run alone{case}"))))
+    });
+    let with_a_loss = side_by_side(&|case| {
+        let (victim, is_killed) = (case / 2 % 2, case % 2 == 0);
+        let arguments = |part| {
+            format!(
+                "louvain share{part} --workers 2 --json --out out{case}-{part} --run r{case} --parts 2 --part {part}"
+            )
+        };
+        let (mut lost, survivor) =
+            (scene.start_stepped(&arguments(victim)), scene.start(&arguments(1 - victim)));
+        let_begin(lost.lead_to(STAGES[case]).unwrap(), STAGES[case]);
+        let processes = [vec![lost.part.id()], common::children(&lost.part)].concat();
+        processes.into_iter().for_each(|pid| send(pid, if is_killed { Signal::KILL } else { Signal::STOP }));
+        assert_as_good(
+            expected,
+            modularity(survivor),
+            &scene.read_by_manifest(&format!("out{case}-{}", 1 - victim)),
+        );
+        lost.part.kill().and_then(|()| lost.part.wait()).unwrap();
+    });
+    assert!(with_a_loss < alone.mul_f64(1.5) + Duration::from_secs(15), "{with_a_loss:?} against {alone:?}");
+    assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_part_that_never_comes_is_done_without_and_a_stopped_parent_holds_nobody_up() {
+    let scene = Scene::new();
+    let expected = prepare(&scene);
+    let start = |part| {
+        scene.start(&format!(
+            "louvain {GENERATED} --workers 2 --json --out out{part} --run test --parts 3 --part {part}"
+        ))
+    };
+    let still = start(1);
+    common::wait_until("its workers run", || {
+        let workers = common::children(&still);
+        let has_heart = |pid: &u32| {
+            let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+            threads.flat_map(|it| std::fs::read(it.path().join("comm"))).any(|name| name == b"group\n")
+        };
+        workers.len() == 2 && workers.iter().all(has_heart)
+    });
+    common::stop(still.id());
+    assert_as_good(&expected, modularity(start(2)), &scene.read_by_manifest("out2"));
+    send(still.id(), Signal::CONT);
+    assert_as_good(&expected, modularity(still), &scene.read_by_manifest("out1"));
+}
+
+#[test]
+fn a_part_that_was_taken_for_lost_or_is_started_again_rejoins() {
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    let arguments = |part| {
+        format!("louvain share{part} --workers 1 --json --out out{part} --run test --parts 2 --part {part}")
+    };
+    let (mut first, mut second) = (scene.start(&arguments(0)), scene.start_stepped(&arguments(1)));
+    second.lead_to(2).unwrap();
+    first.kill().and_then(|()| first.wait()).unwrap();
+    let first = scene.start(&arguments(0));
+    second.lead_to(3).unwrap();
+    common::wait_until("it has a worker", || !common::children(&first).is_empty());
+    let sleeper = common::children(&first)[0];
+    common::stop(sleeper);
+    second.lead_to(6).unwrap();
+    send(sleeper, Signal::CONT);
+    let found = modularity(second.lead_to_the_end());
+    assert_eq!(modularity(first), found);
+    assert_as_good(&expected, found, &scene.read_by_manifest("out1"));
+}
+
+#[test]
+fn one_node_is_killed_in_a_sweep_and_another_is_stopped_in_a_contraction() {
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
+    for (node, stage, signal) in [(0, 2, Signal::KILL), (1, 3, Signal::STOP)] {
+        let_begin(run.lead_to(stage).unwrap(), stage);
+        send(scene.cluster.pids()[node], signal);
+    }
+    assert_as_good(&expected, modularity(run.lead_to_the_end()), &scene.read("out"));
+    send(scene.cluster.pids()[1], Signal::CONT);
+}
+
+#[test]
+fn a_cluster_that_stands_still_until_calls_time_out_does_not_end_the_run() {
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
+    let first = run.lead_to(2).unwrap();
+    scene.cluster.pids().into_iter().for_each(common::stop);
+    // The other worker has nothing to report but a timeout.
+    let other = common::children(&run.part).into_iter().find(|&worker| worker != first).unwrap();
+    common::wait_until_stopped(other);
+    scene.cluster.pids().into_iter().for_each(|node| send(node, Signal::CONT));
+    assert_as_good(&expected, modularity(run.lead_to_the_end()), &scene.read("out"));
+}
+
+#[test]
+fn a_run_goes_on_from_a_checkpoint_that_was_taken_while_it_worked() {
+    const COMMAND: &str = "louvain graph --workers 2 --json --out out";
+    let scene = Scene::for_stepping();
+    let expected = prepare(&scene);
+    let mut run = scene.start_stepped(COMMAND);
+    let_begin(run.lead_to(5).unwrap(), 5);
+    succeed(scene.start("checkpoint"));
+    succeed(run.lead_to_the_end());
+    succeed(scene.start("restore --force"));
+    let mut again = scene.start_stepped(COMMAND);
+    assert!(again.next_stop().unwrap().1 >= 5);
+    assert_as_good(&expected, modularity(again.lead_to_the_end()), &scene.read("out"));
+}
+
+#[test]
+fn an_unfinished_run_is_listed_and_is_resumed_by_no_other_command_until_it_is_discarded() {
+    let scene = Scene::for_stepping();
+    let (graph, _) = prepare(&scene);
+    let mut run = scene.start_stepped("louvain graph --workers 1 --run kept");
+    run.lead_to(3).unwrap();
+    send(run.part.id(), Signal::INT);
+    fail(run.part, "farline discard kept");
+    for command in ["status", "top --interval 0.1"] {
+        let runs = &common::json(&mut scene.command(command))["runs"];
+        assert!(runs[0]["run"] == "kept" && runs[0]["level"] == 0, "{runs}");
+        assert!(succeed(scene.start(command)).contains("level 0, "));
+    }
+
+    // The same length and the same vertices.
+    scene.write("other", &graph.replacen('1', "2", 1));
+    fail(scene.start("louvain other --workers 1 --run kept"), "another graph");
+    fail(scene.start("louvain graph --workers 1 --run kept --header"), "another layout");
+    for other in ["leiden graph", "louvain graph --resolution 2", "louvain graph --seed 1", "louvain"] {
+        fail(scene.start(&format!("{other} --workers 1 --run kept")), "was begun as `louvain GRAPH");
+    }
+    succeed(scene.start("discard kept"));
+    assert_eq!(scene.tables(), [""; 0]);
+    fail(scene.start("discard kept"), "there is no run kept");
+}
+
+#[test]
+fn a_second_copy_of_a_living_part_is_refused_and_one_with_no_name_is_a_run_of_its_own() {
+    let scene = Scene::new();
+    scene.make_shim(include_str!("waits_at_a_gate.c"));
+    for name in [" --run test", ""] {
+        let command = format!("louvain {GENERATED} --workers 1 --out out{name}");
+        let first = scene.start_with_shim(&command);
+        common::wait_until("it is at the gate", || scene.sandbox.path("gate").exists());
+        match name {
+            "" => drop(succeed(scene.start(&command))),
+            _ => fail(scene.start(&command), "is running already"),
+        }
+        std::fs::remove_dir(scene.sandbox.path("gate")).unwrap();
+        succeed(first);
+    }
+}
+
+#[test]
+fn a_part_of_a_discarded_run_that_wakes_late_leaves_a_new_run_of_that_name_alone() {
+    let scene = Scene::for_stepping();
+    let command = format!("louvain {GENERATED} --workers 1 --run test");
+    let mut stale = scene.start_stepped(&command);
+    stale.lead_to(1).unwrap();
+    succeed(scene.start("discard test"));
+    let mut fresh = scene.start_stepped(&command);
+    fresh.lead_to(2).unwrap();
+    fail(stale.lead_to_the_end(), "has ended without this part");
+    succeed(fresh.lead_to_the_end());
+    assert_eq!(scene.tables(), [""; 0]);
+}

@@ -1,0 +1,230 @@
+//! One level's table, and the steps between sweeps that rewrite it while nothing moves.
+//!
+//! Record *n* is both vertex *n* (its label, and the *coarse* number of the vertex that it belongs to on the next level)
+//! and community *n* (its total). Weights are integers, so a total is exactly its members' sum in any order.
+//!
+//! No step changes what it has read, so any of them can be done again after a loss.
+
+use anyhow::{Result, ensure};
+use farline::{Comparison, Field, RecordId, Records, Schema, Table, Type, Update};
+
+use super::numbering::Numbering;
+use super::owners::Shape;
+use super::share::Share;
+use crate::crew::Crew;
+
+/// Records in one read or load of those steps.
+const CHUNK_RECORDS: usize = 32_768;
+
+/// What a record holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    pub label: u32,
+    pub coarse: u32,
+    pub total: i64,
+}
+
+impl Entry {
+    /// The fields lie in the order of the schema, with no gaps.
+    fn encode(self) -> [u64; 2] {
+        [u64::from(self.label) | u64::from(self.coarse) << 32, self.total as u64]
+    }
+
+    pub fn all(records: &Records) -> impl Iterator<Item = Self> {
+        (0..records.len()).map(|index| {
+            let words = records.words(index);
+            Self { label: words[0] as u32, coarse: (words[0] >> 32) as u32, total: words[1] as i64 }
+        })
+    }
+}
+
+/// Which of a level's two tables.
+#[derive(Clone, Copy)]
+pub enum Role {
+    Communities,
+    /// The connected parts of those: Leiden's cells, and on level 0 at last the run's result.
+    Pieces,
+}
+
+/// A handle on a level's table.
+#[derive(Clone)]
+pub struct Level {
+    table: Table,
+    label: Field<u32>,
+    total: Field<i64>,
+}
+
+impl Level {
+    /// Finds a table that has been created.
+    pub fn open(crew: &mut Crew, role: Role, depth: usize, shape: Shape) -> Result<Self> {
+        let name = table_name(role, depth, shape);
+        Self::new(crew.group.table(crew.client, &name, &schema(), shape.vertices.into())?)
+    }
+
+    /// All workers call this together. The table may be left from an earlier try, with any contents.
+    pub fn create(crew: &mut Crew, role: Role, depth: usize, shape: Shape) -> Result<Self> {
+        Self::new(crew.create_table(&table_name(role, depth, shape), &schema(), shape.vertices.into())?)
+    }
+
+    fn new(table: Table) -> Result<Self> {
+        Ok(Self { label: table.field("label")?, total: table.field("total")?, table })
+    }
+
+    /// Puts each of this worker's vertices in a community of its own.
+    pub fn separate(&self, crew: &mut Crew, share: &Share) -> Result<()> {
+        let alone = |vertex| Entry { label: vertex, coarse: 0, total: share.degree(vertex) as i64 };
+        self.write(crew, share, &Vec::from_iter(share.owners.vertices().map(alone)))
+    }
+
+    /// Gives this worker's vertices these labels, and every community the total that follows from them.
+    pub fn relabel(&self, crew: &mut Crew, share: &Share, labels: &[u32]) -> Result<()> {
+        let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, coarse: 0, total: 0 }));
+        let (sums, _) = sum_degrees(share, &entries);
+        for (community, sum) in share.owners.tell(crew, sums)?.into_iter().flatten() {
+            entries[share.row(community)].total += sum as i64;
+        }
+        self.write(crew, share, &entries)
+    }
+
+    pub fn record(&self, id: u32) -> RecordId {
+        self.table.record(id.into())
+    }
+
+    /// The update that moves a vertex and its degree from one community to another.
+    pub fn movement(&self, vertex: u32, degree: u64, from: u32, to: u32) -> Update {
+        let mut update = Update::new();
+        update
+            .require(vertex.into(), self.label, Comparison::Equal, from)
+            .set(vertex.into(), self.label, to)
+            .add(from.into(), self.total, -(degree as i64))
+            .add(to.into(), self.total, degree as i64);
+        update
+    }
+
+    /// Reads any number of records. It takes several reads, so nothing may be moving.
+    pub fn read(&self, crew: &mut Crew, ids: impl Iterator<Item = u32>) -> Result<Vec<Entry>> {
+        let (mut ids, mut entries) = (ids.peekable(), Vec::new());
+        while ids.peek().is_some() {
+            crew.group.check()?;
+            let records = crew.client.read_set(ids.by_ref().take(CHUNK_RECORDS).map(|id| self.record(id)))?;
+            entries.extend(Entry::all(&records));
+        }
+        crew.reads += entries.len() as u64;
+        Ok(entries)
+    }
+
+    /// Overwrites this worker's records. It does not wait for the others.
+    pub fn write(&self, crew: &mut Crew, share: &Share, entries: &[Entry]) -> Result<()> {
+        let words = Vec::from_iter(entries.iter().map(|entry| entry.encode().map(u64::to_le_bytes)));
+        let records =
+            share.owners.vertices().zip(&words).map(|(id, words)| (id.into(), words.as_flattened()));
+        Ok(crew.client.load_scattered(&self.table, records)?)
+    }
+
+    /// Checks that every total is the sum of its members' degrees, and numbers the communities that have members.
+    pub fn audit(&self, crew: &mut Crew, share: &Share) -> Result<Audited> {
+        let entries = self.read(crew, share.owners.vertices())?;
+        let (sums, places) = sum_degrees(share, &entries);
+        let (mut communities, mut penalty) = (0, 0.0);
+        let numbers = share.owners.ask(crew, &sums, |crew, sums| {
+            let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
+            let occupied = occupied_rows(share.owners.vertices(), &entries, sums)?;
+            let own: f64 = occupied.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
+            let all = crew.gather((occupied.len() as u32, own))?;
+            (communities, penalty) = (all.iter().map(|it| it.0).sum(), all.iter().map(|it| it.1).sum());
+            let (first, mut numbers) = (all[..crew.rank].iter().map(|it| it.0).sum(), vec![0; entries.len()]);
+            occupied.into_iter().zip(first..).for_each(|(row, number)| numbers[row] = number);
+            Ok(move |&(community, _): &(u32, u64)| numbers[share.row(community)])
+        })?;
+        let numbers = places.into_iter().map(|place| numbers[place as usize]).collect();
+        Ok(Audited { communities, penalty, entries, numbers })
+    }
+
+    /// Gives each vertex the label that its coarse vertex ended with on the level above. That level
+    /// is no larger, so its labels serve here as they are, with their totals.
+    pub fn inherit(&self, crew: &mut Crew, share: &Share, above: &Level) -> Result<()> {
+        let mut entries = self.read(crew, share.owners.vertices())?;
+        let labels = above.read(crew, entries.iter().map(|entry| entry.coarse))?;
+        let above_count = above.table.record_count() as u32;
+        let totals = above.read(crew, share.owners.vertices().take_while(|&id| id < above_count))?;
+        for (row, entry) in entries.iter_mut().enumerate() {
+            entry.label = labels[row].label;
+            entry.total = totals.get(row).map_or(0, |community| community.total);
+        }
+        self.write(crew, share, &entries)
+    }
+}
+
+/// A level whose totals were found right.
+pub struct Audited {
+    /// Those with members, in the whole level, and what their totals take from the modularity.
+    pub communities: u32,
+    pub penalty: f64,
+    /// This worker's records.
+    pub entries: Vec<Entry>,
+    /// For each of its vertices, the place of its community among those with members.
+    pub numbers: Vec<u32>,
+}
+
+/// What this worker's vertices add to each community that they are in, and the place of each vertex's among those.
+fn sum_degrees(share: &Share, entries: &[Entry]) -> (Vec<(u32, u64)>, Vec<u32>) {
+    let (mut labels, mut sums) = (Numbering::default(), Vec::new());
+    labels.reset(entries.len());
+    let places = Vec::from_iter(entries.iter().map(|entry| labels.number(entry.label) as u32));
+    sums.extend(labels.keys().iter().map(|&label| (label, 0)));
+    share
+        .owners
+        .vertices()
+        .zip(&places)
+        .for_each(|(vertex, &at)| sums[at as usize].1 += share.degree(vertex));
+    (sums, places)
+}
+
+fn schema() -> Schema {
+    Schema::new().plain("label", Type::U32).plain("coarse", Type::U32).counter("total", Type::I64)
+}
+
+/// Leiden comes to a depth more than once, each time with other vertices.
+fn table_name(role: Role, depth: usize, shape: Shape) -> String {
+    let role = match role {
+        Role::Communities => "level",
+        Role::Pieces => "pieces",
+    };
+    format!("{role}-{depth}-{}", shape.vertices)
+}
+
+/// The places in `entries` of the communities that have members, if every total is right.
+fn occupied_rows(
+    ids: impl Iterator<Item = u32>,
+    entries: &[Entry],
+    sums: impl Iterator<Item = (usize, u64)>,
+) -> Result<Vec<usize>> {
+    let mut expected = vec![None; entries.len()];
+    for (row, sum) in sums {
+        *expected[row].get_or_insert(0) += sum as i64;
+    }
+    for ((community, entry), sum) in ids.zip(entries).zip(&expected) {
+        let (total, sum) = (entry.total, sum.unwrap_or(0));
+        ensure!(
+            total == sum,
+            "violation: community {community} has total {total}, but its members sum to {sum}"
+        );
+    }
+    Ok((0..expected.len()).filter(|&row| expected[row].is_some()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_total_is_caught() {
+        let check = |totals: [i64; 3]| {
+            let entries = totals.map(|total| Entry { label: 0, coarse: 0, total });
+            occupied_rows(10..13, &entries, [(0, 3), (2, 0), (0, 4)].into_iter())
+        };
+        assert_eq!(check([7, 0, 0]).unwrap(), [0, 2]);
+        assert!(check([4, 0, 0]).unwrap_err().to_string().contains("community 10 has total 4"));
+        assert!(check([7, -3, 0]).unwrap_err().to_string().contains("community 11 has total -3"));
+    }
+}

@@ -1,0 +1,32 @@
+//! The algorithm. On the way up each level settles, and its communities, or Leiden's cells of them, become the next level's
+//! vertices. On the way down each level takes the labels from above and settles again.
+//!
+//! | file | role |
+//! | --- | --- |
+//! | `state`, `stages` | where a run stands, and each step from there |
+//! | `moving`, `calls` | sweeps of visits and moves, and who is visited next |
+//! | `refining`, `contracting` | from one level to the next |
+//! | `connecting`, `forest` | the last step, which leaves every community connected |
+//! | `hierarchy` | the result |
+//! | `block` | the pipelined reads and updates of visits |
+//! | `level` | one level's table, and the check of its totals |
+//! | `owners` | a level's partitions, and who has them |
+//! | `share`, `dealing`, `ladder` | a worker's edges, how they reach it, and how they do so again after a loss |
+//! | `numbering` | the small hash tables of blocks and visits |
+
+mod block;
+mod calls;
+mod connecting;
+mod contracting;
+mod dealing;
+mod forest;
+pub mod hierarchy;
+pub mod ladder;
+mod level;
+mod moving;
+mod numbering;
+pub mod owners;
+mod refining;
+pub mod share;
+pub mod stages;
+pub mod state;

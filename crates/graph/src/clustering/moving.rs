@@ -1,0 +1,274 @@
+//! Louvain's first phase: sweep over a level, moving each vertex to the community that suits it
+//! best, until that gains too little.
+
+use anyhow::Result;
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::block::{self, Block, Visit, VisitState};
+use super::calls::{Calls, Urgency};
+use super::level::Level;
+use super::numbering::Tally;
+use super::share::Share;
+use crate::crew::Crew;
+
+/// A sweep that adds less than this to the modularity is the level's last, and a level
+/// that does is the top one.
+pub const GAIN_MIN: f64 = 3e-4;
+const SWEEPS_MAX: usize = 32;
+/// When several workers share a level, each has one in this many of its vertices in flight.
+const STEPS_PER_SWEEP: usize = 8;
+/// In the sweeps before this one nearly every vertex moves again, and rightly.
+const FIRST_GUARDED_SWEEP: usize = 3;
+/// A level that starts from the labels above may have nothing left to gain, so its first sweep
+/// visits only one vertex in this many, though no fewer than the least for each worker.
+const SAMPLED_ONE_IN: usize = 16;
+const SAMPLE_MIN: usize = 4096;
+
+/// How a level's visits may overlap. It is the same in every worker.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// Decides the order of the visits.
+    pub seed: u64,
+    /// How often the level's moves have been undone. Each time, half as many workers move at once.
+    pub caution: u32,
+    /// Whether the result must follow from the seed alone.
+    pub is_repeatable: bool,
+}
+
+impl Pace {
+    fn turns(self, share: &Share) -> usize {
+        share.owners.count.min(1 << self.caution)
+    }
+
+    /// Whether no two blocks are under way at once, in all the workers.
+    fn is_in_turn(self, share: &Share) -> bool {
+        let is_small = share.owners.shape.vertices as usize <= block::IN_TURN_MAX;
+        self.turns(share) == share.owners.count && (self.caution > 0 || self.is_repeatable || is_small)
+    }
+
+    /// Whether a visit may miss a move that is made before its own.
+    pub fn may_collide(self, share: &Share) -> bool {
+        !self.is_in_turn(share)
+    }
+}
+
+/// What some sweeps did.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sweeps {
+    pub count: usize,
+    pub visits: u64,
+    pub moves: u64,
+    /// In modularity, as each vertex reckoned it when it chose to move.
+    pub gain: f64,
+}
+
+impl std::ops::AddAssign for Sweeps {
+    fn add_assign(&mut self, other: Self) {
+        self.count += other.count;
+        self.visits += other.visits;
+        self.moves += other.moves;
+        self.gain += other.gain;
+    }
+}
+
+/// All that a worker remembers of a vertex between visits. It says whether and when to visit, no more.
+#[derive(Clone, Copy, Default)]
+struct Memo {
+    is_asleep: bool,
+    /// Whether it moved on its last visit.
+    is_restless: bool,
+    /// Whether most of its links led into its community at its last visit. Then only
+    /// a neighbour that leaves that community can make another the heavier.
+    is_firm: bool,
+    /// A hash of where the last visit left it.
+    turn: u16,
+}
+
+/// One worker's decisions while one level settles. It outlives a change of the group, so that only the
+/// vertices of an inherited partition are all visited again.
+pub struct Mover {
+    /// By partition, and empty for those of others.
+    memos: Vec<Vec<Memo>>,
+    calls: Calls,
+    tally: Tally,
+    random: Rng,
+    salt: u64,
+    /// What this worker has done in the present sweep.
+    own: Sweeps,
+    /// What all have done in the earlier ones.
+    pub all: Sweeps,
+}
+
+impl Mover {
+    pub fn new(share: &Share, pace: Pace) -> Self {
+        let mut random = Rng::with_seed(pace.seed.wrapping_add(share.owners.place as u64));
+        let (shape, (tally, own, all)) = (share.owners.shape, Default::default());
+        let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
+        Self { memos, calls: Calls::new(shape), tally, random, salt, own, all }
+    }
+
+    /// After a change of the group, has every worker go on from where the furthest had come.
+    pub fn rejoin(&mut self, crew: &mut Crew) -> Result<()> {
+        self.all = crew.reduce(self.all, |one, other| if other.count > one.count { other } else { one })?;
+        Ok(())
+    }
+
+    /// Visits the vertices that are awake, waits for the others, and returns whether the level has settled.
+    /// A level that `is_inherited` has its labels from the one above.
+    pub fn sweep(
+        &mut self,
+        crew: &mut Crew,
+        level: &Level,
+        share: &Share,
+        pace: Pace,
+        is_inherited: bool,
+    ) -> Result<bool> {
+        let (owners, mut awake) = (&share.owners, self.awake(share));
+        self.random.shuffle(&mut awake);
+        // The same in every worker, so that all agree on when to stop.
+        let mut visited_share = 1.0;
+        if is_inherited && self.all.count == 0 {
+            let length = (owners.shape.vertices as usize).div_ceil(owners.count);
+            visited_share = ((length / SAMPLED_ONE_IN).max(SAMPLE_MIN) as f64 / length as f64).min(1.0);
+            awake.truncate((awake.len() as f64 * visited_share) as usize);
+        }
+        // Members of a community share neighbours, so a block that holds them reads fewer records.
+        // Each worker takes the communities in an order of its own, or all would be in one at once.
+        awake.sort_by_cached_key(|&vertex| self.memo(share, vertex).turn);
+
+        let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
+        let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
+        let at_once = share.row_count().div_ceil(steps).min(at_once_max);
+        for turn in 0..pace.turns(share) {
+            if turn > 0 {
+                crew.barrier()?;
+            }
+            if turn == owners.place % pace.turns(share) {
+                let vertices = awake.iter().map(|&vertex| (vertex, share.links(vertex)));
+                block::visit(crew, level, share, vertices, at_once, |block, visit| {
+                    self.visit(level, share, block, visit)
+                })?;
+            }
+        }
+        drop(awake);
+        let gain = self.end_sweep(crew, share)?;
+        Ok(gain < GAIN_MIN * visited_share || self.all.count >= SWEEPS_MAX)
+    }
+
+    /// Every vertex of a partition that is new to this worker is awake.
+    fn awake(&mut self, share: &Share) -> Vec<u32> {
+        let mut awake = Vec::new();
+        for (partition, memos) in self.memos.iter_mut().enumerate() {
+            let vertices = share.owners.shape.range(partition);
+            memos.resize(
+                if share.owners.own.contains(&partition) { vertices.len() } else { 0 },
+                Memo::default(),
+            );
+            awake.extend(vertices.zip(&*memos).filter(|(_, memo)| !memo.is_asleep).map(|(vertex, _)| vertex));
+        }
+        awake
+    }
+
+    fn memo(&mut self, share: &Share, vertex: u32) -> &mut Memo {
+        let (partition, place) = share.owners.shape.locate(vertex);
+        &mut self.memos[partition][place]
+    }
+
+    fn visit(&mut self, level: &Level, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
+        block.count(visit, share, &mut self.tally);
+        let Some((to, gain)) = choose(share, &self.tally, block, visit) else {
+            return VisitState::Waiting;
+        };
+        let from = block.label(visit);
+        self.own.visits += 1;
+        self.own.gain += gain;
+        let (inside, all) = self.tally.sums().fold((0, 0), |(inside, all), (community, weight)| {
+            (if community == to { weight } else { inside }, all + weight)
+        });
+        // Two neighbours on different workers can each join the other's community at once, for
+        // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
+        let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
+        let turn = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
+        let memo = self.memo(share, visit.vertex);
+        let waits = is_guarded && memo.is_restless && to > from;
+        let moves = !waits && to != from;
+        *memo = Memo { is_asleep: !waits, is_restless: moves, is_firm: 2 * inside > all, turn };
+        if moves {
+            block.commit_move(level, visit, share.degree(visit.vertex), to);
+            self.own.moves += 1;
+            // A neighbour in the new community has only more reason to stay.
+            let around = block.labels_around(visit).zip(share.neighbours(visit.links.clone()));
+            for (label, &neighbour) in around.filter(|&(label, _)| label != to) {
+                self.calls.add(neighbour, if label == from { Urgency::Always } else { Urgency::UnlessFirm });
+            }
+        }
+        VisitState::Over
+    }
+
+    /// Waits for the others, wakes the vertices that they have called, and returns what all gained.
+    fn end_sweep(&mut self, crew: &mut Crew, share: &Share) -> Result<f64> {
+        let mut messages = vec![(self.own, Vec::new()); crew.size];
+        for summons in self.calls.drain() {
+            messages[share.owners.holders[summons.partition] as usize].1.push(summons);
+        }
+        // A loss is most often found just here. Without the calls, the level would seem to have settled.
+        let received = crew.exchange(messages.clone()).inspect_err(|_| {
+            for summons in messages.iter().flat_map(|(_, all)| all) {
+                let first = share.owners.shape.range(summons.partition).start;
+                summons.for_each_place(|place| self.calls.add(first + place as u32, summons.urgency));
+            }
+        })?;
+        let mut sweep = Sweeps { count: 1, ..Sweeps::default() };
+        // Every worker adds the gains in the same order, so all agree on when to stop.
+        for (theirs, all) in received {
+            sweep += theirs;
+            for summons in all {
+                let (memos, is_urgent) =
+                    (&mut self.memos[summons.partition], summons.urgency == Urgency::Always);
+                summons.for_each_place(|place| memos[place].is_asleep &= !is_urgent && memos[place].is_firm);
+            }
+        }
+        self.own = Sweeps::default();
+        self.all += sweep;
+        Ok(sweep.gain)
+    }
+}
+
+/// The tallied community that adds most to the modularity, and how much; the vertex's own if
+/// none is better. If that turns on totals that have not been read, it asks for them instead.
+///
+/// A community's score is at most the weight to it, so the lighter ones seldom need a total.
+pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) -> Option<(u32, f64)> {
+    let degree = share.degree(visit.vertex);
+    let pull = share.scale.pull(degree);
+    let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
+    let mut others = tally.sums();
+    let (own, own_weight) = others.next().expect("the vertex's own is counted first");
+    let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
+
+    let Some(own_total) = block.total(own) else {
+        others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
+        return None;
+    };
+    let staying = score(own_weight, own_total - degree as i64);
+    let (mut best, mut best_score, mut complete) = (own, staying, true);
+    for weights in [heaviest..heaviest + 1, 0..heaviest] {
+        for (community, weight) in others.clone() {
+            if weights.contains(&weight) && weight as f64 > best_score {
+                match block.total(community).map(|total| score(weight, total)) {
+                    Some(score) if score > best_score => (best, best_score) = (community, score),
+                    Some(_) => {}
+                    None => complete = false,
+                }
+            }
+        }
+        if !complete {
+            return None;
+        }
+        if best_score >= heaviest as f64 - 1.0 {
+            break;
+        }
+    }
+    Some((best, share.scale.reward(best_score - staying)))
+}

@@ -1,0 +1,63 @@
+//! Leiden's refinement, which cuts each community into connected *cells*. Those become the next level's vertices, so
+//! that a part of a community can still leave it there.
+//!
+//! The cells have a table of their own, in which a vertex's label is its cell, and its coarse number is its community.
+//! Every vertex begins alone, and one that is still alone at its visit joins the best cell in its community.
+
+use anyhow::Result;
+
+use super::block::{self, VisitState};
+use super::level::{Entry, Level};
+use super::moving::{self, Pace};
+use super::numbering::Tally;
+use super::share::Share;
+use crate::crew::Crew;
+
+/// A cell would fall apart if its only member left just as another joined. So where visits miss each other's moves,
+/// vertices are visited in rounds, and none counts its link to one that may be leaving in the same round.
+const ROUNDS: u64 = 8;
+
+/// Fills `cells`. `entries` are this worker's, with the labels of the communities.
+pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], pace: Pace) -> Result<()> {
+    let alone = |(vertex, entry): (u32, &Entry)| Entry {
+        label: vertex,
+        coarse: entry.label,
+        total: share.degree(vertex) as i64,
+    };
+    cells.write(crew, share, &Vec::from_iter(share.owners.vertices().zip(entries).map(alone)))?;
+    crew.barrier()?;
+
+    let rounds = if pace.may_collide(share) { ROUNDS } else { 1 };
+    let round_of = |vertex: u32| (u64::from(vertex).wrapping_mul(pace.seed | 1) >> 32) % rounds;
+    let mut vertices = Vec::from_iter(share.owners.vertices());
+    fastrand::Rng::with_seed(pace.seed).shuffle(&mut vertices);
+    vertices.sort_by_cached_key(|&vertex| entries[share.row(vertex)].label);
+    let at_once = if rounds == 1 { block::IN_TURN_MAX } else { usize::MAX };
+    let mut tally = Tally::default();
+    for round in 0..rounds {
+        let due = vertices.iter().filter(|&&vertex| round_of(vertex) == round);
+        block::visit(crew, cells, share, due.map(|&it| (it, share.links(it))), at_once, |block, visit| {
+            let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
+            if block.total(vertex) != Some(degree as i64) {
+                return VisitState::Over;
+            }
+            tally.reset(1 + visit.links.len());
+            tally.add(vertex, 0);
+            let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
+            for (other, (link, &neighbour)) in block.marks_around(visit).zip(links) {
+                let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
+                if other.coarse == block.marks(visit).coarse && !may_leave {
+                    tally.add(other.label, share.weight(link));
+                }
+            }
+            match moving::choose(share, &tally, block, visit) {
+                None => return VisitState::Waiting,
+                Some((cell, _)) if cell != vertex => block.commit_move(cells, visit, degree, cell),
+                Some(_) => {}
+            }
+            VisitState::Over
+        })?;
+        crew.barrier()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,271 @@
+//! The stages between the input and the output. Each returns the next, and each is safe to do again from any point.
+
+use anyhow::Result;
+
+use super::ladder::Ladder;
+use super::level::{Audited, Level, Role};
+use super::moving::{GAIN_MIN, Mover, Pace};
+use super::owners::{Owners, Shape};
+use super::state::{Outline, Stage, State};
+use super::{connecting, contracting, refining};
+use crate::Method;
+use crate::crew::Crew;
+
+/// Two sums for one modularity differ by less than this.
+const ROUNDING: f64 = 1e-10;
+/// How often Leiden goes up and down.
+pub const LEIDEN_PASSES: u32 = 2;
+/// Cells that go less than one in this many of the way from the vertices to the communities are not worth a level.
+const REFINEMENT_MIN_ONE_IN: u32 = 20;
+
+/// What a worker keeps through a change of the group. Losing it costs only time.
+#[derive(Default)]
+pub struct Memory {
+    pub ladder: Ladder,
+    /// With the number of its stage.
+    mover: Option<(u64, Mover)>,
+}
+
+/// What a stage has to tell.
+pub enum News {
+    /// So many sweeps of the present level are over, and the modularity is about this.
+    Swept(usize, f64),
+    /// The labels are final.
+    Final,
+    /// It is worth a line of its own.
+    Milestone(String),
+}
+
+/// One worker's side of one stage.
+pub struct Step<'a, 'b> {
+    pub crew: &'a mut Crew<'b>,
+    pub state: &'a mut State,
+    pub memory: &'a mut Memory,
+    /// Counts the stages.
+    pub number: u64,
+    /// Whether an earlier generation may have begun this stage.
+    pub is_resumed: bool,
+    pub method: Method,
+    pub seed: u64,
+    pub is_repeatable: bool,
+    pub tell: &'a mut dyn FnMut(&mut Crew, &State, News) -> Result<()>,
+}
+
+impl Step<'_, '_> {
+    pub fn take(mut self) -> Result<Stage> {
+        match self.state.stage {
+            Stage::Begin { is_top } => self.begin(is_top),
+            Stage::Settle { is_inherited } => self.settle(is_inherited),
+            Stage::Contract { gain } => self.contract(gain),
+            Stage::Inherit { above } => {
+                let above = Level::open(self.crew, Role::Communities, self.depth() + 1, above)?;
+                self.level()?.inherit(self.crew, self.memory.ladder.top(), &above)?;
+                Ok(Stage::Settle { is_inherited: true })
+            }
+            Stage::Connect => self.connect(),
+            Stage::Input | Stage::Output | Stage::Done(_) => unreachable!("it is no stage of the algorithm"),
+        }
+    }
+
+    fn depth(&self) -> usize {
+        self.state.levels.len() - 1
+    }
+
+    fn shape(&self) -> Shape {
+        self.state.levels[self.depth()].shape
+    }
+
+    fn level(&mut self) -> Result<Level> {
+        Level::open(self.crew, Role::Communities, self.depth(), self.shape())
+    }
+
+    fn pace(&self) -> Pace {
+        let seed = fastrand::Rng::with_seed(self.seed ^ self.number << 32).u64(..);
+        Pace { seed, caution: self.state.caution, is_repeatable: self.is_repeatable }
+    }
+
+    fn begin(&mut self, is_top: bool) -> Result<Stage> {
+        let (depth, share) = (self.depth(), self.memory.ladder.top());
+        let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
+        if depth > 0 && self.method == Method::Leiden {
+            let labels = self.communities_below()?;
+            level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
+        } else {
+            level.separate(self.crew, share)?;
+        }
+        if depth == 0 {
+            self.state.levels[0].modularity = self.crew.sum(self.memory.ladder.top().modularity_alone())?;
+        }
+        self.state.summary.modularity = self.state.levels[depth].modularity;
+        Ok(if is_top { self.turn_back() } else { Stage::Settle { is_inherited: false } })
+    }
+
+    /// For each of this worker's vertices, which were cells on the level below, the lowest cell of the same community.
+    fn communities_below(&mut self) -> Result<Vec<u32>> {
+        let (below, share) = (self.depth() - 1, self.memory.ladder.top());
+        let (crew, shape) = (&mut *self.crew, self.state.levels[below].shape);
+        let owners = Owners::new(shape, &crew.holders, crew.rank);
+        let entries = Level::open(crew, Role::Communities, below, shape)?.read(crew, owners.vertices())?;
+        let mut cells = Vec::from_iter(entries.into_iter().map(|entry| ([entry.label, 0], entry.coarse)));
+        cells.sort_unstable_by_key(|&(_, cell)| cell);
+        cells.dedup();
+        let lowest = owners.least(crew, &cells)?;
+        let told = share.owners.tell(crew, cells.iter().map(|&(_, cell)| cell).zip(lowest))?;
+        let mut labels = vec![0; share.row_count()];
+        told.into_iter().flatten().for_each(|(cell, label)| labels[share.row(cell)] = label);
+        Ok(labels)
+    }
+
+    fn settle(&mut self, is_inherited: bool) -> Result<Stage> {
+        let (level, pace, depth) = (self.level()?, self.pace(), self.depth());
+        let Memory { ladder, mover: kept } = &mut *self.memory;
+        let share = ladder.top();
+        kept.take_if(|(number, _)| *number != self.number);
+        let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(share, pace)));
+        if self.is_resumed {
+            mover.rejoin(self.crew)?;
+        }
+        // What is left of a sweep that was cut short says little of what the next would gain.
+        let mut is_whole = !self.is_resumed;
+        loop {
+            let has_settled = mover.sweep(self.crew, &level, share, pace, is_inherited)?;
+            let modularity = self.state.summary.modularity + mover.all.gain;
+            (self.tell)(self.crew, self.state, News::Swept(mover.all.count, modularity))?;
+            if std::mem::replace(&mut is_whole, true) && has_settled {
+                break;
+            }
+        }
+        let (all, summary) = (mover.all, &mut self.state.summary);
+        summary.visits += all.visits;
+        summary.moves += all.moves;
+        summary.modularity += all.gain;
+        let (again, vertices) = (if is_inherited { " again" } else { "" }, share.owners.shape.vertices);
+        let text =
+            format!("level {depth}{again}: {vertices} vertices, {} sweeps, {} moves", all.count, all.moves);
+        (self.tell)(self.crew, self.state, News::Milestone(text))?;
+        if !is_inherited {
+            // What lost workers had gained is not known.
+            return Ok(Stage::Contract { gain: all.gain + if self.is_resumed { GAIN_MIN } else { 0.0 } });
+        }
+        level.audit(self.crew, share)?;
+        Ok(self.descend())
+    }
+
+    fn contract(&mut self, gain: f64) -> Result<Stage> {
+        self.memory.mover = None;
+        let (level, pace, outline) = (self.level()?, self.pace(), self.state.levels[self.depth()]);
+        let audited = level.audit(self.crew, self.memory.ladder.top())?;
+        // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
+        // many may join a community that had room for one.
+        let may_have_collided = gain > 0.0 && pace.may_collide(self.memory.ladder.top());
+        let is_worthwhile = gain >= GAIN_MIN;
+        if audited.communities == outline.shape.vertices {
+            return Ok(if may_have_collided && is_worthwhile { self.undo(true) } else { self.turn_back() });
+        }
+        let goes_on = is_worthwhile || self.method == Method::Leiden;
+        if !goes_on && !may_have_collided {
+            return Ok(self.turn_back());
+        }
+
+        let cells = self.refine(&audited)?;
+        let (share, Audited { mut entries, penalty, communities, numbers }) =
+            (self.memory.ladder.top(), audited);
+        let (vertices, numbers) = cells.map_or((communities, numbers), |it| (it.communities, it.numbers));
+        entries.iter_mut().zip(numbers).for_each(|(entry, number)| entry.coarse = number);
+        level.write(self.crew, share, &entries)?;
+        self.crew.barrier()?;
+        let contracted = contracting::contract(self.crew, &level, share, &entries, None)?;
+        drop(entries);
+        let own = [contracted.inside, contracted.edges.count()];
+        let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
+        let modularity = share.scale.reward(inside as f64) - penalty;
+        if may_have_collided && modularity < outline.modularity - ROUNDING {
+            return Ok(self.undo(goes_on));
+        }
+        self.state.summary.modularity = modularity;
+        if !goes_on {
+            return Ok(self.turn_back());
+        }
+        let shape = Shape::new(vertices, edges, self.crew.size, self.crew.holders.len());
+        let above = Outline { shape, edges, origin: (self.crew.view.generation, self.number), modularity };
+        self.memory.ladder.extend(self.crew, above, contracted.edges)?;
+        self.state.levels.push(above);
+        self.state.caution = 0;
+        Ok(Stage::Begin { is_top: false })
+    }
+
+    /// The cells of the communities, if those are to be the next level's vertices.
+    fn refine(&mut self, audited: &Audited) -> Result<Option<Audited>> {
+        if self.method == Method::Louvain {
+            return Ok(None);
+        }
+        let (share, shape, pace) = (self.memory.ladder.top(), self.shape(), self.pace());
+        let table = Level::create(self.crew, Role::Pieces, self.depth(), shape)?;
+        refining::refine(self.crew, &table, share, &audited.entries, pace)?;
+        let cells = table.audit(self.crew, share)?;
+        let moves = shape.vertices - cells.communities;
+        self.state.summary.visits += u64::from(shape.vertices);
+        self.state.summary.moves += u64::from(moves);
+        Ok((moves > (shape.vertices - audited.communities) / REFINEMENT_MIN_ONE_IN).then_some(cells))
+    }
+
+    /// Takes back the level's moves, and perhaps has it settle again with fewer of them at once.
+    fn undo(&mut self, tries_again: bool) -> Stage {
+        self.state.caution += 1;
+        Stage::Begin { is_top: !tries_again }
+    }
+
+    /// The present level is the top one.
+    fn turn_back(&mut self) -> Stage {
+        self.state.hierarchy = self.state.levels.iter().map(|outline| outline.shape).collect();
+        self.state.summary.levels = self.state.levels.len();
+        self.descend()
+    }
+
+    fn descend(&mut self) -> Stage {
+        self.state.caution = 0;
+        if self.depth() > 0 {
+            let above = self.shape();
+            self.state.levels.pop();
+            return Stage::Inherit { above };
+        }
+        self.state.passes += 1;
+        match self.method == Method::Leiden && self.state.passes < LEIDEN_PASSES {
+            true => Stage::Contract { gain: 0.0 },
+            false => Stage::Connect,
+        }
+    }
+
+    fn connect(&mut self) -> Result<Stage> {
+        self.memory.mover = None;
+        let (level, seed) = (self.level()?, self.pace().seed);
+        let result = Level::create(self.crew, Role::Pieces, 0, self.shape())?;
+        connecting::split(self.crew, &level, self.memory.ladder.top(), &result)?;
+        self.finish(&result, seed)?;
+        // Moves on the way down can collide too, and nothing else checks those.
+        if self.state.summary.modularity < self.state.levels[0].modularity - ROUNDING {
+            result.separate(self.crew, self.memory.ladder.top())?;
+            self.crew.barrier()?;
+            self.finish(&result, seed)?;
+        }
+        self.state.levels.clear();
+        Ok(Stage::Output)
+    }
+
+    /// Settles the vertices that are alone among connected communities, and reads the modularity back.
+    fn finish(&mut self, result: &Level, seed: u64) -> Result<()> {
+        let share = self.memory.ladder.top();
+        let moves = connecting::settle_loners(self.crew, result, share, seed)?;
+        (self.tell)(self.crew, self.state, News::Final)?;
+        let reads = self.crew.reads;
+        let Audited { communities, penalty, .. } = result.audit(self.crew, share)?;
+        let inside = contracting::weigh_inside(self.crew, result, share)?;
+        self.crew.reads = reads;
+        let summary = &mut self.state.summary;
+        summary.modularity = share.scale.reward(self.crew.sum(inside)? as f64) - penalty;
+        summary.communities = communities.into();
+        summary.moves += moves;
+        let text = format!("connecting: {communities} communities, {moves} moves");
+        (self.tell)(self.crew, self.state, News::Milestone(text))
+    }
+}

@@ -1,0 +1,64 @@
+//! Where a run stands. The group commits this after each stage, and with the tables it is all that any worker needs to go on.
+
+use serde::{Deserialize, Serialize};
+
+use super::owners::Shape;
+use crate::Summary;
+use crate::edges::Graph;
+
+/// What is to be done next. Those that concern a level concern the last of [`State::levels`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Stage {
+    /// Read the files, and keep their edges and names in the store.
+    #[default]
+    Input,
+    /// Give the level its first labels. If it `is_top`, they are also its last.
+    Begin {
+        is_top: bool,
+    },
+    /// Sweep, on the way up or, if the labels are inherited, on the way down.
+    Settle {
+        is_inherited: bool,
+    },
+    /// Make the next level. The moves on this one were reckoned to `gain` so much.
+    Contract {
+        gain: f64,
+    },
+    /// Take the labels of the level above.
+    Inherit {
+        above: Shape,
+    },
+    /// Make the communities connected, and measure them.
+    Connect,
+    Output,
+    /// The files that this generation has written are in place.
+    Done(u32),
+}
+
+/// What every worker knows of a level.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Outline {
+    pub shape: Shape,
+    /// With those that join the same two vertices counted apart.
+    pub edges: u64,
+    /// The generation and stage that made it. A try that was never committed may have numbered the vertices otherwise.
+    pub origin: (u32, u64),
+    /// That of its first labels.
+    pub modularity: f64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub stage: Stage,
+    pub graph: Graph,
+    /// From level 0 up to the present one.
+    pub levels: Vec<Outline>,
+    /// All the levels, as of the last time at the top.
+    pub hierarchy: Vec<Shape>,
+    /// How often the present level's moves have been undone.
+    pub caution: u32,
+    /// How often the run has come back down to level 0.
+    pub passes: u32,
+    /// The figures so far. Until the end, its modularity is partly what moves were reckoned to gain.
+    pub summary: Summary,
+}

@@ -1,0 +1,167 @@
+//! The doubts about a part's files that must wait until all its workers have read their rows.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Layout;
+use super::comments::Comments;
+use super::counts::Promise;
+use super::first_row::{self, FirstRow};
+use super::oddities::{self, WideRow};
+use super::survey::Survey;
+
+/// With more rows than this that have a weight, they are not the joints of files.
+pub const WIDE_ROWS_MAX: u64 = 4096;
+
+/// What every reader of a file finds alike.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct OfFiles {
+    pub notes: Vec<String>,
+    /// How the first edge list was laid out.
+    pub description: Option<String>,
+    pub weight_column: Option<usize>,
+    pub first_rows: Vec<FirstRow>,
+    /// The place of each header that was recognised, and its words in the columns of the ends.
+    pub headers: Vec<(String, [Vec<u8>; 2])>,
+    /// With the name of each file.
+    pub comments: Vec<(String, Comments)>,
+    /// What the files say of their own length.
+    pub promises: Vec<Promise>,
+}
+
+/// What a reader finds in its own rows. The first rows that are held back are not among them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct OfRows {
+    pub edges: u64,
+    /// The fewest and the most fields in a row.
+    pub widths: Option<(usize, usize)>,
+    /// In all rows together.
+    pub fields: u64,
+    /// Whether one is written with digits alone.
+    pub has_integer_weight: bool,
+    pub weighted: u64,
+    /// The place of the first row with no weight.
+    pub first_unweighted: Option<String>,
+    pub wide: Vec<WideRow>,
+}
+
+impl OfRows {
+    #[inline(always)]
+    pub fn count(&mut self, weight: Option<f64>, place: impl Fn() -> String) {
+        self.edges += 1;
+        match weight {
+            Some(_) => self.weighted += 1,
+            None => _ = self.first_unweighted.get_or_insert_with(place),
+        }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Doubts {
+    pub files: OfFiles,
+    pub rows: OfRows,
+}
+
+impl Doubts {
+    pub fn merge(mut self, Self { files, rows }: Self) -> Self {
+        let own = &mut self.files;
+        own.notes.extend(files.notes);
+        own.description = own.description.take().or(files.description);
+        own.weight_column = own.weight_column.or(files.weight_column);
+        own.first_rows.extend(files.first_rows);
+        own.headers.extend(files.headers);
+        own.comments.extend(files.comments);
+        own.promises.extend(files.promises);
+        let own = &mut self.rows;
+        own.edges += rows.edges;
+        own.widths = own.widths.into_iter().chain(rows.widths).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        own.fields += rows.fields;
+        own.has_integer_weight |= rows.has_integer_weight;
+        own.weighted += rows.weighted;
+        own.first_unweighted = own.first_unweighted.take().or(rows.first_unweighted);
+        own.wide.extend(rows.wide);
+        if own.weighted > WIDE_ROWS_MAX {
+            own.wide.clear();
+        }
+        self
+    }
+
+    /// Refuses the files, or returns the notes for the user. `is_share` says that other parts have more of the graph.
+    pub fn settle(
+        mut self,
+        survey: &Survey,
+        path: &Path,
+        layout: Layout,
+        is_share: bool,
+    ) -> Result<Vec<String>> {
+        let Self { files, rows } = &mut self;
+        for first in &files.first_rows {
+            let is_share = is_share || files.first_rows.len() > 1;
+            first.judge(rows, &survey.rest, is_share).with_context(|| first.place.clone())?;
+        }
+        for first in &files.first_rows {
+            if first.may_be_from_pandas {
+                let place = &first.place;
+                files.notes.push(format!(
+                    "warning: {place} is taken for an edge; if pandas wrote it as a header, give --header"
+                ));
+            }
+            (0..first.count).for_each(|_| rows.count(first.weight, || first.place.clone()));
+        }
+        let all = survey.all();
+        for (place, titles) in &files.headers {
+            ensure!(
+                !titles.iter().any(|title| all.has(title)),
+                "{place}: {}",
+                first_row::doubt("looks like a header, but other rows use its words as vertices")
+            );
+        }
+        for (file, comments) in &files.comments {
+            if let Some(line) = comments.like_a_row_of(&all) {
+                bail!(
+                    "{file}, line {line}: this may be a comment or an edge; put a blank after a comment's mark, or double \
+                     quotes around a name that begins with # or %"
+                );
+            }
+        }
+        if rows.weighted <= WIDE_ROWS_MAX && rows.widths == Some((2, 3)) {
+            oddities::refuse_joined_lines(rows, &all)?;
+        }
+        oddities::refuse_lost_ids(&all).with_context(|| path.display().to_string())?;
+        if layout.header != Some(false) {
+            oddities::refuse_stray_header(&all).with_context(|| path.display().to_string())?;
+        }
+        Ok(self.describe())
+    }
+
+    fn describe(self) -> Vec<String> {
+        let Self { files: OfFiles { mut notes, description, weight_column, promises, .. }, rows } = self;
+        let count = rows.edges;
+        let weights = match weight_column {
+            Some(column) if rows.weighted > 0 => format!("weights in column {}", column + 1),
+            _ => "no weights".to_owned(),
+        };
+        let summary = match description {
+            _ if count == 0 => "warning: it has no edges, so it may be cut short".to_owned(),
+            Some(description) => format!("read {count} edges, with {weights}, {description}"),
+            None => format!("read {count} edges"),
+        };
+        notes.insert(0, summary);
+        if let Some(place) = rows.first_unweighted.filter(|_| rows.weighted > 0) {
+            let count = count - rows.weighted;
+            notes
+                .push(format!("warning: edges with no weight, as at {place}, are given 1 ({count} of them)"));
+        }
+        // An undirected list may have each edge in both directions.
+        let exceeded =
+            promises.iter().filter(|it| it.found > it.count && it.found != it.count.saturating_mul(2));
+        notes.extend(
+            exceeded.map(|it| {
+                format!("warning: {} promises {} edges, but {} follow", it.place, it.count, it.found)
+            }),
+        );
+        notes
+    }
+}

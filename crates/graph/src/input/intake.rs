@@ -1,0 +1,160 @@
+//! A run's first stage, in which the workers read the files together, and keep the graph in the store.
+
+use anyhow::{Result, anyhow, ensure};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::doubts::Doubts;
+use super::edge_list::{self, Batch};
+use super::homes::{Address, Directory, Home};
+use super::rows::{Rows, Turns};
+use super::survey::Survey;
+use super::{Files, counts, kept, names, oddities};
+use crate::crew::Crew;
+use crate::edges::{Edge, Edges, Graph};
+
+/// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
+const SCALED_WEIGHT: f64 = (1u64 << 51) as f64;
+
+/// A part's files, and the ranks that are to read them.
+pub struct Task {
+    pub part: usize,
+    pub files: Files,
+    pub readers: std::ops::Range<usize>,
+}
+
+/// What this worker has of a task.
+struct Reading<'a> {
+    task: Option<&'a Task>,
+    batches: Vec<Batch>,
+    /// These two are the whole part's.
+    doubts: Doubts,
+    survey: Survey,
+}
+
+/// Every worker has as many `rounds`, and one task or none in each. Returns the graph, and the notes on its tasks for the user.
+pub fn take_in(crew: &mut Crew, parts: usize, rounds: &[Option<Task>]) -> Result<(Graph, Vec<String>)> {
+    let mut readings = rounds.iter().map(|task| read(crew, task.as_ref())).collect::<Result<Vec<_>>>()?;
+    let mut own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
+    let are_whole_numbers = crew.reduce(own_names.all(names::is_whole_number), |one, other| one && other)?;
+    drop(own_names);
+    let mut home = Home::new(parts, are_whole_numbers);
+    let batches = register(crew, &mut home, &mut readings)?;
+    let notes = judge(crew, &home, readings, parts > 1, are_whole_numbers)?;
+
+    let (directory, scale) = (Directory::new(crew, &home)?, agree_on_scale(crew, &batches)?);
+    let (first_named, names) = directory.names(crew.rank, home);
+    let (mut edges, mut own) = (Edges::default(), Graph { vertices: directory.vertices, ..Graph::default() });
+    for (addresses, batch) in batches {
+        let vertices = Vec::from_iter(addresses.into_iter().map(|address| directory.vertex(address)));
+        for bundle in batch.edges.bundles {
+            for edge in bundle.edges() {
+                let weight = scale(edge_list::weight(edge));
+                edges.push(Edge {
+                    from: vertices[edge.from as usize],
+                    to: vertices[edge.to as usize],
+                    weight,
+                });
+                own.degree += 2 * weight;
+                own.is_weighted |= weight != 1;
+            }
+        }
+    }
+    let graph = crew.reduce(Graph { edges: edges.count(), ..own }, |one, other| Graph {
+        edges: one.edges + other.edges,
+        degree: one.degree + other.degree,
+        is_weighted: one.is_weighted || other.is_weighted,
+        ..one
+    })?;
+    let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
+    ensure!(graph.degree > 0, crate::crew::Refusal(format!("the graph has no {lack}")));
+    kept::keep(crew, graph, edges, first_named, &names)?;
+    Ok((graph, notes))
+}
+
+fn read<'a>(crew: &mut Crew, task: Option<&'a Task>) -> Result<Reading<'a>> {
+    let rows = task.map_or(Ok(Rows::default()), |Task { files, readers, .. }| {
+        let turns = Turns { place: crew.rank - readers.start, readers: readers.len() };
+        super::read(files, turns, &|| Ok(crew.group.check()?))
+    });
+    let Rows { list, doubts, .. } = crew.agree(rows)?;
+    let doubts = pool(crew, task, doubts)?.fold(Doubts::default(), Doubts::merge);
+    let survey = pool(crew, task, Survey::of(&list.batches, &doubts))?.fold(Survey::default(), Survey::merge);
+    Ok(Reading { task, batches: list.batches, doubts, survey })
+}
+
+/// The values of all the readers of this worker's task.
+fn pool<T: Clone + Serialize + DeserializeOwned>(
+    crew: &mut Crew,
+    task: Option<&Task>,
+    value: T,
+) -> Result<impl Iterator<Item = T> + use<T>> {
+    let message = |rank| task.is_some_and(|task| task.readers.contains(&rank)).then(|| value.clone());
+    Ok(crew.exchange((0..crew.size).map(message).collect())?.into_iter().flatten())
+}
+
+/// Takes the batches out of the readings, and gives each the addresses of its names in place of those.
+fn register(
+    crew: &mut Crew,
+    home: &mut Home,
+    readings: &mut [Reading],
+) -> Result<Vec<(Vec<Address>, Batch)>> {
+    let mut registered = Vec::new();
+    for Reading { task, batches, .. } in readings {
+        let count = crew.reduce(batches.len(), usize::max)?;
+        // Everybody's first rows come last.
+        let padded = (batches.len()..count).map(|_| Batch::default()).chain(batches.drain(..));
+        for (index, mut batch) in padded.enumerate() {
+            let (part, names) = (task.map_or(0, |task| task.part), std::mem::take(&mut batch.names));
+            registered.push((home.register(crew, part, index + 1 == count, names)?, batch));
+        }
+    }
+    Ok(registered)
+}
+
+fn judge(
+    crew: &mut Crew,
+    home: &Home,
+    readings: Vec<Reading>,
+    is_share: bool,
+    are_whole_numbers: bool,
+) -> Result<Vec<String>> {
+    let name_counts =
+        crew.group.all_reduce(crew.client, home.counts.as_flattened(), farline_group::Operation::Sum)?;
+    let (mut notes, mut lengths) = (Vec::new(), Vec::new());
+    let settled = readings.into_iter().try_for_each(|Reading { task, doubts, mut survey, .. }| {
+        let Some(Task { part, files, readers }) = task else { return Ok(()) };
+        (survey.first_rows.name_count, survey.rest.name_count) =
+            (name_counts[2 * part], name_counts[2 * part + 1]);
+        if readers.start == crew.rank {
+            let first_rows: usize = doubts.files.first_rows.iter().map(|first| first.count).sum();
+            lengths.push((doubts.files.promises.clone(), doubts.rows.edges + first_rows as u64));
+        }
+        let said = doubts.settle(&survey, &files.name(), files.layout, is_share)?;
+        notes.extend(said.iter().map(|note| format!("{}: {note}", files.name().display())));
+        Ok(())
+    });
+    let (promises, edges): (Vec<_>, Vec<_>) = crew.gather(lengths)?.into_iter().flatten().unzip();
+    crew.agree(settled.and_then(|()| counts::refuse_shortfall(&promises.concat(), edges.iter().sum())))?;
+    if !are_whole_numbers {
+        notes.extend(crew.reduce(oddities::OddNames::of(&home.names), oddities::OddNames::merge)?.warnings());
+    }
+    Ok(notes)
+}
+
+/// Modularity does not change when every weight is multiplied alike.
+fn agree_on_scale(crew: &mut Crew, batches: &[(Vec<Address>, Batch)]) -> Result<impl Fn(f64) -> u64 + use<>> {
+    let combine = |one: (f64, bool), other: (f64, bool)| (one.0 + other.0, one.1 && other.1);
+    let weights = batches.iter().flat_map(|(_, batch)| batch.edges()).map(edge_list::weight);
+    let own = weights.map(|weight| (weight, weight as u64 as f64 == weight)).fold((0.0, true), combine);
+    let (sum, are_whole) = crew.reduce(own, combine)?;
+    if !sum.is_finite() {
+        crew.agree(Err(anyhow!("the weights are too large to add up")))?
+    }
+    let as_they_are = sum <= SCALED_WEIGHT && are_whole;
+    Ok(
+        move |weight: f64| {
+            if as_they_are { weight as u64 } else { (weight / sum * SCALED_WEIGHT).round() as u64 }
+        },
+    )
+}

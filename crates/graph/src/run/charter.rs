@@ -1,0 +1,199 @@
+//! The table `job-RUN/run`, which is a run's first and its last. It holds the settings, the progress, and each part's place.
+//!
+//! All the run's other tables belong to its group, `job-RUN-NONCE`. So a process that wakes late cannot mistake a later run of that name for its own.
+
+use anyhow::{Context, Result, ensure};
+use farline::{Client, Comparison, Field, Outcome, Schema, Table, Type, Update};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::progress::Progress;
+use crate::Method;
+use crate::input::Files;
+
+/// Raise it when anything changes in what a run stores.
+pub const FORMAT: u32 = 1;
+const TEXT_BYTES: usize = 4088;
+
+const CHARTER: u64 = 0;
+const PROGRESS: u64 = 1;
+const FIRST_PART: u64 = 2;
+
+/// The token of a record that nobody holds.
+pub const FREE: u64 = 0;
+/// The charter's token while the run's tables are being dropped. Until then it is the run's nonce.
+pub const ENDED: u64 = 1;
+
+pub fn new_token() -> u64 {
+    fastrand::u64(ENDED + 1..)
+}
+
+/// What all parts of a run must be told alike, also when it is resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    pub format: u32,
+    pub method: Method,
+    pub resolution: f64,
+    pub seed: Option<u64>,
+    /// The vertices and edges of a graph that is generated.
+    pub generated: Option<(u32, u64)>,
+    pub parts: usize,
+    pub workers: usize,
+}
+
+impl std::fmt::Display for Settings {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { method, resolution, seed, generated, parts, workers, .. } = self;
+        let graph = generated.map_or("GRAPH".into(), |it| format!("--vertices {} --edges {}", it.0, it.1));
+        let seed = seed.map_or(String::new(), |seed| format!(" --seed {seed}"));
+        let parts = if *parts > 1 { format!(" --parts {parts}") } else { String::new() };
+        write!(formatter, "{method} {graph}{seed} --resolution {resolution} --workers {workers}{parts}")
+    }
+}
+
+/// The settings, and what the first part to come has decided for all.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Charter {
+    pub settings: Settings,
+    pub seed: u64,
+    pub window_bytes: usize,
+}
+
+/// A run that has not finished.
+#[derive(Clone, Debug)]
+pub struct Run {
+    name: String,
+    table: Table,
+    token: Field<u64>,
+}
+
+/// What anybody can see of a [`Run`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Standing {
+    /// Its name.
+    pub run: String,
+    /// The options that it was begun with, unless another release has done that.
+    pub settings: Option<String>,
+    /// How far it has come.
+    #[serde(flatten)]
+    pub progress: Progress,
+}
+
+impl Run {
+    pub(crate) fn provide(client: &mut Client, name: &str, parts: usize) -> farline::Result<Self> {
+        let schema = Schema::new().plain("token", Type::U64).plain("text", Type::Bytes(TEXT_BYTES as _));
+        match client.create_table(&format!("job-{name}/run"), &schema, FIRST_PART + parts as u64) {
+            Err(farline::Error::TableExists(_)) => Self::open(client, name),
+            table => Self::new(name, table?),
+        }
+    }
+
+    /// It fails with [`farline::Error::NoSuchTable`] if the cluster has no such run.
+    pub fn open(client: &mut Client, name: &str) -> farline::Result<Self> {
+        Self::new(name, client.open_table(&format!("job-{name}/run"))?)
+    }
+
+    fn new(name: &str, table: Table) -> farline::Result<Self> {
+        Ok(Self { name: name.into(), token: table.field("token")?, table })
+    }
+
+    /// All that the cluster holds, whether they are at work or not. A cluster that does not answer shows none.
+    pub fn list(client: &mut Client) -> Vec<Standing> {
+        let mut all = Vec::new();
+        for table in client.tables().unwrap_or_default() {
+            let name = table.name().strip_prefix("job-").and_then(|rest| rest.strip_suffix("/run"));
+            let Some(Ok(run)) = name.map(|name| Self::new(name, table.clone())) else { continue };
+            // Its records may have been lost, or it may be ending just now.
+            let settings = run.charter(client).ok().and_then(|it| it.1).map(|it| it.settings.to_string());
+            let progress = run.read(client, PROGRESS).ok().and_then(|it| it.1).unwrap_or_default();
+            all.push(Standing { run: run.name, settings, progress });
+        }
+        all
+    }
+
+    /// Drops its tables. Any parts that are still at work fail.
+    pub fn discard(&self, client: &mut Client) -> farline::Result<()> {
+        let mut update = Update::new();
+        update.set(CHARTER, self.token, ENDED);
+        match client.update(update) {
+            Ok(_) | Err(farline::Error::NoSuchTable(_) | farline::Error::Lost { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        let (mut tables, prefix) = (client.tables()?, format!("job-{}-", self.name));
+        if tables.iter().any(|table| table.record(0) == self.table.record(0)) {
+            tables.retain(|table| {
+                table.name().strip_prefix(&prefix).is_some_and(|it| it.find('/') == Some(16))
+            });
+            let groups = tables.iter().filter_map(|table| table.name().split('/').next());
+            for group in std::collections::BTreeSet::from_iter(groups) {
+                farline_group::Group::remove(client, group)?;
+            }
+        }
+        client.drop_table(&self.table)
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub(crate) fn group_name(&self, nonce: u64) -> String {
+        format!("job-{}-{nonce:016x}", self.name)
+    }
+
+    /// With the run's nonce.
+    pub(crate) fn charter(&self, client: &mut Client) -> Result<(u64, Option<Charter>)> {
+        let (nonce, charter) = self.read::<Charter>(client, CHARTER)?;
+        Ok((nonce, charter.filter(|charter| charter.settings.format == FORMAT)))
+    }
+
+    /// It does nothing if the run has one.
+    pub(crate) fn propose(&self, client: &mut Client, charter: &Charter) -> Result<()> {
+        self.replace(client, CHARTER, Some(FREE), new_token(), Some(charter)).map(drop)
+    }
+
+    /// The token of the process that has a part's place, and that part's files, if it has ever come with any.
+    pub(crate) fn place(&self, client: &mut Client, part: usize) -> Result<(u64, Option<Files>)> {
+        self.read(client, FIRST_PART + part as u64)
+    }
+
+    /// Gives a part's place from one token to another, and returns whether the first still had it.
+    pub(crate) fn pass_place(
+        &self,
+        client: &mut Client,
+        part: usize,
+        [from, to]: [u64; 2],
+        files: Option<&Files>,
+    ) -> Result<bool> {
+        self.replace(client, FIRST_PART + part as u64, Some(from), to, files)
+    }
+
+    pub(crate) fn report(&self, client: &mut Client, progress: &Progress) -> Result<()> {
+        self.replace(client, PROGRESS, None, FREE, Some(progress)).map(drop)
+    }
+
+    fn read<T: DeserializeOwned>(&self, client: &mut Client, id: u64) -> Result<(u64, Option<T>)> {
+        let records = client.read(&self.table, &[id])?;
+        let text = &records.bytes(0)[size_of::<u64>()..];
+        Ok((records.get(0, self.token), postcard::from_bytes(text).unwrap_or(None)))
+    }
+
+    fn replace(
+        &self,
+        client: &mut Client,
+        id: u64,
+        expected: Option<u64>,
+        token: u64,
+        value: Option<&impl Serialize>,
+    ) -> Result<bool> {
+        let mut record =
+            postcard::to_extend(&value, token.to_le_bytes().to_vec()).context("cannot encode")?;
+        ensure!(record.len() <= self.table.record_bytes(), "the graph's path is too long");
+        record.resize(self.table.record_bytes(), 0);
+        let mut update = Update::new();
+        if let Some(expected) = expected {
+            update.require(id, self.token, Comparison::Equal, expected);
+        }
+        update.set_record(&self.table, id, &record);
+        Ok(client.update(update)? == Outcome::Committed)
+    }
+}

@@ -1,0 +1,137 @@
+//! How a part takes its place in a run, which it begins, joins or resumes, and how it gives that up.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use farline::{Client, Error};
+use farline_group::{Group, Plan};
+
+use super::charter::{self, Charter, ENDED, FREE, Run, Settings};
+use crate::input::Files;
+
+/// So a lost worker's share goes to several others.
+const PARTITIONS_PER_WORKER: usize = 8;
+/// A window has a byte for each of a worker's edges, so dealing them out takes about 10 windows.
+/// A larger one would make a long read, whose state the nodes would have to keep.
+const WINDOW_BYTES: RangeInclusive<usize> = (256 << 10)..=(2 << 20);
+/// In a large run it may be larger still, so that what one worker has for another is worth a read.
+const WINDOW_BYTES_PER_WORKER: usize = 8 << 10;
+/// How long the workers of another process with this part's number get to show themselves.
+const LOOKS: usize = 30;
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a part comes with.
+pub struct Applicant<'a> {
+    pub settings: Settings,
+    pub part: usize,
+    pub files: Option<&'a Files>,
+    /// A guess, for this part alone.
+    pub edges: u64,
+}
+
+/// A part's place in a run.
+pub struct Place {
+    pub run: Run,
+    pub nonce: u64,
+    pub charter: Charter,
+    pub token: u64,
+    /// The parent is no member.
+    pub group: Group,
+    /// Those of the part's workers in the group.
+    pub numbers: Range<u32>,
+}
+
+impl Applicant<'_> {
+    /// Returns nothing if a living process has the place.
+    pub fn enter(&self, client: &mut Client, name: &str) -> Result<Option<Place>> {
+        loop {
+            match self.try_to_enter(client, name) {
+                // A run of that name has ended meanwhile.
+                Err(error) if matches!(error.downcast_ref(), Some(Error::NoSuchTable(_))) => {}
+                other => return other,
+            }
+        }
+    }
+
+    fn try_to_enter(&self, client: &mut Client, name: &str) -> Result<Option<Place>> {
+        let Self { settings, part, files, .. } = *self;
+        let run = Run::provide(client, name, settings.parts)?;
+        run.propose(client, &self.charter())?;
+        let (nonce, charter) = run.charter(client)?;
+        if nonce == ENDED {
+            run.discard(client)?;
+            bail!(Error::NoSuchTable(name.into()));
+        }
+        let advice = format!("give another --run, or drop that one with `farline discard {name}`");
+        let Some(charter) = charter else {
+            bail!("another release of farline has begun the run {name}; {advice}")
+        };
+        ensure!(
+            charter.settings == settings,
+            "the run {name} was begun as `{}`, and this is `{settings}`; {advice}",
+            charter.settings
+        );
+        let (holder, known) = run.place(client, part)?;
+        ensure!(
+            known.zip(files).is_none_or(|(known, files)| known.digest == files.digest),
+            "the run {name} was begun with another graph, or another layout of it; {advice}"
+        );
+
+        let group_name = run.group_name(nonce);
+        Group::create(client, &group_name, &plan(&charter)?)?;
+        if !is_current(client, name, nonce)? {
+            Group::remove(client, &group_name)?;
+        }
+        let group = Group::open(client, &group_name, None)?;
+        let numbers = (part * settings.workers) as u32..((part + 1) * settings.workers) as u32;
+        let place = Place { run, nonce, charter, token: charter::new_token(), group, numbers };
+        if (holder != FREE && place.is_manned(client)?)
+            || !place.run.pass_place(client, part, [holder, place.token], files)?
+        {
+            return Ok(None);
+        }
+        place.group.evict(client, place.numbers.clone())?;
+        Ok(Some(place))
+    }
+
+    fn charter(&self) -> Charter {
+        let Settings { seed, parts, workers, .. } = self.settings;
+        let most = (parts * workers * WINDOW_BYTES_PER_WORKER).max(*WINDOW_BYTES.end());
+        Charter {
+            settings: self.settings,
+            seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
+            window_bytes: (self.edges as usize / workers).clamp(*WINDOW_BYTES.start(), most),
+        }
+    }
+}
+
+/// Whether the run with this nonce has not ended.
+pub fn is_current(client: &mut Client, name: &str, nonce: u64) -> Result<bool> {
+    match Run::open(client, name).map_err(Into::into).and_then(|run| run.charter(client)) {
+        Err(error) if matches!(error.downcast_ref(), Some(Error::NoSuchTable(_))) => Ok(false),
+        other => Ok(other?.0 == nonce),
+    }
+}
+
+fn plan(charter: &Charter) -> Result<Plan> {
+    let workers = charter.settings.parts * charter.settings.workers;
+    Ok(Plan {
+        min_members: workers.try_into()?,
+        window_bytes: charter.window_bytes,
+        ..Plan::new((workers * PARTITIONS_PER_WORKER).try_into()?)
+    })
+}
+
+impl Place {
+    /// Whether any worker with one of this part's numbers shows life.
+    fn is_manned(&self, client: &mut Client) -> Result<bool> {
+        for _ in 0..LOOKS {
+            if let Some(living) = self.group.living_members(client)? {
+                return Ok(living.iter().any(|number| self.numbers.contains(number)));
+            }
+            std::thread::sleep(LOOK_INTERVAL);
+        }
+        Ok(false)
+    }
+}

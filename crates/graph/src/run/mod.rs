@@ -1,0 +1,19 @@
+//! The processes of a run, and how it outlives them.
+//!
+//! | file | role |
+//! | --- | --- |
+//! | `part`, `supervising` | the parent: it takes a place in the run, keeps its workers running, and clears up |
+//! | `charter`, `entering` | the table that says what a run is, and how a part begins or resumes one |
+//! | `worker`, `gathering` | a worker's way through the stages and the changes of its group |
+//! | `output`, `manifest` | writing the communities, and saying which files hold them |
+//! | `progress` | how far a run has come |
+
+pub mod charter;
+mod entering;
+mod gathering;
+pub mod manifest;
+mod output;
+pub mod part;
+pub mod progress;
+mod supervising;
+pub mod worker;

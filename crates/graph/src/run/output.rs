@@ -1,0 +1,101 @@
+//! The last stage. The workers of each part write the lines of their vertices to one draft, which replaces the part's
+//! file once every part's draft is on its disk. After a loss the others write theirs again, and the missing lines with them.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use farline_workers::Parent;
+use farline_workers::output::{self, Destination, Draft};
+
+use super::manifest::{self, Written};
+use super::worker::{Order, Report};
+use crate::clustering::hierarchy;
+use crate::clustering::owners::Owners;
+use crate::clustering::state::State;
+use crate::crew::Crew;
+use crate::input::kept;
+
+pub const CANNOT_WRITE: &str = "cannot write the communities";
+/// A worker appends whole lines, about so many bytes at a time.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// Returns the files of all parts, which are in place once the stage is committed.
+pub fn write(
+    crew: &mut Crew,
+    order: &Order,
+    state: &State,
+    parent: &mut Parent<Order, Report>,
+) -> Result<Vec<Written>> {
+    let Some(path) = order.out.as_ref().map(Path::new) else { return Ok(Vec::new()) };
+    let (team, generation) = (order.team(crew, order.part()), crew.view.generation);
+    let draft = order.is_first(crew).then(|| {
+        // So a worker that wakes late has nothing to put in the file's place.
+        remove_drafts(order, generation);
+        Destination::check(path)?.shared_draft(&series(order), generation)
+    });
+    let draft = draft.transpose().context(CANNOT_WRITE)?;
+    let all = crew.gather((
+        draft.as_ref().and_then(Draft::path).map(|it| it.as_os_str().to_owned()),
+        order.has_levels,
+    ))?;
+
+    let mut columns = hierarchy::columns(crew, &state.hierarchy, all.iter().any(|it| it.1))?;
+    columns.drain(..if order.has_levels { 0 } else { columns.len() - 1 });
+    let file = File::options().append(true).open(all[team.start].0.as_ref().context(CANNOT_WRITE)?);
+    append_lines(crew, order, state, &columns, &file.context(CANNOT_WRITE)?)?;
+    let lines = crew.gather(columns[0].len() as u64)?[team].iter().sum();
+
+    let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
+    let written = crew.gather(draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?)?;
+    if let Some(draft) = draft {
+        parent.send(&Report::Replacing)?;
+        let replaced = manifest::remove(path).and_then(|()| draft.publish());
+        replaced.or_else(|error| parent.send(&Report::NotReplaced).and(Err(error))).context(CANNOT_WRITE)?;
+    }
+    Ok(written.into_iter().flatten().collect())
+}
+
+fn append_lines(
+    crew: &mut Crew,
+    order: &Order,
+    state: &State,
+    columns: &[Vec<u32>],
+    mut file: &File,
+) -> Result<()> {
+    let owners = Owners::new(state.hierarchy[0], &crew.holders, crew.rank);
+    let (mut piece, mut number) = (Vec::new(), itoa::Buffer::new());
+    let mut add = |vertex, name: &[u8]| {
+        let (partition, place) = owners.shape.locate(vertex);
+        let row =
+            owners.own.partition_point(|&own| own < partition) * owners.shape.range_length as usize + place;
+        piece.extend_from_slice(name);
+        for column in columns {
+            piece.push(b' ');
+            piece.extend_from_slice(number.format(column[row]).as_bytes());
+        }
+        piece.push(b'\n');
+        if piece.len() >= PIECE_BYTES {
+            file.write_all(&piece).context(CANNOT_WRITE)?;
+            piece.clear();
+        }
+        Ok(())
+    };
+    match order.files {
+        Some(_) => kept::names(crew, add)?,
+        None => owners
+            .vertices()
+            .try_for_each(|vertex| add(vertex, itoa::Buffer::new().format(vertex).as_bytes()))?,
+    }
+    file.write_all(&piece).context(CANNOT_WRITE)
+}
+
+fn series(order: &Order) -> String {
+    format!("{:016x}-{}", order.nonce, order.part())
+}
+
+/// Removes what this part's workers have left in the generations before this one.
+pub fn remove_drafts(order: &Order, generation: u32) {
+    order.out.iter().for_each(|path| output::remove_shared_drafts(path.as_ref(), &series(order), generation));
+}

@@ -1,0 +1,206 @@
+//! The parent process of one part. It takes the part's place in the run, has its workers do the work, and drops the
+//! run's tables once that is finished. Nothing waits for it meanwhile.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use farline::Client;
+use farline_workers::output::Destination;
+use farline_workers::{Launcher, eprintln};
+use tempfile::TempDir;
+use twox_hash::XxHash3_64;
+
+use super::charter::{FORMAT, FREE, Settings};
+use super::entering::{Applicant, Place};
+use super::manifest;
+use super::output::{self, CANNOT_WRITE};
+use super::supervising::Supervisor;
+use super::worker::Order;
+use crate::crew::Refusal;
+use crate::input::Files;
+use crate::{Options, Source, Summary};
+
+/// For the calls that end a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(10);
+/// About what a file takes for an edge, if it is packed. Only the size of the windows depends on it.
+const FILE_BYTES_PER_EDGE: u64 = 4;
+
+/// The error of a run that may have replaced this part's older output before it failed.
+#[derive(Debug)]
+pub struct InDoubt;
+
+impl fmt::Display for InDoubt {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("the run has not finished, but may have replaced its older output")
+    }
+}
+
+/// Runs one part. `launcher` must start a process that calls [`run_worker`](crate::run_worker). Setting
+/// `interrupted` ends the part with an error. Any error but [`InDoubt`] means that the older output is as it was.
+pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>) -> Result<Summary> {
+    let check = || if interrupted.load(Ordering::Relaxed) { Err(anyhow!("interrupted")) } else { Ok(()) };
+    let (started, settings) = (Instant::now(), settings(options)?);
+    let output = options.out.as_deref().map(Output::check).transpose()?;
+    let prepare = || {
+        let files = match &options.source {
+            Source::File(path, layout) => Some(Files::find(path, *layout, &check)?),
+            Source::Generated { .. } => None,
+        };
+        let mut client = farline_workers::connect_until(&options.cluster, interrupted, ENDING_TIMEOUT)?;
+        let place = enter(&mut client, options, settings, files.as_ref().map(|it| &it.0))?;
+        anyhow::Ok((files.unzip(), client, place))
+    };
+    // A signal cuts calls short, and is the better explanation of their errors.
+    let ((files, _copy_of_a_pipe), mut client, place) = prepare().or_else(|error| check().and(Err(error)))?;
+
+    let order = Order {
+        cluster: options.cluster.clone(),
+        run: place.run.name().into(),
+        nonce: place.nonce,
+        charter: place.charter,
+        token: place.token,
+        number: place.numbers.start,
+        files,
+        out: output.as_ref().map(|output| output.path.clone().into()),
+        has_levels: options.has_levels,
+    };
+    order.planted().iter().for_each(|planted| eprintln!("generating {planted}"));
+    let mut supervisor = Supervisor::new(&mut client, &place, &order, started);
+    let (result, has_replaced) = (supervisor.run(launcher, &check), supervisor.replacements > 0);
+    drop(supervisor);
+    client.set_timeout(ENDING_TIMEOUT);
+    let result = result.or_else(|error| check().and(Err(error))).and_then(|(summary, written)| {
+        let finish = |output: Output| output.finish(&order, &summary, &written).context(CANNOT_WRITE);
+        output.map(finish).transpose().map(|_| summary)
+    });
+    match result {
+        Ok(summary) => {
+            discard(&mut client, &place);
+            Ok(summary)
+        }
+        Err(error) => {
+            withdraw(&mut client, &place, &order, error.is::<Refusal>());
+            // What the store says of one update is of no concern to the user.
+            let error = anyhow!("{error:#}");
+            Err(if has_replaced { error.context(InDoubt) } else { error })
+        }
+    }
+}
+
+fn settings(options: &Options) -> Result<Settings> {
+    let Options { method, resolution, seed, part, parts, workers, .. } = *options;
+    ensure!(part < parts, "there is no part {part} among {parts}; they are numbered from zero");
+    ensure!(workers > 0, "a part needs at least one worker");
+    ensure!(parts.saturating_mul(workers) <= 2000, "a run can have at most 2,000 workers in all");
+    ensure!(
+        resolution.is_finite() && resolution >= 0.0,
+        "the resolution must be zero or more, not {resolution}"
+    );
+    if let Some(run) = &options.run {
+        let is_plain = run.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        ensure!(
+            is_plain && run.len() <= 75,
+            "the run's name {run:?} may hold only letters, digits and `_`, up to 75"
+        );
+    }
+    let generated = match options.source {
+        Source::Generated { vertices, edges } => Some((vertices, edges)),
+        Source::File(..) => None,
+    };
+    generated
+        .into_iter()
+        .try_for_each(|(vertices, edges)| crate::Planted { vertices, edges, seed: 0 }.check())?;
+    Ok(Settings { format: FORMAT, method, resolution, seed, generated, parts, workers })
+}
+
+/// A run with no name gets one that follows from the command, so that the same command finds it again.
+fn enter(client: &mut Client, options: &Options, settings: Settings, files: Option<&Files>) -> Result<Place> {
+    let paths = files.map(Files::each).transpose()?.unwrap_or_default();
+    let file_bytes: u64 = paths.iter().filter_map(|(_, path)| Some(path.metadata().ok()?.len())).sum();
+    let edges = settings.generated.map_or(file_bytes / FILE_BYTES_PER_EDGE, |it| it.1 / options.parts as u64);
+    let applicant = Applicant { settings, part: options.part, files, edges };
+    if let Some(name) = &options.run {
+        let Some(place) = applicant.enter(client, name)? else {
+            bail!("part {} of the run {name} is running already", options.part)
+        };
+        return Ok(place);
+    }
+    let out = options.out.as_deref().map(std::path::absolute).transpose()?.map(PathBuf::into_os_string);
+    let mut digest =
+        XxHash3_64::oneshot(&postcard::to_stdvec(&(settings, files.map(|it| it.digest), out))?) >> 16;
+    loop {
+        match applicant.enter(client, &format!("{digest:012x}"))? {
+            Some(place) => return Ok(place),
+            None => digest += 1,
+        }
+    }
+}
+
+fn discard(client: &mut Client, place: &Place) {
+    if let Err(error) = place.run.discard(client) {
+        let name = place.run.name();
+        eprintln!("warning: the run's tables may be left, and `farline discard {name}` drops them: {error}");
+    }
+}
+
+/// For a part that has failed, and whose workers have ended. The run is kept, unless it has nothing to go on from.
+fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool) {
+    let (name, is_only_part) = (place.run.name(), place.charter.settings.parts == 1);
+    let mut is_kept = || {
+        let is_held = place.run.place(client, order.part()).map(|(token, _)| token == place.token);
+        if matches!(is_held, Ok(false)) {
+            return Ok(false);
+        }
+        output::remove_drafts(order, u32::MAX);
+        is_held?;
+        if (is_refused || is_only_part) && place.group.committed(client)?.0 == 0 {
+            discard(client, place);
+            return Ok(false);
+        }
+        place.group.evict(client, place.numbers.clone())?;
+        place.run.pass_place(client, order.part(), [place.token, FREE], order.files.as_ref())
+    };
+    if is_kept().unwrap_or_else(|error| !matches!(error.downcast_ref(), Some(farline::Error::NoSuchTable(_))))
+    {
+        let others = if is_only_part || is_refused { "" } else { "any other parts go on, " };
+        eprintln!(
+            "the run {name} is kept: {others}the same command resumes it, and `farline discard {name}` drops it"
+        );
+    }
+}
+
+/// The file that the workers write. They may have to write it anew, so a stream gets a copy of it at the end.
+struct Output {
+    path: PathBuf,
+    stream: Option<(Destination, TempDir)>,
+}
+
+impl Output {
+    fn check(path: &Path) -> Result<Self> {
+        let destination = Destination::check(path)?;
+        if let Some(path) = destination.path() {
+            return Ok(Self { path: path.into(), stream: None });
+        }
+        let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
+        Ok(Self { path: folder.path().join("communities"), stream: Some((destination, folder)) })
+    }
+
+    fn finish(self, order: &Order, summary: &Summary, written: &[manifest::Written]) -> Result<()> {
+        output::remove_drafts(order, u32::MAX);
+        match self.stream {
+            Some((destination, folder)) if written.iter().any(|file| file.part == order.part()) => {
+                let mut file = std::fs::File::open(&self.path)?;
+                drop(folder);
+                Ok(std::io::copy(&mut file, &mut destination.draft()?.file()).map(drop)?)
+            }
+            None if order.charter.settings.parts > 1 => {
+                manifest::write(&self.path, &order.run, summary, written)
+            }
+            _ => Ok(()),
+        }
+    }
+}

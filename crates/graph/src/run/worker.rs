@@ -1,0 +1,329 @@
+//! A worker process. It takes the stages in turn, and after any change of its group goes on from the last that was committed.
+
+use std::ffi::OsString;
+use std::mem::ManuallyDrop;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use farline::{Client, Error};
+use farline_group::Group;
+use farline_workers::Parent;
+use serde::{Deserialize, Serialize};
+
+use super::charter::{Charter, Run};
+use super::manifest::Written;
+use super::progress::Progress;
+use super::{entering, gathering, output};
+use crate::clustering::owners::Shape;
+use crate::clustering::share::Scale;
+use crate::clustering::stages::{Memory, News, Step};
+use crate::clustering::state::{Outline, Stage, State};
+use crate::crew::{Crew, Refusal};
+use crate::edges::{Edges, Graph};
+use crate::input::{Files, intake, kept};
+use crate::{Planted, Summary};
+
+/// For how long a worker tries again while the cluster does not answer.
+const OUTAGE_MAX: Duration = Duration::from_secs(300);
+/// The store is told of the progress no more often than this.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A worker's only order.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Order {
+    pub cluster: String,
+    pub run: String,
+    pub nonce: u64,
+    pub charter: Charter,
+    /// With which its parent holds the part's place.
+    pub token: u64,
+    /// In the group.
+    pub number: u32,
+    pub files: Option<Files>,
+    pub out: Option<OsString>,
+    pub has_levels: bool,
+}
+
+impl Order {
+    pub fn part(&self) -> usize {
+        self.number as usize / self.charter.settings.workers
+    }
+
+    /// The ranks of a part's workers.
+    pub fn team(&self, crew: &Crew, part: usize) -> std::ops::Range<usize> {
+        let start = |part| {
+            crew.view.members.partition_point(|&it| (it as usize) < part * self.charter.settings.workers)
+        };
+        start(part)..start(part + 1)
+    }
+
+    /// Whether this worker speaks for its part.
+    pub fn is_first(&self, crew: &Crew) -> bool {
+        self.team(crew, self.part()).start == crew.rank
+    }
+
+    pub fn planted(&self) -> Option<Planted> {
+        self.charter.settings.generated.map(|(vertices, edges)| Planted {
+            vertices,
+            edges,
+            seed: self.charter.seed,
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    /// Every worker has its edges, and the clock has started.
+    Started,
+    Progress(Progress),
+    /// For the user to read.
+    Line(String),
+    /// The part's output is about to be replaced.
+    Replacing,
+    /// That has failed.
+    NotReplaced,
+    /// The run is finished, and every worker that lives knows so.
+    Done(Summary, Vec<Written>),
+    Failed {
+        reason: String,
+        is_refusal: bool,
+    },
+}
+
+/// Runs this process as a worker of the [`run`](crate::run()) that started it.
+pub fn run_worker() -> Result<()> {
+    let mut parent = Parent::<Order, Report>::attach()?;
+    let order = parent.receive()?;
+    let report = match take_part(&order, &mut parent) {
+        Ok((summary, written)) => Report::Done(summary, written),
+        Err(error) => Report::Failed { reason: format!("{error:#}"), is_refusal: error.is::<Refusal>() },
+    };
+    parent.send(&report)
+}
+
+fn take_part(order: &Order, parent: &mut Parent<Order, Report>) -> Result<(Summary, Vec<Written>)> {
+    let client = &mut farline_workers::connect(&order.cluster)?;
+    let mut result = None;
+    let ending = Run::open(client, &order.run).map_err(Into::into).and_then(|run| {
+        let voice = Voice { order, run, parent, clock: None, reported: None };
+        Worker { order, voice, memory: Memory::default(), reads: 0, written: None, result: &mut result }
+            .persevere(client)
+    });
+    // Once the result is known, the first part to hear of it drops the tables under the others.
+    match (result, ending) {
+        (Some(result), _) => Ok(result),
+        (_, Err(error))
+            if error.is::<Refusal>()
+                || entering::is_current(client, &order.run, order.nonce).unwrap_or(true) =>
+        {
+            Err(error)
+        }
+        _ => bail!(
+            "the run {} has ended without this part: the others have finished or refused it, or it was discarded",
+            order.run
+        ),
+    }
+}
+
+struct Worker<'a> {
+    order: &'a Order,
+    voice: Voice<'a>,
+    memory: Memory,
+    /// Those of earlier generations that the state lacks.
+    reads: u64,
+    /// The files of all parts, and the generation in which it last helped to write them.
+    written: Option<(u32, Vec<Written>)>,
+    result: &'a mut Option<(Summary, Vec<Written>)>,
+}
+
+impl Worker<'_> {
+    fn persevere(mut self, client: &mut Client) -> Result<()> {
+        let name = self.voice.run.group_name(self.order.nonce);
+        // A worker never leaves, which would disturb the others before its own report is heard. Its parent tells them.
+        let group = &mut *ManuallyDrop::new(Group::open(client, &name, Some(self.order.number))?);
+        group.begin_after(group.plan().silence);
+        let mut outage = None;
+        loop {
+            let Err(error) = self.attend(client, group, &mut outage) else { return Ok(()) };
+            match error.downcast_ref() {
+                _ if error.is::<Refusal>() => {
+                    // Nobody may drop the tables before all have read why.
+                    let _ = group.barrier(client);
+                    return Err(error);
+                }
+                Some(Error::GroupChanged { .. }) => {}
+                Some(Error::TimedOut(_) | Error::Unknown { .. } | Error::Paused | Error::Partial(_)) => {
+                    if outage.get_or_insert_with(Instant::now).elapsed() > OUTAGE_MAX {
+                        return Err(error);
+                    }
+                    self.voice.parent.send(&Report::Line(format!("trying again: {error:#}")))?;
+                }
+                // A worker that was left behind reads what has moved on, and may stumble over anything there.
+                _ if group.confirm(client).is_err() && group.may_retry() => {}
+                _ => return Err(error),
+            }
+            group.abandon();
+            while client.in_flight() > 0 {
+                client.poll(Duration::from_millis(100));
+                while client.next_completion().is_some() {}
+            }
+        }
+    }
+
+    /// Works for the length of one generation.
+    fn attend(&mut self, client: &mut Client, group: &mut Group, outage: &mut Option<Instant>) -> Result<()> {
+        let order = self.order;
+        client.clear_guard();
+        let (token, _) = self.voice.run.place(client, order.part())?;
+        ensure!(token == order.token, "another process has taken this part's place in the run {}", order.run);
+        let view = group.join(client)?.context("the run's group has been closed")?;
+        *outage = None;
+        let mut crew = Crew::new(client, group, &view);
+        crew.reads = self.reads;
+        let result = self.work(&mut crew);
+        self.reads = crew.reads;
+        result
+    }
+
+    fn work(&mut self, crew: &mut Crew) -> Result<()> {
+        let (order, view) = (self.order, crew.view);
+        let mut state: State =
+            if view.stage == 0 { State::default() } else { postcard::from_bytes(&view.state)? };
+        if let Stage::Done(generation) = state.stage {
+            self.written = crew.reduce(self.written.clone().filter(|it| it.0 == generation), Option::or)?;
+        }
+        self.voice.announce(crew, &state)?;
+        gathering::check_outputs(crew, order)?;
+        for number in view.stage.. {
+            self.voice.show(crew, &state, None)?;
+            state.stage = match state.stage {
+                Stage::Input => self.input(crew, &mut state)?,
+                Stage::Output => {
+                    self.written =
+                        Some((view.generation, output::write(crew, order, &state, self.voice.parent)?));
+                    Stage::Done(view.generation)
+                }
+                // Nobody is left who has seen those files.
+                Stage::Done(_) if self.written.is_none() => Stage::Output,
+                Stage::Done(_) => {
+                    *self.result = self.written.clone().map(|(_, files)| (state.summary, files));
+                    return crew.barrier();
+                }
+                _ => self.cluster(crew, &mut state, number)?,
+            };
+            crew.group.commit(crew.client, number + 1, &postcard::to_stdvec(&state)?)?;
+            self.memory.ladder.truncate(state.levels.len());
+        }
+        unreachable!("the stages have no end")
+    }
+
+    fn input(&mut self, crew: &mut Crew, state: &mut State) -> Result<Stage> {
+        let graph = match self.order.planted() {
+            Some(Planted { vertices, edges, .. }) => {
+                Graph { vertices, edges, degree: 2 * edges, is_weighted: false }
+            }
+            None => {
+                let rounds = gathering::share_out_files(crew, self.order, &self.voice.run)?;
+                let (graph, notes) = intake::take_in(crew, self.order.charter.settings.parts, &rounds)?;
+                notes.into_iter().try_for_each(|note| self.voice.say(crew, note))?;
+                graph
+            }
+        };
+        let (shape, origin) = (Shape::of(graph, crew), (crew.view.generation, 0));
+        state.levels = vec![Outline { shape, edges: graph.edges, origin, modularity: 0.0 }];
+        (state.graph, state.summary.vertices, state.summary.edges) =
+            (graph, graph.vertices.into(), graph.edges);
+        state.summary.seed = self.order.charter.seed;
+        Ok(Stage::Begin { is_top: false })
+    }
+
+    fn cluster(&mut self, crew: &mut Crew, state: &mut State, number: u64) -> Result<Stage> {
+        let Self { order, voice, memory, .. } = self;
+        let Charter { settings, seed, .. } = order.charter;
+        if number == crew.view.stage.max(1) {
+            let scale = Scale { graph_degree: state.graph.degree as f64, resolution: settings.resolution };
+            memory.ladder.mend(crew, state, scale, |crew| {
+                let mut edges = Edges::default();
+                match order.planted() {
+                    Some(planted) => edges.extend(planted.edges(crew.rank, crew.size)?),
+                    None => edges = kept::edges(crew)?,
+                }
+                crew.barrier()?;
+                voice.start_clock(0.0).map(|()| edges)
+            })?;
+        }
+        let mut final_seconds = None;
+        let tell = &mut |crew: &mut Crew, state: &State, news| match news {
+            News::Swept(count, modularity) => voice.show(crew, state, Some((count, modularity))),
+            News::Milestone(text) => voice.say(crew, format!("{:6.2} s  {text}", voice.seconds())),
+            News::Final => {
+                final_seconds = Some(voice.seconds());
+                Ok(())
+            }
+        };
+        let (method, is_resumed) = (settings.method, number == crew.view.stage);
+        let is_repeatable = settings.seed.is_some() && settings.parts * settings.workers == 1;
+        let next =
+            Step { crew, state, memory, number, is_resumed, method, seed, is_repeatable, tell }.take()?;
+        state.summary.seconds = final_seconds.unwrap_or(voice.seconds());
+        if matches!(next, Stage::Output) || matches!(next, Stage::Contract { .. }) && state.levels.len() == 1
+        {
+            let own = (crew.reads, state.summary.seconds);
+            let (reads, seconds) = crew.reduce(own, |one, other| (one.0 + other.0, one.1.max(other.1)))?;
+            (crew.reads, state.summary.seconds) = (0, seconds);
+            state.summary.reads += reads;
+        }
+        Ok(next)
+    }
+}
+
+/// How a worker tells its parent and the store what the run is doing.
+struct Voice<'a> {
+    order: &'a Order,
+    run: Run,
+    parent: &'a mut Parent<Order, Report>,
+    /// When this worker began to cluster, and the seconds that the run had taken by then.
+    clock: Option<(Instant, f64)>,
+    /// When it last told the store.
+    reported: Option<Instant>,
+}
+
+impl Voice<'_> {
+    fn start_clock(&mut self, seconds: f64) -> Result<()> {
+        self.clock.get_or_insert((Instant::now(), seconds));
+        self.parent.send(&Report::Started)
+    }
+
+    fn seconds(&self) -> f64 {
+        self.clock.map_or(0.0, |(since, before)| before + since.elapsed().as_secs_f64())
+    }
+
+    fn say(&mut self, crew: &Crew, text: String) -> Result<()> {
+        if self.order.is_first(crew) { self.parent.send(&Report::Line(text)) } else { Ok(()) }
+    }
+
+    /// At the start of a generation.
+    fn announce(&mut self, crew: &Crew, state: &State) -> Result<()> {
+        if state.summary.seconds > 0.0 {
+            self.start_clock(state.summary.seconds)?;
+        }
+        let (present, all) = (crew.size, crew.group.plan().min_members as usize);
+        if crew.view.stage == 0 && present == all {
+            return Ok(());
+        }
+        let place = Progress::of(state, self.order.charter.settings.method, None, 0.0).place();
+        self.say(crew, format!("{:6.2} s  going on with {present} of {all} workers: {place}", self.seconds()))
+    }
+
+    fn show(&mut self, crew: &mut Crew, state: &State, swept: Option<(usize, f64)>) -> Result<()> {
+        let progress = Progress::of(state, self.order.charter.settings.method, swept, self.seconds());
+        // Only in a short run is one update worth saving.
+        let is_due =
+            self.seconds() > 5.0 || self.reported.is_none_or(|last| last.elapsed() >= REPORT_INTERVAL);
+        if crew.rank == 0 && is_due {
+            self.run.report(crew.client, &progress)?;
+            self.reported = self.clock.map(|_| Instant::now());
+        }
+        if self.order.is_first(crew) { self.parent.send(&Report::Progress(progress)) } else { Ok(()) }
+    }
+}
