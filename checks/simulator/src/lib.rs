@@ -40,6 +40,7 @@ pub use faults::script::Script;
 pub use fleet::census::{CensusSetup, Phase};
 pub use fleet::findings::{Findings, Growth, Share};
 pub use fleet::moves::{Figures, MovesSetup};
+pub use fleet::timeline::{Moment, TimelineSetup};
 pub use network::meter::Load;
 pub use plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,

@@ -1,7 +1,9 @@
 //! Measures the protocol on a simulated fleet of shared machines.
 
 use clap::{Parser, Subcommand};
-use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Violation};
+use farline_simulator::{
+    CensusSetup, Detail, Figures, Findings, Moment, MovesSetup, TimelineSetup, Violation,
+};
 use std::process::ExitCode;
 
 /// Measures farline's state machines on many simulated machines, and checks every answer.
@@ -27,6 +29,8 @@ enum What {
         #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u64).range(1..=16))]
         draws: u64,
     },
+    /// The rate of `moves` moment by moment, through changes of map and the loss of machines.
+    Timeline(TimelineSetup),
     /// The busiest machine's messages and bytes in each phase of a cluster's life, and what grows faster than the cluster.
     Census {
         #[command(flatten)]
@@ -79,6 +83,10 @@ fn census(setup: &CensusSetup, sizes: &[u16], seed: u64, show: Detail) -> Result
 fn main() -> ExitCode {
     let Arguments { what, seed, show } = Arguments::parse();
     let result = match what {
+        What::Timeline(setup) => {
+            println!("{}", Moment::HEADING);
+            setup.follow(seed, show, |moment| println!("{moment}"))
+        }
         What::Census { setup, members } => census(&setup, &members, seed, show),
         What::Moves { setup, draws } => moves(setup, (0..draws).map(|index| seed.wrapping_add(index)), show),
     };

@@ -6,7 +6,6 @@ use super::{Fleet, Machines, ledger, site};
 use crate::Violation;
 use crate::diary::{Detail, Listener};
 use crate::dice::millis;
-use crate::network::Farewell;
 use crate::network::paths::{Barrier, machine_of};
 use crate::stage::Machine;
 use farline_protocol::map::Member;
@@ -118,7 +117,7 @@ impl Census<'_> {
             Phase::Loading => self.load(0..self.fleet.machines.count),
             Phase::Barrier => self.meet(),
             Phase::Moving => self.fleet.set_window(usize::MAX, VISIT_INTERVAL),
-            Phase::Crash => self.crash(),
+            Phase::Crash => self.fleet.destroy(self.fleet.sequencer()),
             Phase::Rebuild => {}
             Phase::Silence => self.silence(),
             Phase::SilentStart => {
@@ -176,24 +175,6 @@ impl Census<'_> {
             let arrives = stage.clock(mover.id) + stage.dice.up_to(ARRIVALS);
             mover.errand = Some(Errand::barrier(self.shapes[1], part, self.barriers, arrives));
             stage.rouse(mover.id);
-        }
-    }
-
-    fn crash(&mut self) {
-        let fleet = &mut self.fleet;
-        let victim = fleet.sequencer();
-        let is_doomed = |id: &_| fleet.stage[*id].machine == victim;
-        let nodes: Vec<_> = fleet.hosts.extract_if(.., |id, _| is_doomed(id)).map(|(id, _)| id).collect();
-        let movers: Vec<_> =
-            fleet.movers.extract_if(.., |id, _| is_doomed(id)).map(|(_, mover)| mover).collect();
-        for id in nodes.into_iter().chain(movers.iter().map(|mover| mover.id)) {
-            fleet.network.bury(&mut fleet.stage, id, Farewell::Silence);
-        }
-        if let Some(ledger) = &mut fleet.ledger {
-            movers
-                .iter()
-                .flat_map(|mover| mover.moves_under_way())
-                .for_each(|sent| ledger.leave_in_doubt(sent));
         }
     }
 

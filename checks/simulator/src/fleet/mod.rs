@@ -3,7 +3,8 @@
 //! The nodes, the fabric and the clock are those of a script's run. What differs is the `site`, which stands for
 //! real machines, and the workers: each is a `mover`, whose answers the `ledger` checks, and which may
 //! have an `errand`. The configuration store is an `etcd` on some of those machines. This file is their loop.
-//! `moves` measures waits with it, and a `census` counts traffic, for its `findings`.
+//! `moves` measures waits with it, and a `census` counts traffic, for its `findings`. A `timeline` follows
+//! the moves through changes of map.
 
 pub mod census;
 mod errand;
@@ -13,6 +14,7 @@ mod ledger;
 mod mover;
 pub mod moves;
 mod site;
+pub mod timeline;
 
 pub use site::Site;
 

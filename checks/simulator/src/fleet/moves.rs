@@ -60,20 +60,26 @@ pub struct Figures {
 }
 
 impl MovesSetup {
+    /// A fleet that has been `idle` for so long, and whose load has just begun.
+    pub(super) fn start(&self, seed: u64, detail: Detail, idle: Duration) -> Result<Fleet, Violation> {
+        let scale = self.scale.min(self.window);
+        let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
+        let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
+        let machines =
+            Machines { count: self.members.into(), scale, budget_percent: 100, is_calm: self.calm };
+        let mut fleet = Fleet::new(seed, machines, detail);
+        fleet.found()?;
+        fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
+        fleet.add_movers(usize::from(self.workers) * machines.count);
+        fleet.run_for(idle)?;
+        fleet.set_window(window as usize, Duration::ZERO);
+        Ok(fleet)
+    }
+
     /// Runs one draw on the calling thread, and checks every answer.
     pub fn measure(&self, seed: u64, detail: Detail) -> Result<Figures, Violation> {
         tracing::subscriber::with_default(Listener, || {
-            let scale = self.scale.min(self.window);
-            let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
-            let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
-            let machines =
-                Machines { count: self.members.into(), scale, budget_percent: 100, is_calm: self.calm };
-            let mut fleet = Fleet::new(seed, machines, detail);
-            fleet.found()?;
-            fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
-            fleet.add_movers(usize::from(self.workers) * machines.count);
-            fleet.run_for(IDLE)?;
-            fleet.set_window(window as usize, Duration::ZERO);
+            let mut fleet = self.start(seed, detail, IDLE)?;
             fleet.run_for(WARM_UP)?;
             let before = fleet.take_figures(0).stages;
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;
