@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// What the tags of a node's requests and calls say they are for.
 pub mod purpose {
@@ -182,7 +183,8 @@ impl Shared {
             .indexes()
             .zip(&map.members)
             .map(|(index, it)| if map.is_active(index) { Part::Active(&it.machine) } else { Part::None });
-        self.cut_delays = Delays::new(self.clock.now, parts.map(|part| (Gauge::default(), part)));
+        self.cut_delays =
+            Delays::new(self.clock.now, Duration::ZERO, parts.map(|part| (Gauge::default(), part)));
     }
 
     pub fn respond(&mut self, rpc: RpcId, response: &Response) {

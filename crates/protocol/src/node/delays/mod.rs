@@ -6,13 +6,17 @@
 //!
 //! This is a CUSUM chart. As in any, the limit grows with the noise: where every machine's responses vary widely,
 //! chance alone makes large sums.
+//!
+//! It is also an account of gain against cost. Among many shared machines some one is always slow, so whoever waits for all
+//! of them waits longer than is usual, by the *spread*. Setting a node aside gains only what it takes beyond that, and
+//! costs two changes of map, each of which is many such waits.
 
 mod clock;
 
 pub use clock::Clock;
 
 use crate::Time;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN};
+use crate::timing::{CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -22,6 +26,8 @@ const OVERDUE_RATIO: u32 = 2;
 const DELAY_RATIO: u32 = 2;
 /// It also grows by this many times the usual jitter.
 const JITTER_RATIO: u32 = 16;
+/// A node that is not active has little to do, so it is held to a limit this many times lower.
+const IDLE_STRICTNESS: u32 = 4;
 /// Jitter is an average over about so many responses.
 const JITTER_MEMORY: u32 = 8;
 
@@ -105,12 +111,22 @@ pub struct Delays {
     /// For each machine, which of the gauges are on it. The second list has the reserves too.
     machines: [Vec<Vec<usize>>; 2],
     charged_at: Time,
+    /// How long a response could take then without being overdue.
+    allowed: Duration,
+    /// How much longer than is usual the last machine has lately taken, of those that would stay if any were set aside.
+    pub spread: Duration,
     scratch: Vec<Duration>,
+}
+
+/// How long a response may take where the `others` take so long. The ratio allows for noise. Distance has none, and to a
+/// monitor that is far away, others like it are just twice as far.
+fn allowance(others: Duration, noise: Duration) -> Duration {
+    (OVERDUE_RATIO * others).min(others + STEADY_MARGIN + noise) + MARGIN
 }
 
 impl Delays {
     /// Each node has its gauge so far, and the part that it takes in the comparison.
-    pub fn new<'a>(now: Time, nodes: impl Iterator<Item = (Gauge, Part<'a>)>) -> Delays {
+    pub fn new<'a>(now: Time, spread: Duration, nodes: impl Iterator<Item = (Gauge, Part<'a>)>) -> Delays {
         let (mut gauges, mut active, mut all) =
             (Vec::new(), BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (gauge, part) in nodes {
@@ -123,13 +139,22 @@ impl Delays {
             gauges.push(gauge);
         }
         let machines = [active, all].map(|machines| machines.into_values().collect());
-        Delays { gauges, machines, charged_at: now, ..Delays::default() }
+        Delays { gauges, machines, charged_at: now, spread, ..Delays::default() }
     }
 
     /// The worst figure among the machines that are taken to be well: all but a quarter, or all but three if that is
     /// fewer, and at least half. Healthy machines differ much under load, so the median would make too many late.
     /// Each machine counts once, with its best node.
     fn yardstick(&mut self, figure: impl Fn(&Gauge) -> Duration) -> Duration {
+        self.among_machines(figure, |usual, _| usual)
+    }
+
+    /// What `pick` makes of that, and of the figures of the machines that are worse.
+    fn among_machines(
+        &mut self,
+        figure: impl Fn(&Gauge) -> Duration,
+        pick: impl Fn(Duration, &mut [Duration]) -> Duration,
+    ) -> Duration {
         let best = |nodes: &Vec<usize>| {
             nodes.iter().map(|&node| &self.gauges[node]).filter(|gauge| !gauge.is_refusing).map(&figure).min()
         };
@@ -137,9 +162,9 @@ impl Delays {
             self.scratch.clear();
             self.scratch.extend(machines.iter().filter_map(best));
             let last = self.scratch.len().checked_sub(1)?;
-            Some(
-                *self.scratch.select_nth_unstable((last * 3 / 4).min(last.saturating_sub(3)).max(last / 2)).1,
-            )
+            let rank = (last * 3 / 4).min(last.saturating_sub(3)).max(last / 2);
+            let (_, &mut usual, worse) = self.scratch.select_nth_unstable(rank);
+            Some(pick(usual, worse))
         };
         self.machines.iter().filter_map(of_list).min().unwrap_or_default()
     }
@@ -149,14 +174,33 @@ impl Delays {
         self.yardstick(|gauge| gauge.response_time(now))
     }
 
+    /// The longest response time among the machines, without the slowest and all that stand out with it.
+    fn wait_for_the_rest(&mut self, now: Time, noise: Duration) -> Duration {
+        self.among_machines(
+            |gauge| gauge.response_time(now),
+            |usual, worse| {
+                worse.sort_unstable();
+                let mut rest = usual;
+                for &next in &worse[..worse.len().saturating_sub(1)] {
+                    if next > allowance(rest, noise) {
+                        break;
+                    }
+                    rest = next;
+                }
+                rest
+            },
+        )
+    }
+
     /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
     pub fn charge(&mut self, now: Time) {
-        // The ratio allows for noise. Distance has none, and to a monitor that is far away, others like it are just twice as far.
         let unsteadiness = |it: &Gauge| JITTER_MEMORY * it.jitter + it.silence(now).saturating_sub(it.latest);
         let (usual, noise) = (self.usual(now), self.yardstick(unsteadiness));
-        let allowed = (OVERDUE_RATIO * usual).min(usual + STEADY_MARGIN + noise) + MARGIN;
         let kept = DELAY_MEMORY.div_duration_f64(DELAY_MEMORY + (now - self.charged_at));
-        self.charged_at = now;
+        let spread = self.wait_for_the_rest(now, noise).saturating_sub(usual);
+        self.spread = self.spread.mul_f64(kept) + spread.mul_f64(1.0 - kept);
+        let allowed = allowance(usual + self.spread, noise + self.spread);
+        (self.charged_at, self.allowed) = (now, allowed);
         for (node, gauge) in self.gauges.iter_mut().enumerate() {
             let slack = self.slack.get(node).copied().unwrap_or_default();
             if !gauge.delay.is_zero() {
@@ -170,11 +214,21 @@ impl Delays {
         }
     }
 
-    /// The nodes whose delay is over the limit, which is lower by a node's `strictness`. They start afresh.
-    pub fn take_late(&mut self, strictness: impl Fn(usize) -> u32) -> Vec<usize> {
+    /// The nodes whose delay is over the limit. They start afresh.
+    pub fn take_late(&mut self, is_active: impl Fn(usize) -> bool) -> Vec<usize> {
         let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay);
         let limit = DELAY_LIMIT + JITTER_RATIO * self.yardstick(|gauge| gauge.jitter);
-        let is_late = |&node: &usize| self.gauges[node].delay > common + limit / strictness(node);
+        let two_changes = 2 * CUTS_TO_SETTLE * self.spread;
+        let limit_for = |node: usize| {
+            // A wait that is not over is expected to go on for as long again.
+            let to_come = self.gauges[node].silence(self.charged_at).saturating_sub(self.allowed);
+            if is_active(node) {
+                limit + two_changes.saturating_sub(to_come)
+            } else {
+                limit / IDLE_STRICTNESS
+            }
+        };
+        let is_late = |&node: &usize| self.gauges[node].delay > common + limit_for(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
         late

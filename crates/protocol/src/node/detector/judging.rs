@@ -10,9 +10,6 @@ use crate::node::context::Shared;
 use crate::timing::{DELAY_LIMIT, LOST_AFTER, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT};
 use std::time::Duration;
 
-/// A node that is not active has little to do, so it is held to a limit this many times lower.
-const IDLE_STRICTNESS: u32 = 4;
-
 impl FailureDetector {
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
@@ -31,10 +28,11 @@ impl FailureDetector {
         slack[map.sequencer().index()] += self.sequencer_slack(now);
         (self.probes.slack, shared.cut_delays.slack) = (slack.clone(), slack);
         self.probes.charge(now);
+        // The cuts are timed afresh in each epoch, and say nothing while there are none.
+        shared.cut_delays.spread = shared.cut_delays.spread.max(self.probes.spread);
         shared.cut_delays.charge(now);
-        let strictness = |index| if is_active(index) { 1 } else { IDLE_STRICTNESS };
-        let late_with_probes = self.probes.take_late(strictness);
-        let mut late_with_cuts = shared.cut_delays.take_late(strictness);
+        let late_with_probes = self.probes.take_late(is_active);
+        let mut late_with_cuts = shared.cut_delays.take_late(is_active);
         // Touching a new table's memory slows a node's work, and is no fault.
         late_with_cuts.retain(|&index| {
             self.nodes.get(index).is_some_and(|it| it.status.as_ref().is_none_or(|it| !it.is_prefaulting))

@@ -55,7 +55,8 @@ impl FailureDetector {
     /// What has been seen carries over from the `old` map, or each change would hide a failing member anew.
     pub fn new(now: Time, map: Arc<Map>, old: Option<FailureDetector>) -> FailureDetector {
         let (old_map, was_probing) = old.as_ref().map(|old| (Arc::clone(&old.map), old.is_probing)).unzip();
-        let (rounds, usual) = old.as_ref().map(|old| (old.rounds, old.usual)).unwrap_or_default();
+        let (rounds, usual, spread) =
+            old.as_ref().map(|old| (old.rounds, old.usual, old.probes.spread)).unwrap_or_default();
         let sequencers_forgiven_at = old.as_ref().map_or(Time::ZERO, |old| {
             let former = map.index_of(old.map.members[old.map.sequencer().index()].id);
             let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
@@ -99,6 +100,7 @@ impl FailureDetector {
             sequencers_forgiven_at,
             slack_for_copying,
         };
+        detector.probes.spread = spread;
         detector.observe(now, nodes);
         detector
     }
@@ -112,7 +114,7 @@ impl FailureDetector {
             };
             (*gauge, part)
         });
-        self.probes = Delays::new(now, gauges);
+        self.probes = Delays::new(now, self.probes.spread, gauges);
         self.nodes = nodes.into_iter().map(|(observed, _)| observed).collect();
     }
 

@@ -40,6 +40,8 @@ struct Progress {
     /// How many cuts it has applied, and how many it has been asked to.
     applied: usize,
     asked: usize,
+    /// How many it must have applied to end the exchange that is being timed.
+    timed: usize,
     is_failing: bool,
     /// Whether it is in `Applying::due`.
     is_due: bool,
@@ -105,6 +107,7 @@ impl Applying {
         self.committed += 1;
         let gauges = &mut shared.cut_delays.gauges;
         role.map.active().for_each(|member| gauges[member.index()].ask(shared.clock.now));
+        self.progress.iter_mut().filter(|it| it.timed <= it.applied).for_each(|it| it.timed = self.committed);
         if let Some(HeadStart { witness, took: Some(took), .. }) = *head_start {
             gauges[witness.index()].respond_after(took);
         }
@@ -154,7 +157,19 @@ impl Applying {
         progress.applied = self.settled + index + 1;
         progress.asked = progress.asked.max(progress.applied);
         let was_failing = std::mem::take(&mut progress.is_failing);
-        let gauge = &mut shared.cut_delays.gauges[label.part];
+        if progress.applied >= progress.timed {
+            self.time(shared, member, index);
+        }
+        if was_failing {
+            self.plan(member, shared.now);
+        }
+    }
+
+    /// Notes how long a member has taken over the unsettled cut at `index`. It is timed over one whole cut after another, so
+    /// one that lags steadily does not pass for prompt, and the cuts that have queued behind one hiccup count only once.
+    fn time(&mut self, shared: &mut Shared, member: MemberIndex, index: usize) {
+        let (gauge, progress) =
+            (&mut shared.cut_delays.gauges[member.index()], &mut self.progress[member.index()]);
         match self.unsettled[index].head_start.as_mut().filter(|it| it.witness == member) {
             Some(HeadStart { asked_at, took, .. }) => {
                 gauge.respond_after(*took.insert(shared.clock.now - *asked_at))
@@ -162,11 +177,8 @@ impl Applying {
             None => gauge.respond(shared.clock.now),
         }
         if progress.applied < self.committed {
-            // It is timed by the oldest cut that it lacks, so a member that lags steadily does not pass for prompt.
-            gauge.ask(self.unsettled[index + 1].committed_at);
-        }
-        if was_failing {
-            self.plan(member, shared.now);
+            progress.timed = self.committed;
+            gauge.ask(self.unsettled[self.committed - self.settled - 1].committed_at);
         }
     }
 

@@ -1,0 +1,58 @@
+//! Sixteen shared machines, of which some few are always slow for a moment.
+
+use super::*;
+
+const MACHINES: u16 = 16;
+
+/// Runs under load, while three machines at a time, and never a witness, are up to 30 ms late. `slow` gives one machine a lag of its own.
+fn weather(rig: &mut Rig, table: Shape, milliseconds: u64, slow: Option<(u16, u64)>) {
+    let (end_ms, mut random) = (rig.now_ms + milliseconds, fastrand::Rng::with_seed(rig.now_ms));
+    while rig.now_ms < end_ms {
+        let mut others = Vec::from_iter((1..=MACHINES).filter(|it| !rig.witnesses().contains(it)));
+        random.shuffle(&mut others);
+        rig.hosts.values_mut().for_each(|host| host.lag_ms = 0);
+        others
+            .into_iter()
+            .zip([30, 14, 5])
+            .chain(slow)
+            .for_each(|(node, lag_ms)| rig.host(node).lag_ms = lag_ms);
+        for _ in 0..5 {
+            rig.begin_adding(table, 0..1);
+            rig.run(10);
+        }
+        while rig.client.next_done().is_some() {}
+    }
+}
+
+/// With a member that is no witness.
+fn weathered_cluster() -> (Rig, Shape, u16) {
+    let mut rig = Rig::new(MACHINES);
+    let table = rig.create(4);
+    weather(&mut rig, table, 4000, None);
+    (rig, table, MACHINES)
+}
+
+#[test]
+fn the_slowest_machine_stays_unless_it_doubles_the_wait_for_all() {
+    let (mut rig, table, slow) = weathered_cluster();
+    weather(&mut rig, table, 6000, Some((slow, 45)));
+    assert_eq!(rig.ever_trailed(), [0u16; 0]);
+    weather(&mut rig, table, 3000, Some((slow, 250)));
+    assert_eq!(rig.ever_trailed(), [slow]);
+}
+
+#[test]
+fn a_bad_spell_that_costs_less_than_two_changes_of_map_is_sat_out() {
+    let (mut rig, table, slow) = weathered_cluster();
+    weather(&mut rig, table, 900, Some((slow, 90)));
+    weather(&mut rig, table, 500, None);
+    assert_eq!(rig.ever_trailed(), [0u16; 0]);
+}
+
+#[test]
+fn a_machine_that_stops_is_not_waited_for_as_long() {
+    let (mut rig, table, stopped) = weathered_cluster();
+    rig.freeze(stopped);
+    weather(&mut rig, table, 600, None);
+    assert_eq!(rig.ever_trailed(), [stopped]);
+}
