@@ -112,7 +112,7 @@ typedef struct FarlineRestore {
   // Give up what the cluster holds, even if it is serving or could still recover.
   bool force;
   // State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
-  // after their machines have been restarted, and with `force` if they hold every replica of shard 0.
+  // after their machines have been restarted, and with `force` if they hold every replica of the witnesses' shard.
   bool confirm_ended;
 } FarlineRestore;
 

@@ -27,7 +27,7 @@ pub struct Shortfall {
     pub shards: Vec<StrandedShard>,
     /// How many shards there are in all.
     pub shard_count: usize,
-    /// Whether every replica of shard 0 is missing, in this map or an earlier one. Then nothing can stop those members from serving old
+    /// Whether every replica of the witnesses' shard is missing, in this map or an earlier one. Then nothing can stop those members from serving old
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
@@ -267,7 +267,7 @@ fn check_consent(shortfall: Shortfall, given_up: &[SocketAddr], fate: Fate) -> R
     }
     if missing_may_serve && fate != Fate::Ended {
         return Err(Error::Invalid(format!(
-            "{addresses:?} hold every replica of shard 0, so they may serve old records if they are only cut \
+            "{addresses:?} hold every replica of the witnesses' shard, so they may serve old records if they are only cut \
              off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"
         )));
     }

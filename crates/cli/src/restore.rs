@@ -37,7 +37,7 @@ pub struct Arguments {
     // stale reads. Give it after seeing that they have ended. It has no gain to measure
     // (journal/bugs/bug-07-restore-behind-firewall.md).
     /// State that the nodes which are out of reach have ended, and are not just cut off or paused. It is required
-    /// after their machines have been restarted, and with --force if they hold every replica of shard 0
+    /// after their machines have been restarted, and with --force if they hold every replica of the witnesses' shard
     #[arg(long)]
     confirm_ended: bool,
 }

@@ -30,7 +30,7 @@ pub struct Arguments {
     // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
     // stale reads. Give it after seeing that they have ended. It has no gain to measure (journal/salvage.md).
     /// State that those nodes have ended, and are not just cut off or paused. It is required if they hold
-    /// every replica of shard 0, since nothing could then stop them from serving old records
+    /// every replica of the witnesses' shard, since nothing could then stop them from serving old records
     #[arg(long, requires = "give_up")]
     confirm_ended: bool,
     /// Where to make a folder for what the other nodes still have of the records that are given up
@@ -137,7 +137,7 @@ fn print_shortfall(shortfall: &Shortfall) {
     println!("  farline salvage --give-up {}", list(missing));
     if *missing_may_serve {
         println!(
-            "They hold every replica of shard 0: if only cut off or paused, they may serve old records."
+            "They hold every replica of the witnesses' shard: if only cut off or paused, they may serve old records."
         );
         println!("So make sure that they have ended, and add --confirm-ended.");
     }

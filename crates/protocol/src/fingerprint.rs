@@ -89,6 +89,7 @@ const FINGERPRINTS: &[&str] = &[
     "5a29cc273147978d",
     "b474105f8d951baa",
     "9afaaa34edaa4f46",
+    "c5eba1e04c9b3f5d",
 ];
 
 #[test]

@@ -220,7 +220,7 @@ const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_milli
 
 /// Not a timeout: what the budgets allow for two swaps in the configuration store, the three steps of a proposal, and
 /// the first cut. 64 loaded machines take 60 to 260 ms.
-const CHANGE_ALLOWANCE: Duration = Duration::from_millis(400);
+pub const CHANGE_ALLOWANCE: Duration = Duration::from_millis(400);
 /// Nor this: what they allow for replaying the log, if a replica that trails has to serve.
 const REPLAY_ALLOWANCE: Duration = Duration::from_millis(1000);
 /// The longest time between two probes of one node, in a cluster of 256.

@@ -10,7 +10,7 @@ use std::fmt;
 use std::time::Duration;
 
 /// The nodes have so long to get to know each other before the load begins, and the load so long before it is measured.
-const IDLE: Duration = Duration::from_secs(2);
+const IDLE: Duration = Duration::from_secs(10);
 const WARM_UP: Duration = Duration::from_secs(1);
 /// The table has room for so many records for each visit that is under way. Rare vertices that share one then seldom meet.
 const RECORDS_PER_VISIT: u64 = 32;

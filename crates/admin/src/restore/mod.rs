@@ -42,7 +42,7 @@ pub struct Restore {
     /// Give up what the cluster holds, even if it is serving or could still recover.
     pub force: bool,
     /// States that the members which are out of reach have ended. A forced restore needs that if they hold every replica
-    /// of shard 0. A plain one needs it if their machines or containers have been restarted, since the new nodes there look
+    /// of the witnesses' shard. A plain one needs it if their machines or containers have been restarted, since the new nodes there look
     /// like those of other machines with the same addresses. Should it be untrue, the old records are lost, and clients beside
     /// them may go on with those for a while.
     pub confirm_ended: bool,
@@ -201,7 +201,7 @@ fn serving_cluster(
             match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
                 Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
                     return Err(Error::Invalid(format!(
-                        "{unstoppable:?} hold every replica of shard 0, so they may go on serving the old records if they \
+                        "{unstoppable:?} hold every replica of the witnesses' shard, so they may go on serving the old records if they \
                          are only cut off or paused: make sure that they have ended, and say so (--confirm-ended)"
                     )));
                 }

@@ -101,6 +101,9 @@ pub struct Standing {
     pub has_relapsed: bool,
     /// Whether its log is full of images that must stay. That [closes](Map::is_closed) the shards which would add to them.
     pub is_full: bool,
+    /// If it has been found among the least steady: how much longer than the best its responses take on average. It is then
+    /// a primary only where the other replicas are worse.
+    pub lateness_ms: u8,
 }
 
 /// A replica that is brought up to date from the log, and that nobody reads.
@@ -192,6 +195,8 @@ pub struct Map {
     /// The most machines that the cluster has had, less those that were drained since. A member that was lost has
     /// left the map, but its machine may come back at any time.
     pub most_machines: usize,
+    /// The shard whose holders are the witnesses. Any three members would do, but the loss of these would stop the cluster anyway.
+    pub witness_shard: ShardId,
     /// Which of the witnesses makes the cuts. It is the first, unless a spare does so for a replica that is late.
     pub sequencer_rank: u8,
 }
@@ -219,10 +224,10 @@ impl Map {
         self.witnesses()[usize::from(self.sequencer_rank)]
     }
 
-    /// The holders of shard 0, the sequencer among them. They store each cut before anybody applies it (C2), vouch for
+    /// The holders of one shard, the sequencer among them. They store each cut before anybody applies it (C2), vouch for
     /// the epoch in every read (C3), and watch the members.
     pub fn witnesses(&self) -> &[MemberIndex] {
-        &self.placement(ShardId(0)).holders
+        &self.placement(self.witness_shard).holders
     }
 
     /// Whether the state may change. With fewer than three witnesses a cut could be lost, and unsealed ones would go

@@ -12,6 +12,7 @@ mod keepers;
 mod lineage;
 mod loss;
 mod placement;
+mod roles;
 mod salvage;
 mod shares;
 mod survey;

@@ -30,6 +30,8 @@ pub struct Succession<'a> {
     pub floor: CutNumber,
     /// What it says of the witnesses of earlier maps.
     pub unsealed: Vec<Vec<NodeId>>,
+    /// If there are to be other witnesses: the shard that they hold, and the sequencer among them.
+    pub witnesses: Option<(ShardId, NodeId)>,
 }
 
 impl Succession<'_> {
@@ -43,6 +45,8 @@ impl Succession<'_> {
         let old = self.survey.map;
         let (members, standings): (Vec<_>, _) = self.members.iter().cloned().unzip();
         let (cluster, losses, began) = (old.cluster, old.losses.clone(), self.survey.last);
+        let (witness_shard, sequencer) =
+            self.witnesses.unwrap_or((old.witness_shard, old.members[old.sequencer().index()].id));
         let mut map = Map {
             cluster,
             epoch: self.epoch,
@@ -53,6 +57,7 @@ impl Succession<'_> {
             losses,
             unsealed: self.unsealed.clone(),
             most_machines: old.most_machines,
+            witness_shard,
             sequencer_rank: 0,
         };
         let position = |old: &Member| {
@@ -86,7 +91,7 @@ impl Succession<'_> {
                 old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
             loads.add_spares(&mut map, shard, &former);
         }
-        map.choose_sequencer(old.members[old.sequencer().index()].id, &self.late);
+        map.choose_sequencer(sequencer, &self.late);
         map.choose_primaries(&self.late);
         self.let_the_replaced_go(&mut map);
         let is_drained =
@@ -193,6 +198,7 @@ impl Map {
             epoch,
             began: CutNumber(0),
             most_machines: machines(&members),
+            witness_shard: ShardId(0),
             sequencer_rank: 0,
             members,
             standings,
@@ -277,37 +283,6 @@ impl Map {
 
     fn is_apart(&self, member: MemberIndex, mut others: impl Iterator<Item = MemberIndex>) -> bool {
         others.all(|other| self.members[other.index()].machine != self.members[member.index()].machine)
-    }
-
-    /// The `former` sequencer has enough to do without being changed for nothing, so it stays unless it is among the
-    /// `late`. Each cut passes through the sequencer several times, so a spare that is prompt is better than that.
-    fn choose_sequencer(&mut self, former: NodeId, late: &[NodeId]) {
-        let Placement { holders, since, .. } = &mut self.shards[0];
-        let drawbacks = |&rank: &usize| {
-            let node = self.members[holders[rank].index()].id;
-            (late.contains(&node), node != former)
-        };
-        match (0..holders.len()).min_by_key(drawbacks).unwrap_or(0) {
-            rank if rank < since.len() => {
-                holders.swap(0, rank);
-                since.swap(0, rank);
-            }
-            rank => self.sequencer_rank = rank as u8,
-        }
-    }
-
-    /// Shard 0 keeps its order. Reads and locks take several trips to a primary, so the `late` lead only where they must.
-    fn choose_primaries(&mut self, late: &[NodeId]) {
-        let mut led = vec![0; self.members.len()];
-        for (shard, Placement { holders, since, .. }) in self.shards.iter_mut().enumerate() {
-            let burden = |&rank: &usize| {
-                (late.contains(&self.members[holders[rank].index()].id), led[holders[rank].index()])
-            };
-            let rank = (0..since.len()).min_by_key(burden).filter(|_| shard > 0).unwrap_or(0);
-            holders.swap(0, rank);
-            since.swap(0, rank);
-            led[holders[0].index()] += 1;
-        }
     }
 
     fn remove(&mut self, gone: MemberIndex) {

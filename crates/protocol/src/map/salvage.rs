@@ -192,7 +192,7 @@ impl Survey<'_> {
             followers.retain(|follower| follower.member != member);
             let (holders, since) = ([member][..].into(), [self.last][..].into());
             map.shards[shard.index()] = Placement { holders, since, followers, leaving: None, keepers };
-            map.sequencer_rank = if shard.index() == 0 { 0 } else { map.sequencer_rank };
+            map.sequencer_rank = if shard == map.witness_shard { 0 } else { map.sequencer_rank };
             map.losses.push(loss);
             let node = map.members[member.index()].id;
             remains.push(Remains { member, node, stand_in, loss, logged_after: self.logged_after(shard) });

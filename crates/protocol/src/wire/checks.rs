@@ -92,6 +92,7 @@ impl Map {
             && self.shards.len().is_power_of_two()
             && self.shard_bits() <= SHARD_BITS_MAX
             && self.shards.iter().all(is_sound_placement)
+            && self.witness_shard.index() < self.shards.len()
             && usize::from(self.sequencer_rank) < self.witnesses().len()
             && self.unsealed.iter().flatten().all(|&node| self.index_of(node).is_some())
             && self.losses.is_sorted()

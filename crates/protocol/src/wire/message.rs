@@ -448,6 +448,8 @@ pub struct Status {
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
     pub is_log_overdue: bool,
+    /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
+    pub witnesses_lateness_us: Vec<u32>,
 }
 
 /// How far a node came in the old epoch.

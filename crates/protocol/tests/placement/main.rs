@@ -97,6 +97,7 @@ fn follow_with(
         (member, Standing { trailing, ..Standing::default() })
     };
     let succession = Succession {
+        witnesses: None,
         unsealed: Vec::new(),
         epoch: old.epoch.next(),
         survey,

@@ -55,6 +55,7 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         losses: Vec::new(),
         unsealed: Vec::new(),
         most_machines: members.len(),
+        witness_shard: Default::default(),
         sequencer_rank: 0,
     })
 }

@@ -166,6 +166,10 @@ impl FailureDetector {
                     (observed.verdict, observed.is_succeeded) = (Verdict::Silent, false);
                 }
                 self.probes.gauges[index].respond(shared.clock.now);
+                // Touching fresh memory and copying slow a node only while they last.
+                if !status.is_prefaulting && status.inventory.copies.is_empty() {
+                    observed.mean.note(self.probes.gauges[index].response_time(shared.clock.now));
+                }
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
                 let mut member = status.member.clone();
@@ -212,6 +216,11 @@ impl FailureDetector {
 
     pub fn applicants(&self) -> impl Iterator<Item = SocketAddr> {
         self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
+    }
+
+    /// How long it takes to hear from all the members that are well.
+    pub fn wait_for_all(&self) -> Duration {
+        self.usual + self.probes.spread
     }
 
     /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.

@@ -4,7 +4,7 @@ use super::pace::Pace;
 use super::rounds::Probed;
 use crate::Time;
 use crate::map::Member;
-use crate::timing::{DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE};
 use crate::wire::message::Status;
 use std::time::Duration;
 
@@ -18,6 +18,28 @@ pub enum Verdict {
     Silent,
     /// Another process responds at its address.
     Ended,
+}
+
+/// A node's mean response time over the last ten seconds or so.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mean {
+    time: Duration,
+    responses: u32,
+}
+
+impl Mean {
+    const RESPONSES_MIN: u32 = 24;
+    const RESPONSES_MAX: u32 = 128;
+
+    /// One long pause says little of the next ten seconds.
+    pub(super) fn note(&mut self, took: Duration) {
+        self.responses = (self.responses + 1).min(Mean::RESPONSES_MAX);
+        self.time = (self.time * (self.responses - 1) + took.min(DELAY_LIMIT / 2)) / self.responses;
+    }
+
+    pub fn get(&self) -> Option<Duration> {
+        (self.responses >= Mean::RESPONSES_MIN).then_some(self.time)
+    }
 }
 
 /// A member or an applicant.
@@ -37,6 +59,7 @@ pub struct Observed {
     /// Whether it is silent, but for no longer than its last responses lead one to expect.
     pub(super) is_only_slow: bool,
     pub response_time: Duration,
+    pub mean: Mean,
     pub pace: Pace,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
@@ -67,6 +90,7 @@ impl Observed {
             is_shut: false,
             is_only_slow: false,
             response_time: Duration::ZERO,
+            mean: Mean::default(),
             pace: Pace::default(),
             needs_news: false,
             late_at: None,

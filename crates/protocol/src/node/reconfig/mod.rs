@@ -5,10 +5,11 @@
 //! (`turns`), takes the next epoch in the configuration `store` (`proposing`), and takes the `proposal` through its steps,
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
 //!
-//! `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
+//! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
 //! `custody` keeps the map when the store loses it. A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
+mod casting;
 mod custody;
 mod footprint;
 mod opening;
@@ -37,6 +38,7 @@ use crate::timing::{POLL_INTERVAL, TICK};
 use crate::wire::message::Response;
 use crate::wire::tags::Label;
 use bootstrap::Bootstrap;
+use casting::Casting;
 use custody::Custody;
 use farline_verbs::{Fault, Outbox};
 use proposal::Proposal;
@@ -50,6 +52,7 @@ pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
     custody: Custody,
+    casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
     /// Present when this node knows of a map.
@@ -85,6 +88,7 @@ impl Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
             custody: Custody::default(),
+            casting: Casting::default(),
             forgotten: None,
             detector: None,
             is_monitor: false,

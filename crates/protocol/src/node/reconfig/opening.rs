@@ -123,7 +123,8 @@ impl Reconfiguration {
         // While bootstrapping a large cluster, the next poll may have been put off for long.
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
         let known = self.detector.take().filter(|detector| detector.map.cluster == map.cluster);
-        self.detector = Some(FailureDetector::new(shared.clock.now, map, known));
+        let detector = self.detector.insert(FailureDetector::new(shared.clock.now, map, known));
+        self.casting.follow(old.as_deref(), detector);
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;

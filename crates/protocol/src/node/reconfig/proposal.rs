@@ -4,6 +4,7 @@
 //! It has no timeouts of its own. It keeps asking who should be active, and is done when all those have responded.
 //! So a member that fails meanwhile is left to trail, and the proposal goes on.
 
+use super::casting::Casting;
 use super::participant::Participant;
 use super::rescue::Rescue;
 use super::selection::View;
@@ -90,6 +91,7 @@ impl Proposal {
         &mut self,
         shared: &mut Shared,
         detector: &FailureDetector,
+        casting: &Casting,
         replica: &Replica,
         outbox: &mut Outbox,
     ) -> Stage {
@@ -116,7 +118,7 @@ impl Proposal {
             return Stage::Waiting;
         }
         let (epoch, base, mut requests) = (self.epoch, &*self.base, Vec::new());
-        let pass = Pass { epoch, base, replica, view, chosen, participants };
+        let pass = Pass { epoch, base, replica, casting, view, chosen, participants };
         let mut stage = Stage::Waiting;
         if pass.seal(&mut self.last, &mut requests) {
             self.last = self.last.take().or_else(|| pass.find_last());
@@ -150,6 +152,7 @@ struct Pass<'a> {
     epoch: Epoch,
     base: &'a Opened,
     replica: &'a Replica,
+    casting: &'a Casting,
     view: View<'a>,
     chosen: Vec<bool>,
     participants: Vec<&'a Participant>,
@@ -326,6 +329,7 @@ impl Pass<'_> {
         let mut inventories: Vec<_> = salvaged.indexes().zip(&survey.inventories).map(revised).collect();
         // The rest are newcomers that stand in.
         inventories.resize(salvaged.members.len(), Some(Inventory::default()));
+        let cast = self.casting.better(view, chosen).filter(|_| view.given_up.is_empty());
         let mut succession = Succession {
             epoch: self.epoch,
             survey: Survey {
@@ -339,6 +343,7 @@ impl Pass<'_> {
             shard_bytes: metadata.shard_bytes(),
             floor: view.floor,
             unsealed: view.unsealed_after(chosen),
+            witnesses: cast.as_ref().map(|cast| cast.witnesses),
         };
         if view.is_takeover(chosen) {
             let reason =
@@ -346,6 +351,12 @@ impl Pass<'_> {
             tracing::warn!(reason, "taking over from witnesses that made no cuts, and cannot be sealed");
         }
         succession.members = view.members(chosen, |cause| succession.trailing(cause));
+        if let Some(cast) = cast {
+            succession
+                .members
+                .iter_mut()
+                .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
+        }
         let map = succession.draw();
         let ending =
             Ending { stand_ins, leaps: *leaps, ..Ending::new(self.base.map.epoch, tail.clone(), &map) };

@@ -33,8 +33,10 @@ impl Reconfiguration {
             detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
         let have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
-        let reason =
-            choice.as_ref().ok().and_then(|chosen| view.reason(chosen, Tables { shard_bytes, have_changed }));
+        let reason = choice
+            .as_ref()
+            .ok()
+            .and_then(|chosen| view.reason(chosen, Tables { shard_bytes, have_changed }, &self.casting));
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
@@ -150,7 +152,7 @@ impl Reconfiguration {
         let stage = if replica.sealed > proposal.epoch {
             Stage::Failed
         } else {
-            proposal.drive(shared, detector, replica, outbox)
+            proposal.drive(shared, detector, &self.casting, replica, outbox)
         };
         self.is_proposing = matches!(stage, Stage::Waiting);
         let mut obstacle = None;

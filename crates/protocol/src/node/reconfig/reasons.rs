@@ -1,5 +1,6 @@
 //! All that can call for a new map.
 
+use super::casting::Casting;
 use super::selection::{Fitness, View};
 use crate::map::Cause;
 use crate::model::ids::MemberIndex;
@@ -22,10 +23,11 @@ enum Reason {
     LogFillsOrEmpties,
     DrainEnds,
     RoomForReplicas,
+    OthersAreSteadier,
 }
 
 impl Reason {
-    const ALL: [(Reason, &str); 14] = [
+    const ALL: [(Reason, &str); 15] = [
         (Reason::MembersGo, "members are late or gone"),
         (Reason::HalfChanged, "the last change was left half done"),
         (Reason::MemberReturns, "a member is coming back"),
@@ -40,6 +42,7 @@ impl Reason {
         (Reason::LogFillsOrEmpties, "a log has filled with images, or has room again"),
         (Reason::DrainEnds, "a node has been drained"),
         (Reason::RoomForReplicas, "there may be room for more replicas"),
+        (Reason::OthersAreSteadier, "steadier machines are to be the witnesses and primaries"),
     ];
 }
 
@@ -54,17 +57,17 @@ pub struct Tables {
 
 impl View<'_> {
     /// Why there should be a new map with the `chosen` nodes active, if there should, in the words of the log.
-    pub fn reason(&self, chosen: &[bool], tables: Tables) -> Option<&'static str> {
+    pub fn reason(&self, chosen: &[bool], tables: Tables, casting: &Casting) -> Option<&'static str> {
         if self.can_wait(chosen) {
             return None;
         }
         Reason::ALL
             .into_iter()
-            .find(|&(reason, _)| self.holds(reason, chosen, tables))
+            .find(|&(reason, _)| self.holds(reason, chosen, tables, casting))
             .map(|(_, words)| words)
     }
 
-    fn holds(&self, reason: Reason, chosen: &[bool], tables: Tables) -> bool {
+    fn holds(&self, reason: Reason, chosen: &[bool], tables: Tables, casting: &Casting) -> bool {
         let map = self.map();
         let (mut members, mut trailing) = (map.indexes(), map.indexes().filter(|&it| !map.is_active(it)));
         match reason {
@@ -97,6 +100,7 @@ impl View<'_> {
                     && map.makes_cuts()
                     && (!map.has_placed_every_replica() || self.waits_for_room())
             }
+            Reason::OthersAreSteadier => casting.is_due() && !map.is_rebuilding(),
         }
     }
 

@@ -38,6 +38,7 @@ impl Reconfiguration {
             is_proposing: self.is_proposing,
             is_settling: shared.strain.is_settling(shared.now),
             is_log_overdue: shared.strain.is_log_overdue,
+            witnesses_lateness_us: self.casting.report(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
-use crate::model::ids::{CutNumber, MemberIndex, NodeId, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, NodeId};
 use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
@@ -291,9 +291,7 @@ impl<'a> View<'a> {
         let missing: Vec<_> = self.missing().map(|member| member.address).collect();
         match self.survey(present).stranded().map(|shard| shard.0).collect::<Vec<_>>() {
             stranded if stranded.is_empty() => {
-                format!(
-                    "no holder of shard 0 can be reached, so the cluster waits for one of the nodes {missing:?}"
-                )
+                format!("no witness can be reached, so the cluster waits for one of the nodes {missing:?}")
             }
             stranded => format!(
                 "no complete replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
@@ -428,7 +426,7 @@ impl<'a> View<'a> {
     pub fn can_spare_take_the_cuts(&self) -> bool {
         let (map, is_prompt) =
             (self.map(), |member: &MemberIndex| self.fitness(member.index()) == Fitness::Wanted);
-        let placement = map.placement(ShardId(0));
+        let placement = map.placement(map.witness_shard);
         map.makes_cuts()
             && placement.serving().contains(&map.sequencer())
             && !placement.serving().iter().any(is_prompt)

@@ -39,7 +39,8 @@ pub(super) fn turn(
     let before_me = [map.sequencer()].into_iter().chain(others).take_while(|&witness| witness != me);
     let is_passed_over = |witness: MemberIndex| {
         view.is_starved(witness)
-            || (view.can_spare_take_the_cuts() && map.shards[0].serving().contains(&witness))
+            || (view.can_spare_take_the_cuts()
+                && map.placement(map.witness_shard).serving().contains(&witness))
     };
     // A node that keeps standing still would hold the members sealed for long. So it goes last, unless somebody has to go.
     let has_just_woken = shared.clock.woke_at.is_some_and(|woke_at| shared.clock.now < woke_at + TURN);

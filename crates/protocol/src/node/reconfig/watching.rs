@@ -45,6 +45,7 @@ impl Reconfiguration {
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
         if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
+            me.filter(|_| is_witness).into_iter().for_each(|me| self.casting.note(&view, me));
             let floors = replica.sequencer().and_then(|sequencer| {
                 sequencer.throttle(view.log_percent() >= 100);
                 shared.strain.note_log(shared.now, view.log_percent());

@@ -285,7 +285,7 @@ impl Rig {
         map.shards[0].serving().iter().map(|member| map.members[member.index()].address.port()).collect()
     }
 
-    /// The numbers of the holders of shard 0, the sequencer first.
+    /// The numbers of the witnesses, the sequencer first.
     pub fn witnesses(&self) -> Vec<u16> {
         let map = self.map();
         let mut witnesses = map.witnesses().to_vec();

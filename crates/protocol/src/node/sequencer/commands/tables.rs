@@ -145,6 +145,7 @@ mod tests {
             losses: vec![],
             unsealed: Vec::new(),
             most_machines: 0,
+            witness_shard: Default::default(),
             sequencer_rank: 0,
         }
     }

@@ -1,0 +1,40 @@
+//! Which of the holders in a new map make the cuts, and lead the shards.
+
+use super::arrangement::{Map, Placement};
+use crate::model::ids::NodeId;
+
+impl Map {
+    /// The `wanted` witness is the sequencer, unless it is among the `late`. Each cut passes through the sequencer several
+    /// times, so a spare that is prompt is better than that.
+    pub(super) fn choose_sequencer(&mut self, wanted: NodeId, late: &[NodeId]) {
+        let Placement { holders, since, .. } = &mut self.shards[self.witness_shard.index()];
+        let drawbacks = |&rank: &usize| {
+            let node = self.members[holders[rank].index()].id;
+            (late.contains(&node), node != wanted)
+        };
+        match (0..holders.len()).min_by_key(drawbacks).unwrap_or(0) {
+            rank if rank < since.len() => {
+                holders.swap(0, rank);
+                since.swap(0, rank);
+            }
+            rank => self.sequencer_rank = rank as u8,
+        }
+    }
+
+    /// The witnesses keep their order. Reads and locks take several trips to a primary, so the `late` lead only where they
+    /// must, and so do the least steady.
+    pub(super) fn choose_primaries(&mut self, late: &[NodeId]) {
+        let mut led = vec![0; self.members.len()];
+        for (shard, Placement { holders, since, .. }) in self.shard_ids().zip(&mut self.shards) {
+            let burden = |&rank: &usize| {
+                let member = holders[rank].index();
+                (late.contains(&self.members[member].id), self.standings[member].lateness_ms, led[member])
+            };
+            let rank =
+                (0..since.len()).min_by_key(burden).filter(|_| shard != self.witness_shard).unwrap_or(0);
+            holders.swap(0, rank);
+            since.swap(0, rank);
+            led[holders[0].index()] += 1;
+        }
+    }
+}
