@@ -3,17 +3,15 @@
 use crate::connection::Connection;
 use crate::driver::Driver;
 use crate::guard::Guard;
-use crate::results::{AWAITED, IN_FLIGHT_MAX, is_awaited};
+use crate::intake::Sets;
+use crate::results::{AWAITED, IN_FLIGHT_MAX};
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
     Snapshot, Table, Update, UpdateId,
 };
 use farline_protocol::Time;
-use farline_protocol::client::{Done, Failure, READ_WORDS_MAX, Token};
-use farline_protocol::model::table::Place;
-use farline_protocol::model::update::STEPS_MAX;
+use farline_protocol::client::{Done, Failure, Token};
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -29,12 +27,13 @@ pub struct Client {
     pub(crate) call_began: Option<Time>,
     /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
     pub(crate) open_ended_work: Option<InHand>,
-    last_serial: u64,
+    pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
-    untaken: usize,
+    pub(crate) untaken: usize,
     /// Operations that are over. They are fetched together, so that taking one needs no lock.
     over: VecDeque<Done>,
-    places: Vec<Place>,
+    /// Kept for its capacity.
+    pub(crate) spare_sets: Sets,
 }
 
 /// What a client has seen so far.
@@ -99,7 +98,7 @@ impl Client {
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,
             over: VecDeque::new(),
-            places: Vec::new(),
+            spare_sets: Sets::default(),
         })
     }
 
@@ -247,104 +246,28 @@ impl Client {
 
     #[inline]
     fn token(&mut self, tag: u64) -> Result<Token> {
-        self.last_serial += 1;
-        if self.in_flight() < IN_FLIGHT_MAX {
-            Ok(Token { serial: self.last_serial, tag })
-        } else {
-            Err(Error::Busy)
+        self.take_serials(1).map(|serial| Token { serial, tag })
+    }
+
+    /// The first of the serials for so many operations that are to be submitted, if there is room for them.
+    #[inline]
+    pub(crate) fn take_serials(&mut self, count: usize) -> Result<u64> {
+        if count > IN_FLIGHT_MAX {
+            return Err(Error::Invalid(format!(
+                "at most {IN_FLIGHT_MAX} operations can be in flight, not {count}"
+            )));
         }
+        if self.in_flight() + count > IN_FLIGHT_MAX {
+            return Err(Error::Busy);
+        }
+        self.last_serial += count as u64;
+        Ok(self.last_serial + 1 - count as u64)
     }
 
     /// A token for an operation that must be passed to [`await_done`](Self::await_done) once started.
     pub(crate) fn awaited_token(&mut self) -> Token {
         self.last_serial += 1;
         Token { serial: self.last_serial | AWAITED, tag: 0 }
-    }
-
-    pub(crate) fn start_read(
-        &mut self,
-        token: Token,
-        at: Option<Snapshot>,
-        records: impl IntoIterator<Item = RecordId>,
-    ) -> Result<()> {
-        let mut places = std::mem::take(&mut self.places);
-        places.clear();
-        places.extend(records.into_iter().map(|record| record.0));
-        self.check_places(places.iter().copied())?;
-        if places.iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
-            return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
-        }
-        let lifetime = self.lifetime(token);
-        let mut driver = self.connection.driver_at(lifetime.start);
-        driver.engine.read(token, lifetime.end, &places, at.map(|at| at.0));
-        // A blocking call polls next, and wakes no other thread for a read.
-        if is_awaited(token) {
-            drop(driver)
-        } else {
-            self.connection.have_watched(driver)
-        }
-        self.places = places;
-        Ok(())
-    }
-
-    /// The update belongs to an earlier `handover`, or else is handed over now.
-    #[inline]
-    pub(crate) fn start_update(
-        &mut self,
-        token: Token,
-        handover: Option<Handover>,
-        update: &Update,
-    ) -> Result<()> {
-        let lifetime = self.lifetime(token);
-        let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
-        self.check_for_mistake(update)?;
-        if update.steps.len() > STEPS_MAX {
-            return Err(Error::Invalid(format!(
-                "one update tests and changes at most {STEPS_MAX} numbers or words"
-            )));
-        }
-        self.check_places(update.steps.iter().map(|step| step.place))?;
-        let mut driver = self.connection.driver_at(lifetime.start);
-        // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
-        if handover
-            .is_some_and(|handover| !self.connection.options.resend_after_pause && !driver.admit(handover))
-        {
-            return Err(Error::Paused);
-        }
-        let began = handover.filter(|handover| handover.is_one_update).map_or(lifetime.start, |it| it.at);
-        let (guard, steps) = (self.guard.place(), self.guard.sign(&update.steps, lifetime.start));
-        driver.engine.update_guarded(token, began..lifetime.end, &steps, guard);
-        self.connection.have_watched(driver);
-        Ok(())
-    }
-
-    #[inline]
-    pub(crate) fn check_for_mistake(&mut self, update: &Update) -> Result<()> {
-        let Some(mistake) = &update.mistake else { return Ok(()) };
-        let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
-        Err(Error::Invalid(format!("{field} {}", mistake.complaint)))
-    }
-
-    /// From now to the deadline. Submitted operations come by the million, and an exact clock would be a cost to each.
-    #[inline]
-    fn lifetime(&self, token: Token) -> Range<Time> {
-        let now = if is_awaited(token) { self.connection.now() } else { self.connection.roughly_now() };
-        now..now.saturating_add(self.connection.options.timeout)
-    }
-
-    /// Fetches the view if a table is news. That may show that an earlier one has gone, which the engine then finds.
-    #[inline]
-    pub(crate) fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
-        let mut checked = None;
-        for place in places {
-            if checked.replace(place.table()) != Some(place.table()) && !self.is_live(place.table()) {
-                self.live_table(place.table())?;
-            }
-            if let Some(id) = place.id_out_of_range() {
-                return Err(self.live_table(place.table())?.out_of_range(id));
-            }
-        }
-        Ok(())
     }
 
     pub(crate) fn await_read(&mut self, token: Token) -> Result<Records> {
@@ -370,7 +293,7 @@ impl Client {
     }
 
     /// The driver, with every result where a blocking call looks for it.
-    fn filed(&mut self) -> MutexGuard<'_, Driver> {
+    pub(crate) fn filed(&mut self) -> MutexGuard<'_, Driver> {
         let mut driver = self.connection.driver();
         self.over.drain(..).for_each(|done| driver.results.file(done));
         driver.file_all();

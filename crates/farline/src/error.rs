@@ -95,7 +95,7 @@ pub enum Error {
         /// The first lost record that the call named.
         id: u64,
     },
-    /// A checkpoint, a verification or a restore did not get as far as changing anything.
+    /// A checkpoint, a verification, a restore or a row of `update_each` did not get as far as changing anything.
     #[error("{0}")]
     Failed(String),
     /// The caller's sink failed during an export.

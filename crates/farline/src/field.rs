@@ -27,6 +27,10 @@ impl<T> Copy for Field<T> {}
 impl<T> Field<T> {
     /// The same bytes of the record, seen as nothing more than that.
     pub(crate) fn raw(self) -> Field<Bytes> {
+        self.seen_as()
+    }
+
+    pub(crate) fn seen_as<Other>(self) -> Field<Other> {
         Field {
             shape: self.shape,
             offset: self.offset,

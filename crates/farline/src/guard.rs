@@ -23,10 +23,16 @@ impl Guard {
         self.step.map(|step| step.place)
     }
 
+    /// Whether the next update should be signed.
+    #[inline]
+    pub fn is_due(&self, now: Time) -> bool {
+        self.step.is_some() && now >= self.next_signing
+    }
+
     /// Now and then an update adds to the counter, which shows others that this client is at work.
     #[inline]
     pub fn sign<'a>(&mut self, steps: &'a [Step], now: Time) -> Cow<'a, [Step]> {
-        let Some(step) = self.step.filter(|_| now >= self.next_signing && steps.len() < STEPS_MAX) else {
+        let Some(step) = self.step.filter(|_| self.is_due(now) && steps.len() < STEPS_MAX) else {
             return steps.into();
         };
         self.next_signing = now + SIGNING_INTERVAL;

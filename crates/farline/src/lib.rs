@@ -22,7 +22,8 @@
 //! ```
 //!
 //! The blocking calls wait for one operation. For speed, keep thousands in flight with
-//! [`Client::submit_read`], [`Client::submit_update`] and [`Client::poll`].
+//! [`Client::submit_read`], [`Client::submit_update`] and [`Client::poll`]. [`Client::submit_read_each`] and
+//! [`Client::submit_update_each`] take many at once, which costs less.
 //!
 //! Status, checkpoints and the rest of administration are in the crate `farline-admin`.
 
@@ -32,12 +33,15 @@ mod bulk;
 mod catalog;
 mod client;
 mod clock;
+mod column;
 mod connection;
 mod driver;
+mod each;
 mod error;
 mod field;
 mod guard;
 mod in_hand;
+mod intake;
 mod interrupt;
 mod lookup;
 mod lost;
@@ -58,8 +62,11 @@ mod submitted;
 mod table;
 mod transaction;
 mod update;
+mod updates;
 
 pub use client::{Client, Counters};
+pub use column::Column;
+pub use each::Feed;
 pub use error::{Error, Result, UpdateId};
 pub use farline_protocol::client::CommitStep;
 pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
@@ -77,3 +84,4 @@ pub use submitted::Submitted;
 pub use table::{RecordId, Table};
 pub use transaction::Transaction;
 pub use update::Update;
+pub use updates::Updates;

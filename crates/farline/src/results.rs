@@ -5,6 +5,7 @@ use crate::{Error, Outcome, Records, Result, Table, UpdateId};
 use farline_protocol::client::{Done, Failure, Token};
 use farline_protocol::model::ids::TableId;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 /// The most operations that may be submitted and not yet taken as completions.
 pub(crate) const IN_FLIGHT_MAX: usize = 1 << 20;
@@ -62,6 +63,9 @@ pub(crate) struct Results {
     pub set_aside: VecDeque<Done>,
     /// Results for blocking calls, which came while the caller was waiting for another.
     pub awaited: BTreeMap<u64, Done>,
+    /// The serials of the rows that a blocking call waits for, and those that are over.
+    pub awaited_rows: Range<u64>,
+    pub rows_over: Vec<Done>,
     /// What became of the updates that ended as unknown, until the caller asks.
     pub late: BTreeMap<UpdateId, Option<Outcome>>,
     /// Whether another thread has taken or filed something for which a poll may be waiting.
@@ -86,6 +90,9 @@ impl Results {
             }
             Done::Read(token, _) | Done::Update(token, _) if !is_awaited(token) => {
                 self.set_aside.push_back(done)
+            }
+            Done::Read(token, _) | Done::Update(token, _) if self.awaited_rows.contains(&token.serial) => {
+                self.rows_over.push(done)
             }
             Done::Read(token, _) | Done::Update(token, _) | Done::Asked(token, _) => {
                 drop(self.awaited.insert(token.serial, done))

@@ -135,7 +135,7 @@ impl Update {
     }
 
     #[cold]
-    fn complain<T>(&mut self, field: Field<T>, complaint: String) -> &mut Self {
+    pub(crate) fn complain<T>(&mut self, field: Field<T>, complaint: String) -> &mut Self {
         self.mistake.get_or_insert(Box::new(Mistake {
             table: field.shape.table,
             field_offset: field.offset,
@@ -152,7 +152,14 @@ fn action<T>(field: Field<T>, change: Change) -> Action {
 
 #[inline]
 fn step(place: Place, offset: usize, bytes: &[u8], action: Action) -> Step {
-    let mut operand = [0; 8];
-    operand[..bytes.len()].copy_from_slice(bytes);
-    Step { place, operand: u64::from_le_bytes(operand), span: Span::new(offset, bytes.len()), action }
+    Step { place, operand: operand(bytes), span: Span::new(offset, bytes.len()), action }
+}
+
+/// Up to eight bytes, at the low end of a word.
+#[inline]
+pub(crate) fn operand(bytes: &[u8]) -> u64 {
+    match bytes.try_into() {
+        Ok(word) => u64::from_le_bytes(word),
+        Err(_) => bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
 }

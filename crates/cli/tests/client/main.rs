@@ -3,6 +3,7 @@
 mod away;
 mod bad_input;
 mod callbacks;
+mod columns;
 #[path = "../common/mod.rs"]
 mod common;
 mod concurrency;

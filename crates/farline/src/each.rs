@@ -1,0 +1,184 @@
+//! Calls that take many read sets or many updates. Each is a *row*, which ends by itself.
+
+use crate::intake::Checked;
+use crate::results::AWAITED;
+use crate::{Client, Error, Handover, InHand, Outcome, RecordId, Records, Result, Updates};
+use farline_protocol::client::{Done, Token};
+use std::ops::Range;
+use std::time::Duration;
+
+/// The most rows in flight, of a call that feeds them in as room appears.
+const WINDOW: usize = 1 << 14;
+/// So many updates may wait for a closed shard outside the window. It is half of what a client takes.
+const PARKED_MAX: usize = 1 << 19;
+/// No completion tells that updates have been parked, so a wait for room looks again after this time.
+const ROOM_INTERVAL: Duration = Duration::from_millis(20);
+/// The first of a window of long rows are sent while the others are built.
+const STEPS_BETWEEN_POLLS: usize = 1 << 18;
+
+/// For the bindings: any number of updates, which are submitted as room appears. All count as handed over at its start.
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct Feed<'a> {
+    checked: Checked<'a>,
+    /// Those that have yet to be submitted.
+    rows: Range<usize>,
+    work: InHand,
+    for_first_window: Handover,
+}
+
+impl<'a> Feed<'a> {
+    /// Checks all the rows.
+    pub fn new(client: &mut Client, updates: &'a Updates) -> Result<Feed<'a>> {
+        let work = client.take_on();
+        let for_first_window = client.for_first_parts(work.handover());
+        Ok(Feed { checked: client.check_updates(updates)?, rows: 0..updates.rows(), work, for_first_window })
+    }
+
+    /// For how long to poll before more rows are submitted, unless none is left.
+    pub fn rest(&self, client: &Client, in_flight: usize) -> Option<Duration> {
+        (!self.rows.is_empty())
+            .then(|| if room(client, in_flight) == 0 { ROOM_INTERVAL } else { Duration::ZERO })
+    }
+
+    /// Submits the next rows, if there is room, and says which. A row's tag is `first_tag` plus its number.
+    pub fn submit(&mut self, client: &mut Client, first_tag: u64) -> Result<Range<usize>> {
+        let rows = self.next_rows(room(client, client.in_flight()));
+        let serial = client.take_serials(rows.len())?.wrapping_sub(rows.start as u64);
+        self.start(client, Token { serial, tag: first_tag }, rows.clone())?;
+        client.untaken += rows.len();
+        Ok(rows)
+    }
+
+    fn next_rows(&self, room: usize) -> Range<usize> {
+        let (start, mut steps) = (self.rows.start, 0);
+        let room = if start < WINDOW { room.min(WINDOW - start) } else { room };
+        let fits = |&row: &usize| {
+            let fits = steps < STEPS_BETWEEN_POLLS;
+            steps += self.checked.length(row);
+            fits
+        };
+        start..start + self.rows.clone().take(room).take_while(fits).count()
+    }
+
+    /// `first` is the token of row 0, from which the others count up.
+    fn start(&mut self, client: &mut Client, first: Token, rows: Range<usize>) -> Result<()> {
+        let handover = if rows.start < WINDOW { self.for_first_window } else { self.work.handover() };
+        let token =
+            |row| (row, Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 });
+        client.start_rows(client.lifetime(true), Some(handover), &self.checked, rows.clone().map(token))?;
+        self.rows.start = rows.end;
+        Ok(())
+    }
+}
+
+fn room(client: &Client, in_flight: usize) -> usize {
+    (WINDOW + client.connection.driver().engine.parked_updates().min(PARKED_MAX)).saturating_sub(in_flight)
+}
+
+impl Client {
+    /// Reads any number of sets, each from one committed state, and waits for all of them.
+    pub fn read_each(
+        &mut self,
+        sets: impl IntoIterator<Item = impl IntoIterator<Item = RecordId>>,
+    ) -> Result<Vec<Records>> {
+        let sets = self.check_sets((0..).zip(sets))?;
+        let count = sets.rows.len();
+        let (first, mut found, mut failure) = (self.await_rows(count), vec![None; count], None);
+        let (mut started, mut ended) = (0, 0);
+        loop {
+            let end = if failure.is_none() { count.min(ended + WINDOW) } else { started };
+            self.start_reads(first.serial, None, &sets, std::mem::replace(&mut started, end)..end);
+            if ended == started {
+                return failure.map_or_else(|| Ok(found.into_iter().flatten().collect()), Err);
+            }
+            for done in self.rows_over(Duration::MAX) {
+                let Done::Read(token, result) = done else { unreachable!("the rows are reads") };
+                ended += 1;
+                match self.explain(result, None) {
+                    Ok(records) => found[token.tag as usize] = Some(Records(records)),
+                    Err(error) => failure = failure.or(Some(error)),
+                }
+            }
+        }
+    }
+
+    /// Carries out each of any number of rows as a step of its own, in any order, and waits for all of them.
+    ///
+    /// If the call itself fails, nothing has happened. Otherwise each row has its own result. Once one of those is an
+    /// error, the rows that have yet to be sent end with [`Error::Failed`]. For a pause, all count from the call.
+    pub fn update_each(&mut self, updates: &Updates) -> Result<Vec<Result<Outcome>>> {
+        let mut feed = Feed::new(self, updates)?;
+        let first = self.await_rows(updates.rows());
+        let (mut results, mut in_flight, mut has_failed) = (Vec::with_capacity(updates.rows()), 0, false);
+        loop {
+            let rows = feed.next_rows(if has_failed { 0 } else { room(self, in_flight) });
+            if !rows.is_empty() {
+                if let Err(error) = feed.start(self, first, rows.clone()) {
+                    has_failed = true;
+                    results.push(Err(error));
+                } else {
+                    in_flight += rows.len();
+                    results.resize_with(rows.end, || Err(Error::Busy));
+                }
+            }
+            let rest = feed.rest(self, in_flight).filter(|_| !has_failed);
+            let Some(wait) = rest.or((in_flight > 0).then_some(Duration::MAX)) else { break };
+            for done in self.rows_over(wait) {
+                let Done::Update(token, result) = done else { unreachable!("the rows are updates") };
+                (in_flight, has_failed) = (in_flight - 1, has_failed || result.is_err());
+                results[token.tag as usize] = self.explain(result, Some(token));
+            }
+        }
+        let unsent = || Err(Error::Failed("the update was not sent, because another row had failed".into()));
+        results.resize_with(updates.rows(), unsent);
+        Ok(results)
+    }
+
+    /// Queues a read of each set, with its tag. Unless this fails, one [`Completion`](crate::Completion) will follow
+    /// for each, as soon as that one is over. If it fails, none is queued.
+    pub fn submit_read_each(
+        &mut self,
+        sets: impl IntoIterator<Item = (u64, impl IntoIterator<Item = RecordId>)>,
+    ) -> Result<()> {
+        let sets = self.check_sets(sets)?;
+        let first_serial = self.take_serials(sets.rows.len())?;
+        self.start_reads(first_serial, None, &sets, 0..sets.rows.len());
+        self.untaken += sets.rows.len();
+        self.spare_sets = sets;
+        Ok(())
+    }
+
+    /// Queues each row, with the next of `tags`, which may be as simple as `0..`. Unless this fails, one
+    /// [`Completion`](crate::Completion) will follow for each, as soon as that one is over. If it fails, none is queued.
+    pub fn submit_update_each(
+        &mut self,
+        tags: impl IntoIterator<Item = u64>,
+        updates: &Updates,
+    ) -> Result<()> {
+        let (lifetime, rows) = (self.lifetime(false), updates.rows());
+        let checked = self.check_updates(updates)?;
+        let first_serial = self.take_serials(rows)?;
+        let tags = Vec::from_iter(tags.into_iter().take(rows));
+        if tags.len() < rows {
+            return Err(Error::Invalid(format!("there are {rows} rows but only {} tags", tags.len())));
+        }
+        let tokens = (first_serial..).zip(tags).map(|(serial, tag)| Token { serial, tag });
+        self.start_rows(lifetime, None, &checked, tokens.enumerate()).map(|()| self.untaken += rows)
+    }
+
+    /// The token of the first of so many rows, which [`rows_over`](Self::rows_over) will bring.
+    fn await_rows(&mut self, count: usize) -> Token {
+        let first = self.awaited_token();
+        self.last_serial += count as u64;
+        let results = &mut self.connection.driver().results;
+        results.awaited_rows = first.serial..(self.last_serial | AWAITED);
+        results.rows_over.clear();
+        first
+    }
+
+    fn rows_over(&mut self, wait: Duration) -> Vec<Done> {
+        self.connection.poll(wait, |driver| !driver.results.rows_over.is_empty());
+        std::mem::take(&mut self.filed().results.rows_over)
+    }
+}

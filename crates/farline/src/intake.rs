@@ -1,0 +1,225 @@
+//! Handing operations to the engine. The lock is taken and the clock is read once for a call, however many it has.
+
+use crate::driver::Driver;
+use crate::guard::Guard;
+use crate::results::is_awaited;
+use crate::update::Mistake;
+use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates};
+use farline_protocol::Time;
+use farline_protocol::client::{READ_WORDS_MAX, Token};
+use farline_protocol::model::form::{Filled, Form};
+use farline_protocol::model::table::Place;
+use farline_protocol::model::update::{STEPS_MAX, Step};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// Read sets, one behind the other.
+#[derive(Debug, Default)]
+pub(crate) struct Sets {
+    places: Vec<Place>,
+    /// Each one's tag, and where it is in `places`.
+    pub rows: Vec<(u64, Range<usize>)>,
+}
+
+/// Updates that have been checked.
+#[derive(Debug)]
+pub(crate) struct Checked<'a> {
+    pub updates: &'a Updates<'a>,
+    form: Option<Arc<Form>>,
+}
+
+impl Checked<'_> {
+    /// How many steps a row has.
+    pub fn length(&self, row: usize) -> usize {
+        self.form.as_ref().map_or_else(|| self.updates.length(row), |form| form.steps().len())
+    }
+}
+
+/// Takes updates that are handed over together.
+struct Intake<'a> {
+    driver: &'a mut Driver,
+    guard: &'a mut Guard,
+    now: Time,
+    time: Range<Time>,
+}
+
+impl Intake<'_> {
+    #[inline]
+    fn take_steps(&mut self, token: Token, steps: &[Step]) {
+        let steps = self.guard.sign(steps, self.now);
+        self.driver.engine.update_guarded(token, self.time.clone(), &steps, self.guard.place());
+    }
+
+    fn take_rows(&mut self, checked: &Checked, rows: impl Iterator<Item = (usize, Token)>) {
+        let Checked { updates, form } = checked;
+        let mut places = vec![Place::default(); form.as_ref().map_or(0, |form| form.records())];
+        let (mut operands, mut steps) = (vec![0; updates.sample.len()], Vec::new());
+        for (row, token) in rows {
+            if let Some(form) = form.as_ref().filter(|_| !self.guard.is_due(self.now)) {
+                updates.fill(row, &mut places, &mut operands);
+                let update = Filled { form, places: &places, operands: &operands };
+                self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
+            } else {
+                updates.spell_out(row, &mut steps);
+                self.take_steps(token, &steps);
+            }
+        }
+    }
+}
+
+impl Client {
+    pub(crate) fn start_read(
+        &mut self,
+        token: Token,
+        at: Option<Snapshot>,
+        records: impl IntoIterator<Item = RecordId>,
+    ) -> Result<()> {
+        let sets = self.check_sets([(token.tag, records)])?;
+        self.start_reads(token.serial, at, &sets, 0..1);
+        self.spare_sets = sets;
+        Ok(())
+    }
+
+    /// Give the result back to `spare_sets` afterwards.
+    #[inline]
+    pub(crate) fn check_sets(
+        &mut self,
+        given: impl IntoIterator<Item = (u64, impl IntoIterator<Item = RecordId>)>,
+    ) -> Result<Sets> {
+        let mut sets = std::mem::take(&mut self.spare_sets);
+        sets.places.clear();
+        sets.rows.clear();
+        for (tag, records) in given {
+            let start = sets.places.len();
+            sets.places.extend(records.into_iter().map(|record| record.0));
+            sets.rows.push((tag, start..sets.places.len()));
+            if sets.places[start..].iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
+                return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
+            }
+        }
+        self.check_places(sets.places.iter().copied())?;
+        Ok(sets)
+    }
+
+    /// A row's serial is `first_serial` plus its number.
+    #[inline]
+    pub(crate) fn start_reads(
+        &mut self,
+        first_serial: u64,
+        at: Option<Snapshot>,
+        sets: &Sets,
+        rows: Range<usize>,
+    ) {
+        let is_awaited = is_awaited(Token { serial: first_serial, tag: 0 });
+        let lifetime = self.lifetime(is_awaited);
+        let mut driver = self.connection.driver_at(lifetime.start);
+        for (serial, (tag, set)) in (first_serial + rows.start as u64..).zip(&sets.rows[rows]) {
+            let token = Token { serial, tag: *tag };
+            driver.engine.read(token, lifetime.end, &sets.places[set.clone()], at.map(|at| at.0));
+        }
+        // A blocking call polls next, and wakes no other thread for a read.
+        if !is_awaited {
+            self.connection.have_watched(driver)
+        }
+    }
+
+    /// The update belongs to an earlier `handover`, or else is handed over now.
+    #[inline]
+    pub(crate) fn start_update(
+        &mut self,
+        token: Token,
+        handover: Option<Handover>,
+        update: &Update,
+    ) -> Result<()> {
+        let lifetime = self.lifetime(is_awaited(token));
+        self.check_for_mistake(update)?;
+        check_length(update.len())?;
+        self.check_places(update.steps.iter().map(|step| step.place))?;
+        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps))
+    }
+
+    pub(crate) fn check_updates<'a>(&mut self, updates: &'a Updates) -> Result<Checked<'a>> {
+        self.check_for_mistake(&updates.sample)?;
+        updates.unevenness().map_or(Ok(()), |mistake| self.report(&mistake))?;
+        let checked = Checked { updates, form: updates.form().map(Arc::new) };
+        (0..updates.rows()).try_for_each(|row| check_length(checked.length(row)))?;
+        self.check_places(updates.highest_places())?;
+        Ok(checked)
+    }
+
+    /// As [`start_update`](Self::start_update), for all of `rows` or none. None of the program's code may run in that.
+    pub(crate) fn start_rows(
+        &mut self,
+        lifetime: Range<Time>,
+        handover: Option<Handover>,
+        checked: &Checked,
+        rows: impl Iterator<Item = (usize, Token)>,
+    ) -> Result<()> {
+        self.take_in(lifetime, handover, |intake| intake.take_rows(checked, rows))
+    }
+
+    #[inline]
+    fn take_in(
+        &mut self,
+        lifetime: Range<Time>,
+        handover: Option<Handover>,
+        give: impl FnOnce(&mut Intake),
+    ) -> Result<()> {
+        let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
+        let mut driver = self.connection.driver_at(lifetime.start);
+        // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
+        if handover
+            .is_some_and(|handover| !self.connection.options.resend_after_pause && !driver.admit(handover))
+        {
+            return Err(Error::Paused);
+        }
+        let began = handover.filter(|handover| handover.is_one_update).map_or(lifetime.start, |it| it.at);
+        let (now, time) = (lifetime.start, began..lifetime.end);
+        give(&mut Intake { driver: &mut driver, guard: &mut self.guard, now, time });
+        self.connection.have_watched(driver);
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn check_for_mistake(&mut self, update: &Update) -> Result<()> {
+        update.mistake.as_ref().map_or(Ok(()), |mistake| self.report(mistake))
+    }
+
+    #[cold]
+    fn report(&mut self, mistake: &Mistake) -> Result<()> {
+        let field = self.live_table(mistake.table)?.describe_field(mistake.field_offset);
+        Err(Error::Invalid(format!("{field} {}", mistake.complaint)))
+    }
+
+    /// From now to the deadline. Submitted operations come by the million, and an exact clock would be a cost to each.
+    #[inline]
+    pub(crate) fn lifetime(&self, is_awaited: bool) -> Range<Time> {
+        let now = if is_awaited { self.connection.now() } else { self.connection.roughly_now() };
+        now..now.saturating_add(self.connection.options.timeout)
+    }
+
+    /// Fetches the view if a table is news. That may show that an earlier one has gone, which the engine then finds.
+    #[inline]
+    pub(crate) fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
+        let mut checked = None;
+        for place in places {
+            if checked.replace(place.table()) != Some(place.table()) && !self.is_live(place.table()) {
+                self.live_table(place.table())?;
+            }
+            if let Some(id) = place.id_out_of_range() {
+                return Err(self.live_table(place.table())?.out_of_range(id));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[inline]
+fn check_length(steps: usize) -> Result<()> {
+    if steps > STEPS_MAX {
+        return Err(Error::Invalid(format!(
+            "one update tests and changes at most {STEPS_MAX} numbers or words"
+        )));
+    }
+    Ok(())
+}
