@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Completion, Counters, Outcome, Records, StageTimes, Update};
+use farline::{Client, Completion, Counters, Outcome, Records, StageTimes};
 use signal_hook::consts::SIGCONT;
 
 use crate::clock::{self, SECOND_NS};
 use crate::dataset::{Dataset, Limit};
+use crate::held::{Held, HeldUpdate};
 use crate::intent_log::{IntentLog, Ticket};
 use crate::record::{Change, LINE_WORDS, Record, RecordTable};
 use crate::settings::{Plant, Workload};
@@ -58,9 +59,7 @@ pub struct Driver<'run> {
     receipts: Receipts,
     worker: usize,
     log: IntentLog,
-    /// The updates whose entries in that have yet to be saved, with their tags. The client would send them by itself if
-    /// this thread were kept from polling.
-    held: Vec<(u64, Update)>,
+    held: Held,
     /// By tag.
     flights: Vec<Option<Flight>>,
     in_flight: usize,
@@ -105,7 +104,7 @@ impl<'run> Driver<'run> {
             brought: Second::default(),
             plant: settings.plant.filter(|_| assignment.worker == 0),
             planted: None,
-            held: Vec::new(),
+            held: Held::default(),
             counters_taken: client.counters(),
             cpu_taken_ns: 0,
             stages_taken: client.stage_times(),
@@ -134,28 +133,17 @@ impl<'run> Driver<'run> {
     }
 
     #[inline]
-    pub fn read(
-        &mut self,
-        tag: usize,
-        kind: Kind,
-        due_ns: u64,
-        ids: impl Iterator<Item = u64>,
-    ) -> Result<()> {
-        self.client.submit_read(tag as u64, ids.map(|id| self.records.table.record(id)))?;
+    pub fn read(&mut self, tag: usize, kind: Kind, due_ns: u64, ids: impl Iterator<Item = u64>) {
+        self.held.read(tag as u64, ids);
         self.take_off(tag, Flight { kind, due_ns, ticket: Ticket::default() });
-        Ok(())
     }
 
     #[inline]
     pub fn update(&mut self, tag: usize, kind: Kind, due_ns: u64, change: Change) -> Result<()> {
         let ticket = self.log.enter(self.dataset.keys.effect(change))?;
-        let mut update = Update::new();
-        self.records.add_condition(&mut update, self.with_planted_limit(change));
-        for _ in 0..self.copies_to_send(tag, kind) {
-            self.records.add_writes(&mut update, change);
-            update.add(self.receipts.id(self.worker, ticket.page), self.receipts.bits, ticket.bit());
-        }
-        self.held.push((tag as u64, update));
+        let (receipt, copies) = (self.receipts.id(self.worker, ticket.page), self.copies_to_send(tag, kind));
+        let update = HeldUpdate { tag: tag as u64, receipt, bit: ticket.bit(), copies };
+        self.held.update(self.with_planted_limit(change), update);
         self.take_off(tag, Flight { kind, due_ns, ticket });
         Ok(())
     }
@@ -168,9 +156,7 @@ impl<'run> Driver<'run> {
     /// Sends what is queued, and waits for an answer or until `until_ns`.
     pub fn poll(&mut self, until_ns: u64) -> Result<()> {
         self.log.save()?;
-        for (tag, update) in self.held.drain(..) {
-            self.client.submit_update(tag, update)?;
-        }
+        self.held.submit(&mut self.client, &self.records, &self.receipts)?;
         self.enter_brought();
         self.client.poll(Duration::from_nanos(until_ns.saturating_sub(clock::now_ns())));
         self.now_ns = clock::now_ns();

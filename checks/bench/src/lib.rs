@@ -7,6 +7,7 @@ mod clock;
 mod dataset;
 mod driver;
 mod grapevine;
+mod held;
 mod intent_log;
 mod moves;
 mod part;

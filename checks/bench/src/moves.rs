@@ -101,13 +101,13 @@ impl Moves {
             self.free_tags.pop();
             match self.workload {
                 Workload::Contended => self.start_transfer(driver, tag, due_ns)?,
-                _ => self.start_visit(driver, tag, due_ns)?,
+                _ => self.start_visit(driver, tag, due_ns),
             }
         }
         Ok(())
     }
 
-    fn start_visit(&mut self, driver: &mut Driver, tag: usize, due_ns: u64) -> Result<()> {
+    fn start_visit(&mut self, driver: &mut Driver, tag: usize, due_ns: u64) {
         let (dataset, random, visit) = (driver.dataset, &mut self.random, &mut self.visits[tag]);
         self.turn = (self.turn + 1) % READ_SIZES.len();
         visit.size = READ_SIZES[self.turn];
@@ -178,7 +178,8 @@ impl Moves {
                         driver.measure(Count::RefusedForLimit, 1);
                         let target = std::iter::once(visit.ids[1]);
                         self.visits[tag].is_checking = true;
-                        return driver.read(tag, Kind::Read, driver.now_ns, target);
+                        driver.read(tag, Kind::Read, driver.now_ns, target);
+                        return Ok(());
                     }
                     _ => panic!("a move was refused for condition {condition}, which it does not have"),
                 }

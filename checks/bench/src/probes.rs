@@ -110,12 +110,7 @@ impl Probes {
                         }
                         ClosedSet::Vertices(size) => (Kind::SetRead(size), lane.due_ns),
                     };
-                    driver.read(
-                        tag,
-                        kind,
-                        due_ns,
-                        (0..set.size()).map(|index| dataset.member(*set, index)),
-                    )?;
+                    driver.read(tag, kind, due_ns, (0..set.size()).map(|index| dataset.member(*set, index)));
                 }
                 Task::RaiseBeacon => {
                     let to = dataset.beacon(self.worker);
@@ -125,7 +120,7 @@ impl Probes {
                 Task::Confirm(heard) => {
                     *heard = self.grapevine.hear();
                     let Some(heard) = heard else { continue };
-                    driver.read(tag, Kind::Read, now_ns, std::iter::once(dataset.beacon(heard.worker)))?;
+                    driver.read(tag, Kind::Read, now_ns, std::iter::once(dataset.beacon(heard.worker)));
                 }
             }
             lane.busy = true;

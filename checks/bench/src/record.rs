@@ -11,7 +11,7 @@
 
 use std::num::Wrapping;
 
-use farline::{Comparison, Field, Schema, Table, Type, Update};
+use farline::{Column, Comparison, Field, Schema, Table, Type, Updates};
 
 use crate::scramble::mix;
 use crate::settings::Workload;
@@ -75,6 +75,42 @@ pub enum Change {
     Move { vertex: u64, weight: u64, from: u64, to: u64, limit: Option<u64> },
     /// From one balance to another; if `guarded`, on condition that the source holds enough.
     Transfer { from: u64, to: u64, amount: u64, guarded: bool },
+}
+
+/// What passes between two totals or two balances.
+struct Shift {
+    from: u64,
+    to: u64,
+    amount: u64,
+}
+
+impl Change {
+    /// Equal for changes that differ only in their ids and values.
+    #[inline]
+    pub fn form(self) -> (bool, bool) {
+        match self {
+            Change::Move { limit, .. } => (true, limit.is_some()),
+            Change::Transfer { guarded, .. } => (false, guarded),
+        }
+    }
+
+    #[inline]
+    fn shift(self) -> Shift {
+        let (Change::Move { from, to, weight: amount, .. } | Change::Transfer { from, to, amount, .. }) =
+            self;
+        Shift { from, to, amount }
+    }
+
+    #[inline]
+    fn vertex(self) -> u64 {
+        let Change::Move { vertex, .. } = self else { unreachable!("only a move has a vertex") };
+        vertex
+    }
+
+    #[inline]
+    fn limit(self) -> Option<u64> {
+        if let Change::Move { limit, .. } = self { limit } else { None }
+    }
 }
 
 /// The run's secret, from which each record's key and checks follow.
@@ -197,48 +233,70 @@ impl RecordTable {
         })
     }
 
-    #[inline]
-    pub fn add_condition(&self, update: &mut Update, change: Change) {
-        match change {
-            Change::Move { vertex, from, to, limit, .. } => {
-                update.require(vertex, self.label, Comparison::Equal, from);
-                if let Some(limit) = limit {
-                    update.require(to, self.count, Comparison::Less, limit);
+    /// The changes must all be [of one form](Change::form), here and below.
+    pub fn add_conditions(&self, updates: &mut Updates, changes: &[Change]) {
+        let from = column(changes, |it| it.shift().from);
+        match changes[0] {
+            Change::Move { limit, .. } => {
+                updates.require(column(changes, Change::vertex), self.label, Comparison::Equal, from);
+                if limit.is_some() {
+                    let limits = column(changes, |it| it.limit().unwrap_or_default());
+                    updates.require(
+                        column(changes, |it| it.shift().to),
+                        self.count,
+                        Comparison::Less,
+                        limits,
+                    );
                 }
             }
-            Change::Transfer { from, amount, guarded: true, .. } => {
-                update.require(from, self.balance, Comparison::GreaterOrEqual, amount);
+            Change::Transfer { guarded: true, .. } => {
+                let amounts = column(changes, |it| it.shift().amount);
+                updates.require(from, self.balance, Comparison::GreaterOrEqual, amounts);
             }
             Change::Transfer { guarded: false, .. } => {}
         }
     }
 
-    #[inline]
-    pub fn add_writes(&self, update: &mut Update, change: Change) {
-        let mut shift = |from, to, field, amount: u64| {
-            update.add(from, field, amount.wrapping_neg());
-            update.add(to, field, amount);
+    pub fn add_writes(&self, updates: &mut Updates, changes: &[Change]) {
+        let (from, to) = (column(changes, |it| it.shift().from), column(changes, |it| it.shift().to));
+        let amounts = || changes.iter().map(|it| Wrapping(it.shift().amount));
+        // The source loses `factor` times the amount, and `term`. The target gains that, and `bonus`.
+        let mut shift = |field, [factor, term, bonus]: [Word; 3]| {
+            updates.add(
+                from.clone(),
+                field,
+                Column::from_iter(amounts().map(|it| (-(factor * it + term)).0)),
+            );
+            updates.add(
+                to.clone(),
+                field,
+                Column::from_iter(amounts().map(|it| (factor * it + term + bonus).0)),
+            );
         };
-        match change {
-            Change::Move { vertex, weight, from, to, limit } => {
-                shift(from, to, self.total, weight);
-                shift(from, to, self.count, 1);
-                let mut checked = holding(weight, 1);
-                update.add(from, self.total_check, (-checked).0);
+        let [zero, one] = [0, 1].map(Wrapping);
+        match changes[0] {
+            Change::Move { limit, .. } => {
+                shift(self.total, [one, zero, zero]);
+                shift(self.count, [zero, one, zero]);
+                shift(self.total_check, [TOTAL_FACTOR, COUNT_FACTOR, limit.map_or(zero, |_| ARRIVAL_FACTOR)]);
                 if limit.is_some() {
-                    update.add(to, self.arrivals, 1);
-                    checked += ARRIVAL_FACTOR;
+                    updates.add(to.clone(), self.arrivals, 1);
                 }
-                update.add(to, self.total_check, checked.0);
-                let check = label_check(self.keys.of(vertex), to).0;
-                update.set(vertex, self.label, to).set(vertex, self.label_check, check);
+                let vertices = column(changes, Change::vertex);
+                let checks = column(changes, |it| label_check(self.keys.of(it.vertex()), it.shift().to).0);
+                updates.set(vertices.clone(), self.label, to).set(vertices, self.label_check, checks);
             }
-            Change::Transfer { from, to, amount, .. } => {
-                shift(from, to, self.balance, amount);
-                shift(from, to, self.balance_check, holding(amount, 0).0);
+            Change::Transfer { .. } => {
+                shift(self.balance, [one, zero, zero]);
+                shift(self.balance_check, [TOTAL_FACTOR, zero, zero]);
             }
         }
     }
+}
+
+#[inline]
+fn column(changes: &[Change], item: impl Fn(Change) -> u64) -> Column<'static, u64> {
+    changes.iter().copied().map(item).collect()
 }
 
 #[cfg(test)]

@@ -1,0 +1,71 @@
+//! The operations that a worker has started since its last poll. They go to the client together, as columns.
+//!
+//! An update must wait here in any case, until its entry in the intent log has been saved. The client would send it by
+//! itself if the worker were kept from polling.
+
+use std::ops::Range;
+
+use farline::{Client, Column, Result, Updates};
+
+use crate::record::{Change, RecordTable};
+use crate::tables::Receipts;
+
+/// What goes with a change.
+pub struct HeldUpdate {
+    pub tag: u64,
+    /// The id of its receipt, and what it adds to that.
+    pub receipt: u64,
+    pub bit: u64,
+    /// How often its writes are sent. That is once, unless a fault is planted.
+    pub copies: usize,
+}
+
+#[derive(Default)]
+pub struct Held {
+    /// Each one's tag, and where it is in `ids`.
+    reads: Vec<(u64, Range<usize>)>,
+    ids: Vec<u64>,
+    changes: Vec<Change>,
+    updates: Vec<HeldUpdate>,
+}
+
+impl Held {
+    #[inline]
+    pub fn read(&mut self, tag: u64, ids: impl Iterator<Item = u64>) {
+        let start = self.ids.len();
+        self.ids.extend(ids);
+        self.reads.push((tag, start..self.ids.len()));
+    }
+
+    #[inline]
+    pub fn update(&mut self, change: Change, update: HeldUpdate) {
+        self.changes.push(change);
+        self.updates.push(update);
+    }
+
+    pub fn submit(&mut self, client: &mut Client, records: &RecordTable, receipts: &Receipts) -> Result<()> {
+        if !self.reads.is_empty() {
+            let set = |ids: Range<usize>| self.ids[ids].iter().map(|&id| records.table.record(id));
+            client.submit_read_each(self.reads.drain(..).map(|(tag, ids)| (tag, set(ids))))?;
+            self.ids.clear();
+        }
+        let form = |row: usize| (self.changes[row].form(), self.updates[row].copies);
+        let (mut start, count) = (0, self.changes.len());
+        while start < count {
+            let end = (start..count).find(|&row| form(row) != form(start)).unwrap_or(count);
+            let (changes, held, mut updates) =
+                (&self.changes[start..end], &self.updates[start..end], Updates::new());
+            records.add_conditions(&mut updates, changes);
+            for _ in 0..held[0].copies {
+                records.add_writes(&mut updates, changes);
+                let bits = Column::from_iter(held.iter().map(|it| it.bit));
+                updates.add(Column::from_iter(held.iter().map(|it| it.receipt)), receipts.bits, bits);
+            }
+            client.submit_update_each(held.iter().map(|it| it.tag), &updates)?;
+            start = end;
+        }
+        self.changes.clear();
+        self.updates.clear();
+        Ok(())
+    }
+}
