@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use farline::Comparison::{Equal, GreaterOrEqual};
-use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
+use farline::{Client, Completion, Error, Outcome, Schema, Type, Update, Updates};
 
 use crate::documents::{GUIDE, assert_rust_is_in};
 use crate::lab::Lab;
@@ -77,6 +77,21 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     }
     assert_eq!(client.read(&graph, &[42])?.get(0, total), 15 + 5 * committed);
     assert_eq!(committed, 20_000);
+
+    let vertices = [30_000, 30_001, 30_002];
+    let sets = client.read_each(vertices.map(|vertex| [graph.record(vertex), graph.record(43)]))?;
+    let old: Vec<u64> = sets.iter().map(|set| set.get(0, label)).collect();
+
+    let mut moves = Updates::new();
+    moves.require(&vertices, label, Equal, &old).set(&vertices, label, 43);
+    moves.add(&old, total, -5).add(43, total, 5);
+    // The first row also adds to two more records, the second to none, and the third to one.
+    moves.add(&[50, 51, 52], weight, 1).with_lengths(&[2, 0, 1]);
+    for result in client.update_each(&moves)? {
+        assert_eq!(result?, Outcome::Committed);
+    }
+    let after = client.read(&graph, &[43, 52])?;
+    assert_eq!((after.get(0, total), after.get(1, weight)), (20, 6));
 
     let mut update = Update::new();
     update.require(9, weight, GreaterOrEqual, 1).add(9, weight, -1).add(9, total, -1);
