@@ -5,7 +5,6 @@
 use super::policy::{LATE_BY, LATE_RATIO, pause_after};
 use super::replicas::Replicas;
 use crate::Time;
-use crate::client::closed_bound::ClosedBound;
 use crate::client::context::View;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use std::ops::Range;
@@ -14,7 +13,6 @@ use std::ops::Range;
 pub struct Laggards {
     /// How many members may lag. With none, only primaries are read, and nothing else here is needed.
     pub most: usize,
-    pub bound: ClosedBound,
     /// The requests that have yet to be judged, each with its replica's `applied`.
     answers: Vec<(usize, CutNumber)>,
     /// The members that have answered in the first trip since the round last knew the time.
@@ -28,7 +26,7 @@ pub struct Laggards {
 
 impl Laggards {
     pub fn begin(&mut self, most: usize) {
-        (self.most, self.bound) = (most, ClosedBound::new(most));
+        self.most = most;
         (self.late_at, self.resumes_at) = (None, Time::ZERO);
         self.answers.clear();
         self.untimed.clear();

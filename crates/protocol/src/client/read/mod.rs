@@ -5,13 +5,18 @@
 //! where else.
 
 mod added;
+mod contents;
 mod laggards;
 mod outages;
 mod pace;
+mod patience;
 mod policy;
 mod replicas;
 mod request;
 mod round;
+mod state;
+mod trip;
+mod unsettled;
 mod vigil;
 
 use super::context::{Shared, View, purpose};
@@ -132,13 +137,13 @@ impl Reader {
         let pinning: usize = self.pinning.iter().map(|pinning| pinning.reads.len()).sum();
         census[Stage::ReadQueue as usize] =
             self.waiting.len() + pinning + self.vigil.reads() + self.outages.reads();
-        self.rounds.iter().for_each(|round| census[round.stage() as usize] += round.reads.len());
+        self.rounds.iter().for_each(|round| census[round.stage() as usize] += round.contents.reads.len());
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed, trouble) = (shared.now, shared.passed, shared.trouble.clone());
         shared.is_view_stale |=
-            self.rounds.first().is_some_and(|round| now > round.started + VIEW_STALE_AFTER);
+            self.rounds.first().is_some_and(|round| now > round.state.started + VIEW_STALE_AFTER);
         shared.is_view_stale |= self
             .pinning
             .iter()
@@ -166,7 +171,7 @@ impl Reader {
         self.outages.retain(&mut survives);
         self.pinning.iter_mut().for_each(|pinning| pinning.reads.retain(&mut survives));
         self.pinning.retain(|pinning| !pinning.reads.is_empty());
-        self.rounds.iter_mut().for_each(|round| round.reads.retain(|(read, _)| survives(read)));
+        self.rounds.iter_mut().for_each(|round| round.contents.reads.retain(|(read, _)| survives(read)));
     }
 
     /// Starts everything again, under a new map.
@@ -211,12 +216,12 @@ impl Reader {
     }
 
     fn queue_again(&mut self, round: &mut Round) {
-        round.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
+        round.contents.reads.drain(..).rev().for_each(|(read, _)| self.waiting.push_front(read));
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if label.purpose == purpose::ROUND {
-            if let Some(round) = self.rounds.iter_mut().find(|round| round.serial == label.serial) {
+            if let Some(round) = self.rounds.iter_mut().find(|round| round.trip.serial == label.serial) {
                 round.on_response(shared, &mut self.lateness, label.part, result);
             } else if result.is_ok() {
                 self.replicas.on_late_response(tags::tag(label.purpose, label.serial, label.part));
@@ -248,7 +253,7 @@ impl Reader {
         let mut index = 0;
         while let Some(round) = self.rounds.get_mut(index) {
             let progress = round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox);
-            round.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
+            round.contents.put_off.drain(..).for_each(|read| self.vigil.keep_late(shared.now, read));
             match progress {
                 Progress::UnderWay => index += 1,
                 end => {
@@ -285,7 +290,7 @@ impl Reader {
                 self.lateness.compare_clocks(shared, view, outbox);
             }
             let mut round = self.gather(shared, view, reads_max);
-            self.pace.note_round(shared.now, round.reads.len());
+            self.pace.note_round(shared.now, round.contents.reads.len());
             match round.advance(shared, &mut self.lateness, &mut self.replicas, view, outbox) {
                 Progress::UnderWay => self.rounds.push(round),
                 end => self.finish(shared, view, round, end),
@@ -320,8 +325,8 @@ impl Reader {
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
                 (None, _) => true,
-                (Some(round), None) => shared.is_due(round.started + LONG_TRIP),
-                (Some(latest), Some(_)) => shared.is_due(latest.started + STALLED_TRIP),
+                (Some(round), None) => shared.is_due(round.state.started + LONG_TRIP),
+                (Some(latest), Some(_)) => shared.is_due(latest.state.started + STALLED_TRIP),
             }
     }
 
@@ -330,7 +335,7 @@ impl Reader {
         if updates == 0 || self.waiting[0].at.is_some() {
             return Some(usize::MAX);
         }
-        let under_way: usize = self.rounds.iter().map(|round| round.reads.len()).sum();
+        let under_way: usize = self.rounds.iter().map(|round| round.contents.reads.len()).sum();
         self.pace.room(shared, self.waiting.len(), under_way + shared.done.len() + updates)
     }
 
@@ -359,7 +364,7 @@ impl Reader {
             read.kind() == kind && round.add(read, view.map(), &self.replicas, &mut self.added)
         };
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();
-        round.take_reads(self.waiting.drain(..count));
+        round.contents.take_reads(self.waiting.drain(..count));
         round.prepare(view.map());
         round
     }
@@ -379,14 +384,14 @@ impl Reader {
                 self.spare_buffers.push_back(buffer);
             }
             Progress::TooOld => {
-                for (read, _) in round.reads.drain(..) {
+                for (read, _) in round.contents.reads.drain(..) {
                     shared.trouble = "the records changed faster than they could be read".into();
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
                         self.pinning.push(Pinning::of(read));
                     } else {
-                        self.vigil.keep_overtaken(shared.now, read, round.state);
+                        self.vigil.keep_overtaken(shared.now, read, round.state.cut);
                     }
                 }
             }

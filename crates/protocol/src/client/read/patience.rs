@@ -1,0 +1,36 @@
+//! How long a round goes on following version chains, before it takes its state for too old.
+
+use super::policy::{SLOW_TRIP, SLOW_TRIPS_MAX, UNTIMED_TRIPS};
+use crate::Time;
+use crate::timing::VERSION_CHAIN_MAX;
+
+#[derive(Debug, Default)]
+pub struct Patience {
+    /// How many trips the round has made, and when the last untimed one ended.
+    pub trips: u32,
+    timed_from: Time,
+    /// How many of the untimed ones were slow.
+    slow_trips: u32,
+}
+
+impl Patience {
+    pub fn new(now: Time) -> Patience {
+        Patience { trips: 0, timed_from: now, slow_trips: 0 }
+    }
+
+    /// Notes that so many `trips` have ended `now`, and that the next does not leave before `resumes_at`.
+    pub fn note_trips(&mut self, trips: u32, now: Time, resumes_at: Time) {
+        self.trips += trips;
+        if self.trips <= UNTIMED_TRIPS {
+            self.slow_trips += u32::from(now > self.timed_from + SLOW_TRIP);
+            self.timed_from = now;
+        }
+        // To wait for a replica is no step along a version chain.
+        self.timed_from = self.timed_from.max(resumes_at);
+    }
+
+    pub fn has_run_out(&self, now: Time, is_overdue: impl FnOnce() -> bool) -> bool {
+        let has_had_its_trips = self.trips > UNTIMED_TRIPS || self.slow_trips >= SLOW_TRIPS_MAX;
+        now > self.timed_from + VERSION_CHAIN_MAX || (has_had_its_trips && is_overdue())
+    }
+}

@@ -1,0 +1,156 @@
+//! The verbs of a round's requests, and what it makes of their responses.
+
+use super::{Progress, Round};
+use crate::Time;
+use crate::client::context::{Shared, View};
+use crate::client::lateness::Lateness;
+use crate::client::read::policy::{PAUSE_AFTER_FAULT, STALLED_TRIP};
+use crate::client::read::trip::Fetch;
+use crate::client::read::unsettled::{Seen, Unsettled};
+use crate::model::ids::CutNumber;
+use crate::model::slot::{self, Ring};
+use crate::model::table::Place;
+use crate::timing::retry_interval;
+use crate::wire::layout::{self, CONTROL, HISTORY, control};
+use farline_verbs::rules::Rule;
+use farline_verbs::{Fault, Outbox};
+use std::time::Duration;
+
+impl Round {
+    fn finds_state(&self, fetch: Fetch) -> bool {
+        fetch == Fetch::First && self.state.at.is_none()
+    }
+
+    fn asks_how_far(&self, fetch: Fetch) -> bool {
+        let is_new_to_replica = matches!(fetch, Fetch::First | Fetch::Elsewhere);
+        self.finds_state(fetch) || (is_new_to_replica && self.laggards.most > 0)
+    }
+
+    #[inline]
+    pub(super) fn request(&self, view: &View, outbox: &mut Outbox, index: usize) {
+        let fetch = self.trip.fetches[index].expect("a request that has been answered is not posted");
+        let peer = view.peer(self.trip.member(index));
+        let mut request = outbox.request(peer, view.map().reader_key(), self.trip.tag(index));
+        if self.asks_how_far(fetch) {
+            request.read(CONTROL, 3, [control::APPLIED]).fence();
+        }
+        let Some(part) = self.trip.part(index) else { return };
+        let (offsets, ring) = (part.offsets.iter().copied(), self.state.ring(part.place));
+        if fetch == Fetch::Back {
+            // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
+            request.read(HISTORY, part.slot_words, offsets).fence();
+            request.read(CONTROL, 1, [control::horizon(ring)]);
+        } else {
+            let region = layout::table_region(part.place.table);
+            request.read(region, part.slot_words, offsets.clone());
+            if ring == Ring::Lasting
+                && let Some(table) = view.metadata.table(part.place.table)
+            {
+                // Read afterwards, each link is at least as new as its slot.
+                request.fence().read(region, 1, offsets.map(|offset| table.shape.lasting_link(offset).0));
+            }
+        }
+    }
+
+    pub fn on_response(
+        &mut self,
+        shared: &mut Shared,
+        lateness: &mut Lateness,
+        index: usize,
+        words: Result<&[u64], Fault>,
+    ) {
+        let under_way = self.trip.fetches[..self.trip.posted].get(index).copied().flatten();
+        let fetch = under_way.expect("a response came to a request that is not under way");
+        let mut words = match words {
+            Ok(words) => words,
+            Err(fault) => return self.on_fault(shared.now, index, fetch, &fault),
+        };
+        self.trip.note_answer(index);
+        self.has_news = true;
+        let (member, mut applied) = (self.trip.member(index), CutNumber::END);
+        if self.asks_how_far(fetch) {
+            if self.finds_state(fetch) {
+                self.state.note_progress(lateness, member, [words[0], words[1], words[2]]);
+            }
+            if self.laggards.most > 0 && Rule::D2.holds() {
+                applied = CutNumber(words[0]);
+                self.laggards.note_answer(index, applied);
+            }
+            if self.laggards.most > 0 && fetch == Fetch::First {
+                self.laggards.untimed.push(member);
+            }
+            words = &words[3..];
+        }
+        self.take_slots(shared, (index, fetch), applied, words);
+    }
+
+    fn on_fault(&mut self, now: Time, index: usize, fetch: Fetch, fault: &Fault) {
+        let (is_back, age) = (fetch == Fetch::Back, now - self.state.started);
+        // If it started again at every reset, a long version chain or a round of many requests might never end. But once
+        // its other responses are old, a newer state is quicker to read than the version chains back to theirs.
+        let has_fresh_company = self.trip.fetches.len() > 1 && age < STALLED_TRIP;
+        let is_worth_repeating = !self.contents.reads.is_empty() && (is_back || has_fresh_company);
+        match fault {
+            Fault::Broken(_) if is_worth_repeating => {
+                // A node that is down fails every repeat at once, so they thin out as the round ages.
+                let least = if is_back { Duration::ZERO } else { age / 2 };
+                self.trip.repeat(index, now + retry_interval(age, least.max(PAUSE_AFTER_FAULT)));
+            }
+            // The node has sealed, and only a pinned snapshot is sure to outlast the epoch. There is no use in waiting for it.
+            Fault::KeyRejected if is_back && self.state.at.is_some_and(|at| at.pinned.is_none()) => {
+                self.end = Some(Progress::TooOld);
+            }
+            _ => self.end = Some(Progress::Broken(self.trip.member(index))),
+        }
+    }
+
+    /// Copies a response's records to the buffer, and notes those that may need another trip.
+    fn take_slots(
+        &mut self,
+        shared: &mut Shared,
+        (index, fetch): (usize, Fetch),
+        applied: CutNumber,
+        words: &[u64],
+    ) {
+        let Some(part) = self.trip.part(index) else { return };
+        let is_back = fetch == Fetch::Back;
+        if is_back && words[words.len() - 1] > self.state.cut.0 {
+            self.end = Some(Progress::TooOld);
+            return;
+        }
+        let record_words = part.place.record_words();
+        let (slots, lasting_links) = words.split_at(words.len().min(part.slot_words * part.items.len()));
+        let has_links_apart = !is_back && self.state.ring(part.place) == Ring::Lasting;
+        if has_links_apart && lasting_links.len() < part.items.len() {
+            // The table has been dropped.
+            self.end = Some(Progress::TooOld);
+            return;
+        }
+        for (item, ((&start, &offset), slot)) in
+            part.items.iter().zip(&part.offsets).zip(slots.chunks_exact(part.slot_words)).enumerate()
+        {
+            let stamp = slot::stamp(slot);
+            slot::unpack(slot, &mut self.contents.buffer.words[start as usize..][..record_words]);
+            if stamp.is_none_or(|stamp| stamp > self.state.floor.0) {
+                if is_back && stamp.is_none() {
+                    // An older version is whole before anything links to it, so this was not one.
+                    self.end = Some(Progress::TooOld);
+                }
+                shared.counters.torn_reads += u64::from(stamp.is_none());
+                let place = Place { offset, ..part.place };
+                let links = if has_links_apart {
+                    lasting_links[item] >> place.lasting_link_shift() << 32
+                } else {
+                    slot::links(slot)
+                };
+                self.unsettled.push(Unsettled {
+                    place,
+                    member: part.member,
+                    start,
+                    seen: stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links }),
+                    applied,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The requests that follow a round's first: for records whose replica lags or is late, torn slots, and older versions.
+
+use super::{Progress, Round};
+use crate::Time;
+use crate::client::context::{Shared, View};
+use crate::client::read::replicas::Replicas;
+use crate::client::read::trip::Fetch;
+use crate::client::read::unsettled::{Seen, Unsettled};
+use crate::model::ids::CutNumber;
+use crate::model::table::Place;
+use crate::wire::fanout::Part;
+
+impl Round {
+    /// Ends the first trip without its last few requests, if those are late and other replicas have their records. Returns
+    /// whether it has. Nearly every round makes a second trip anyway, and most of its reads need none.
+    pub(super) fn leave_the_late(
+        &mut self,
+        shared: &mut Shared,
+        replicas: &mut Replicas,
+        view: &View,
+    ) -> bool {
+        let (map, most, trip) = (view.map(), self.laggards.most, &self.trip);
+        let are_few_left = trip.unanswered <= most.max(trip.fetches.len() * most / view.peers.len());
+        let has_only_first_requests =
+            self.patience.trips + self.laps == 0 && trip.fetches.len() == self.lap_end;
+        // C3: the witnesses must answer all the same.
+        let is_needed = |request| self.state.at.is_none() && map.witnesses().contains(&trip.member(request));
+        if !are_few_left
+            || !has_only_first_requests
+            || trip.posted < self.lap_end
+            || trip.unanswered == trip.posted
+            || !self.contents.is_usual_size()
+            || trip.unanswered_requests().any(is_needed)
+            || !shared.is_due(self.laggards.late_at(self.state.started..shared.now))
+        {
+            return false;
+        }
+        let requests = Vec::from_iter(trip.unanswered_requests());
+        let late = Vec::from_iter(requests.iter().map(|&request| trip.member(request)));
+        let has_others = |part: &Part| {
+            let shape = view.metadata.table(part.place.table).map(|entry| entry.shape);
+            let has_other =
+                |&offset| shape.and_then(|it| replicas.other(view, it.occupant(offset).0, &late)).is_some();
+            part.offsets.iter().all(has_other)
+        };
+        if !requests.iter().filter_map(|&request| trip.part(request)).all(has_others) {
+            return false;
+        }
+        for (request, member) in requests.into_iter().zip(late) {
+            replicas.avoid(member, self.trip.tag(request), self.state.started);
+            self.trip.fetches[request] = None;
+            self.pass_over(request);
+        }
+        true
+    }
+
+    /// Has the records of a request fetched from other replicas.
+    fn pass_over(&mut self, request: usize) {
+        let Some(part) = self.trip.part(request) else { return };
+        self.laggards.pass_over(part.member);
+        self.unsettled.extend(part.items.iter().zip(&part.offsets).map(|(&start, &offset)| Unsettled {
+            place: Place { offset, ..part.place },
+            member: part.member,
+            start,
+            seen: Seen::Nothing,
+            applied: CutNumber::END,
+        }));
+    }
+
+    /// D2. The state must be final.
+    pub(super) fn pass_over_laggards(&mut self, now: Time, replicas: &mut Replicas) {
+        while let Some(request) = self.laggards.take_lagging(self.state.cut) {
+            // It has cost its records a second trip.
+            let took = 2 * (now - self.state.started) / (self.patience.trips + 1);
+            replicas.note(self.trip.member(request), took);
+            self.pass_over(request);
+        }
+        self.unsettled.retain(|record| record.applied >= self.state.cut);
+    }
+
+    /// Adds requests for the records that are known to need them.
+    pub(super) fn follow_up(&mut self, now: Time, replicas: &Replicas, view: &View) {
+        let (state, started) = (self.state.cut, self.state.started);
+        for fetch in [Fetch::Elsewhere, Fetch::Again, Fetch::Back] {
+            for Unsettled { mut place, mut member, start, seen, .. } in
+                self.unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
+            {
+                let mut offset = place.offset;
+                match (seen, view.metadata.table(place.table)) {
+                    (Seen::Version { links, .. }, _) => offset = self.state.ring(place).offset_in(links),
+                    (Seen::Nothing, Some(table)) => {
+                        // A request has records of many shards, and keeps only their offsets.
+                        place.shard = table.shape.occupant(offset).0;
+                        member = self.laggards.next_replica(started..now, view, replicas, place.shard);
+                    }
+                    _ => {}
+                }
+                if fetch == Fetch::Back
+                    && self.without_versions.binary_search(&(place.table, place.offset)).is_ok()
+                {
+                    self.end = Some(Progress::TooOld);
+                }
+                self.trip.fanout.push(member, place, offset, start);
+            }
+            self.trip.close_requests(fetch);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! One round of reads: a first trip for the slots, and more only for those that were changing.
+//!
+//! R6: a slot with a later stamp than the round's state is followed back through its older versions to that state.
+//! This file has the round's course. `exchange` writes its requests and takes their responses, and `follow_up` says what
+//! is fetched after the first.
+
+mod exchange;
+mod follow_up;
+
+use super::added::Added;
+use super::contents::Contents;
+use super::laggards::Laggards;
+use super::patience::Patience;
+use super::policy::{
+    ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS,
+    STALLED_TRIP, UNTIMED_TRIPS,
+};
+use super::replicas::Replicas;
+use super::request::Read;
+use super::state::State;
+use super::trip::{Fetch, Trip};
+use super::unsettled::Unsettled;
+use crate::Time;
+use crate::client::context::{Shared, View};
+use crate::client::fetched::Buffer;
+use crate::client::lateness::{Assurance, Lateness};
+use crate::map::Map;
+use crate::model::ids::{MemberIndex, TableId};
+use crate::model::slot::Ring;
+use crate::model::stages::Stage;
+use crate::wire::snapshot::Snapshot;
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use std::sync::Arc;
+
+/// All the light rounds together may have as many records as the others.
+const ABANDONED_RECORDS_MAX: usize = ROUND_RECORDS * ROUNDS_IN_FLIGHT / ALL_ROUNDS_IN_FLIGHT;
+
+/// How a round stands.
+#[derive(Debug)]
+pub enum Progress {
+    UnderWay,
+    Complete(Snapshot),
+    /// An older version that it needs has been overwritten.
+    TooOld,
+    /// A request to this member failed.
+    Broken(MemberIndex),
+}
+
+#[derive(Debug, Default)]
+pub struct Round {
+    pub contents: Contents,
+    pub state: State,
+    pub trip: Trip,
+    patience: Patience,
+    /// Whether a response has come since it last advanced.
+    has_news: bool,
+    /// A hurried trip goes in laps. One is over when the requests before `lap_end`, which it began with, are
+    /// answered. The first finds the state.
+    laps: u32,
+    lap_end: usize,
+    unsettled: Vec<Unsettled>,
+    laggards: Laggards,
+    /// The records whose older versions no serving replica has, in order.
+    without_versions: Vec<(TableId, u64)>,
+    end: Option<Progress>,
+}
+
+impl Round {
+    /// No state that it can find is earlier than the one that is `known`.
+    pub fn begin(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        at: Option<Snapshot>,
+        known: Assurance,
+        buffer: Buffer,
+    ) {
+        // A cut that pins has settled by the time that anybody hears of it (D1).
+        self.laggards.begin(if at.is_some_and(|at| at.pinned.is_some()) { 0 } else { view.lagging_max });
+        self.contents.begin(buffer);
+        self.state = State::new(shared.now, view.map(), self.laggards.most, at, known);
+        self.trip.begin(shared);
+        (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
+        self.unsettled.clear();
+        self.without_versions.clear();
+    }
+
+    pub fn stage(&self) -> Stage {
+        if self.patience.trips + self.laps == 0 { Stage::FirstTrip } else { Stage::LaterTrips }
+    }
+
+    pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {
+        self.patience.trips == 0 && self.state.at == at && self.contents.records() <= ROUND_RECORDS / 2
+    }
+
+    /// Whether it reads a few records at a given state, or not many for reads that have all timed out.
+    pub fn is_light(&self) -> bool {
+        let records = self.contents.records();
+        (self.state.at.is_some() && records <= SHORT_READ_RECORDS)
+            || (self.contents.reads.is_empty() && records <= ABANDONED_RECORDS_MAX)
+    }
+
+    /// Adds a read's records, if there is room for them.
+    #[inline]
+    pub fn add(&mut self, read: &Read, map: &Map, replicas: &Replicas, added: &mut Added) -> bool {
+        let fanout = &mut self.trip.fanout;
+        if !self.state.is_pinned() {
+            return self.contents.add(read, added, |place, entry| {
+                fanout.push(replicas.of(place.shard), place, place.offset, entry)
+            });
+        }
+        self.contents.add(read, added, |place, entry| {
+            // C7: a replica that was copied after the snapshot lacks its versions, so another is read.
+            let is_choosy = self.state.ring(place) != Ring::Recent && Rule::C7.holds();
+            let primary = map.primary(place.shard);
+            let member =
+                if is_choosy { map.replica_since(place.shard, self.state.cut) } else { Some(primary) };
+            if member.is_none() {
+                self.without_versions.push((place.table, place.offset));
+            }
+            fanout.push(member.unwrap_or(primary), place, place.offset, entry);
+        })
+    }
+
+    /// Called when all reads have been added.
+    pub fn prepare(&mut self, map: &Map) {
+        let Trip { fanout, probes, .. } = &mut self.trip;
+        self.contents.lay_out(fanout.parts_mut());
+        self.without_versions.sort_unstable();
+        if self.state.at.is_none() {
+            // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
+            // an old state.
+            let witnesses = if Rule::C3.holds() { map.witnesses() } else { &[map.sequencer()] };
+            let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
+            probes.extend(witnesses.iter().copied().filter(unasked));
+        }
+        self.trip.close_requests(Fetch::First);
+        self.lap_end = self.trip.fetches.len();
+    }
+
+    pub fn advance(
+        &mut self,
+        shared: &mut Shared,
+        lateness: &mut Lateness,
+        replicas: &mut Replicas,
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> Progress {
+        let (took, is_usual_size) = (shared.now - self.state.started, self.contents.is_usual_size());
+        self.laggards
+            .untimed
+            .drain(..)
+            .filter(|_| is_usual_size)
+            .for_each(|member| replicas.note(member, took));
+        loop {
+            if let Some(end) = self.end.take() {
+                return end;
+            }
+            if !shared.is_due(self.laggards.resumes_at) {
+                return Progress::UnderWay;
+            }
+            self.trip.take_due(shared).for_each(|request| self.request(view, outbox, request));
+            if self.state.awaits_comparison(shared.now, lateness) && !self.contents.reads.is_empty() {
+                return Progress::UnderWay;
+            } else if self.trip.unanswered == 0 || self.leave_the_late(shared, replicas, view) {
+                self.plan_next_trip(shared, replicas, view);
+            } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
+                self.hurry(shared, replicas, view);
+            } else {
+                return Progress::UnderWay;
+            }
+        }
+    }
+
+    /// A member that answers in a stalled trip may be gone again before the slowest has answered, so it is asked
+    /// on at once. Only in the first trip to the latest state, and for a few laps, so that a long version chain is timed.
+    fn should_hurry(&self, now: Time) -> bool {
+        self.patience.trips == 0
+            && self.laps < UNTIMED_TRIPS
+            && self.state.at.is_none()
+            && now >= self.state.started + STALLED_TRIP
+            && self.trip.fetches.len() < HURRIED_PARTS_MAX
+            && !self.contents.reads.is_empty()
+    }
+
+    /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
+    /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
+    fn hurry(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
+        let is_lap_over = self.trip.fetches[..self.lap_end].iter().all(Option::is_none);
+        if is_lap_over || self.laps > 0 {
+            self.pass_over_laggards(shared.now, replicas);
+        }
+        self.follow_up(shared.now, replicas, view);
+        if is_lap_over {
+            self.laps += 1;
+            self.lap_end = self.trip.fetches.len();
+            self.put_off_late_reads();
+            self.deliver_settled(shared, view.map());
+        }
+    }
+
+    /// Called when the state is known.
+    fn put_off_late_reads(&mut self) {
+        if self.state.at.is_none() {
+            self.contents.put_off_late_reads(self.state.started, self.state.assured_until());
+        }
+    }
+
+    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
+        assert!(
+            self.trip.fetches.iter().all(Option::is_none),
+            "a trip is over only when every request has returned"
+        );
+        let now = shared.now;
+        self.state.floor = self.state.cut;
+        self.pass_over_laggards(now, replicas);
+        self.put_off_late_reads();
+        self.unsettled.retain(|record| record.need(self.state.cut).is_some());
+        if self.unsettled.is_empty() || self.contents.reads.is_empty() {
+            self.end = Some(Progress::Complete(self.state.snapshot(view.map())));
+            return;
+        }
+        self.trip.begin(shared);
+        self.follow_up(now, replicas, view);
+        self.patience.note_trips(std::mem::take(&mut self.laps).max(1), now, self.laggards.resumes_at);
+        let trips = self.patience.trips;
+        let trips_are_long = now >= self.state.started + LONG_TRIP * trips;
+        if trips_are_long && trips <= UNTIMED_TRIPS && self.contents.reads.len() > 1 {
+            self.deliver_settled(shared, view.map());
+        }
+        if self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
+            self.end = Some(Progress::TooOld);
+            return;
+        }
+        shared.counters.extra_trips += 1;
+    }
+
+    /// Delivers the reads that wait for no request.
+    fn deliver_settled(&mut self, shared: &mut Shared, map: &Map) {
+        let parts = self.trip.unanswered_requests().filter_map(|request| self.trip.part(request));
+        self.contents.deliver_settled(
+            shared,
+            self.state.snapshot(map),
+            parts.flat_map(|part| &part.items).copied(),
+        );
+    }
+
+    pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
+        assert!(
+            self.contents.reads.is_empty() || self.unsettled.is_empty(),
+            "a torn or too new record was about to be delivered"
+        );
+        self.contents.deliver(shared, snapshot)
+    }
+}

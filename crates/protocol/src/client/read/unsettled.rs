@@ -1,0 +1,42 @@
+//! A record that may need another trip, and what that has to fetch.
+
+use super::trip::Fetch;
+use crate::model::ids::{CutNumber, MemberIndex};
+use crate::model::table::Place;
+use farline_verbs::rules::Rule;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Unsettled {
+    pub place: Place,
+    /// C7: a version chain stays on one replica.
+    pub member: MemberIndex,
+    /// Where the record goes in the buffer.
+    pub start: u32,
+    pub seen: Seen,
+    /// D2: what that replica had applied. Nothing is made of what was seen until the state is known to be no later.
+    pub applied: CutNumber,
+}
+
+/// What came of a record when it was last fetched.
+#[derive(Clone, Copy, Debug)]
+pub enum Seen {
+    /// Its replica lagged, or was late.
+    Nothing,
+    Torn,
+    Version {
+        stamp: u64,
+        links: u64,
+    },
+}
+
+impl Unsettled {
+    /// What it needs, if the round's state is at most `state`.
+    pub fn need(&self, state: CutNumber) -> Option<Fetch> {
+        match self.seen {
+            _ if self.applied < state => None,
+            Seen::Nothing => Some(Fetch::Elsewhere),
+            Seen::Torn => Some(Fetch::Again),
+            Seen::Version { stamp, .. } => (stamp > state.0 && Rule::R6.holds()).then_some(Fetch::Back),
+        }
+    }
+}
