@@ -48,7 +48,7 @@ FOLLOW = {
 }
 READ = {
     "B12": 'Read the README\'s "Speed", and the last paragraph of its "Known issues".',
-    "B13": "Read `client/read/round.rs`, `client/commit/batch.rs` and `model/slot.rs` in crates/protocol/src.",
+    "B13": "Read `client/read/round/`, `client/commit/batch.rs` and `model/slot.rs` in crates/protocol/src.",
     "B15": "Run `git ls-files crates`, and look at what is not Rust.",
     "W18": "As B12.",
     "W19": 'Read "The fabric" in docs/design.md, and how the agent and the applier change a line.',

@@ -13,10 +13,12 @@
 //!   completed, which is called a *flush*.
 //! - On one queue, WRITEs and CASes land in the order posted, and a READ sees those posted before
 //!   it. A READ may be overtaken by any later operation that does not carry the *fence* flag.
+//! - A [GATHER](gather) is a READ in all of this. It is the one verb that an ordinary card lacks.
 //! - A key is checked when memory is touched, not when the request arrives (R1).
 //! - A frame that is damaged on its way breaks its link, and nothing of it is used.
 
 mod back_off;
+pub mod gather;
 mod memory;
 pub mod outbox;
 mod peers;

@@ -5,17 +5,19 @@
 //!
 //! ```text
 //! frame   body words (32) | kind (16) | peer (16),  tag,  key,  body
-//! verb    code (8) | fence (8) | unused (16) | region (32),  words (32) | count (32),  operands
+//! verb    code (8) | flags (8) | unused (16) | region (32),  words (32) | count (32),  operands
 //! READ    `count` offsets                      answered by `words` words for each
 //! WRITE   `count` times: offset, `words` words  answered by nothing
 //! CAS     expected, new, `count` offsets       answered by the word found at each
+//! GATHER  see `gather.rs`; `words` is the lines in a block
 //! ```
 //!
 //! A verb with a count of *n* is *n* operations that share a heading, and promises nothing more.
 //! On a link, each frame also has a checksum before its body (`checksum.rs`).
 
+use crate::gather::{Chain, Gather};
 use crate::peers::{Destination, Peers};
-use crate::{Key, RegionId};
+use crate::{Key, LINE_BYTES, RegionId};
 use std::net::SocketAddr;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -29,7 +31,10 @@ pub const HEADER_WORDS: usize = 3;
 const READ: u64 = 1;
 const WRITE: u64 = 2;
 const CAS: u64 = 3;
+const GATHER: u64 = 4;
 const FENCE: u64 = 1 << 8;
+/// A GATHER's line numbers take half a word each.
+const NARROW: u64 = 1 << 9;
 
 /// An agent, as numbered by one [`Outbox`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -215,6 +220,34 @@ impl WorkRequest<'_> {
         self.verb(READ, region, words, &[], offsets)
     }
 
+    /// GATHERs from the block at each offset, which must start a line, or from where the `chain` leads. For each line of a
+    /// block, `wanted` has a bit for each word to return.
+    pub fn gather(
+        &mut self,
+        region: RegionId,
+        wanted: &[u8],
+        chain: Option<Chain>,
+        offsets: &[u64],
+    ) -> &mut Self {
+        let all_bits = offsets.iter().fold(0, |all, offset| all | offset);
+        assert!(all_bits.is_multiple_of(LINE_BYTES), "a block starts a line");
+        let is_narrow = u32::try_from(all_bits / LINE_BYTES).is_ok();
+        let flags = std::mem::take(&mut self.fence) | if is_narrow { NARROW } else { 0 };
+        let sizes = wanted.len() as u64 | (offsets.len() as u64) << 32;
+        self.frames.extend([GATHER | flags | u64::from(region.0) << 32, sizes]);
+        self.frames.extend(Chain::encode(chain));
+        self.push_bytes(wanted);
+        if is_narrow {
+            let (pairs, odd) = offsets.as_chunks();
+            self.frames
+                .extend(pairs.iter().map(|[low, high]| (low / LINE_BYTES) | (high / LINE_BYTES) << 32));
+            self.frames.extend(odd.iter().map(|offset| offset / LINE_BYTES));
+        } else {
+            self.frames.extend(offsets.iter().map(|offset| offset / LINE_BYTES));
+        }
+        self
+    }
+
     /// Replaces `expected` by `new` at each offset, by CAS.
     pub fn compare_and_swap(
         &mut self,
@@ -234,11 +267,14 @@ impl WorkRequest<'_> {
 
     /// WRITEs `bytes` at `offset`, padded with zeros to whole words.
     pub fn write_bytes(&mut self, region: RegionId, offset: u64, bytes: &[u8]) -> &mut Self {
-        let words = bytes.len().div_ceil(8);
-        let start = self.verb(WRITE, region, words, &[], [offset]).frames.len();
-        self.frames.resize(start + words, 0);
-        self.frames[start..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
+        self.verb(WRITE, region, bytes.len().div_ceil(8), &[], [offset]).push_bytes(bytes);
         self
+    }
+
+    fn push_bytes(&mut self, bytes: &[u8]) {
+        let start = self.frames.len();
+        self.frames.resize(start + bytes.len().div_ceil(8), 0);
+        self.frames[start..].as_mut_bytes()[..bytes.len()].copy_from_slice(bytes);
     }
 
     /// A one-word READ of `region`, whose completion shows that earlier WRITEs are in memory.
@@ -287,6 +323,16 @@ pub struct Verb<'a> {
     pub action: Action<'a>,
 }
 
+impl Verb<'_> {
+    /// The region into which it may follow pointers, or else its own.
+    pub fn onward_region(&self) -> RegionId {
+        match self.action {
+            Action::Gather(Gather { chain: Some(chain), .. }) => chain.region,
+            _ => self.region,
+        }
+    }
+}
+
 /// See [`WorkRequest`] for what each does.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
@@ -305,6 +351,7 @@ pub enum Action<'a> {
         new: u64,
         offsets: &'a [u64],
     },
+    Gather(Gather<'a>),
 }
 
 impl Action<'_> {
@@ -314,6 +361,7 @@ impl Action<'_> {
             Action::Read { words, offsets } => words.saturating_mul(offsets.len()),
             Action::Write { .. } => 0,
             Action::CompareAndSwap { offsets, .. } => offsets.len(),
+            Action::Gather(gather) => gather.wanted_words() * gather.count() + 1,
         }
     }
 }
@@ -351,7 +399,11 @@ fn parse_verb(body: &[u64]) -> Result<(Verb<'_>, &[u64]), &'static str> {
             let (offsets, rest) = rest.split_at_checked(count).ok_or(SHORT)?;
             (Action::CompareAndSwap { expected, new, offsets }, rest)
         }
-        _ => return Err("is not READ, WRITE or CAS"),
+        GATHER => {
+            let (gather, rest) = Gather::parse(rest, (words, count), first & NARROW != 0).ok_or(SHORT)?;
+            (gather.flaw().map_or(Ok(Action::Gather(gather)), Err)?, rest)
+        }
+        _ => return Err("is not READ, WRITE, CAS or GATHER"),
     };
     Ok((Verb { region: RegionId((first >> 32) as u32), fence: first & FENCE != 0, action }, rest))
 }

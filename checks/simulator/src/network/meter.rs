@@ -92,12 +92,13 @@ pub struct Meter {
 }
 
 fn bit_of(verb: Verb) -> u32 {
-    let (action, offsets) = match verb.action {
-        Action::Read { offsets, .. } => (0, offsets),
-        Action::Write { items, .. } => (1, items),
-        Action::CompareAndSwap { offsets, .. } => (2, offsets),
+    let (action, offset) = match verb.action {
+        Action::Read { offsets, .. } => (0, offsets.first().copied()),
+        Action::Gather(gather) => (0, gather.offsets().next()),
+        Action::Write { items, .. } => (1, items.first().copied()),
+        Action::CompareAndSwap { offsets, .. } => (2, offsets.first().copied()),
     };
-    let offset = offsets.first().copied().unwrap_or_default();
+    let offset = offset.unwrap_or_default();
     let target = match verb.region {
         layout::CONTROL if offset < control::ready(WriterId(0)) => 0,
         layout::CONTROL if offset < control::acknowledgement(WriterId(0)) => 1,

@@ -6,6 +6,7 @@
 use crate::dice::{Dice, micros};
 use crate::stage::{ProcessId, Stage};
 use farline_protocol::Time;
+use farline_verbs::gather::{Chain, Pick};
 use farline_verbs::outbox::{self, Action, Verb};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Key, LINE_BYTES, Line, Region, Registry};
@@ -19,7 +20,7 @@ fn invalid(verb: Verb, why: &str) -> Fault {
 }
 
 /// Words within one line.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Target {
     /// Counts the queue's requests.
     request: usize,
@@ -30,6 +31,19 @@ struct Target {
     words: usize,
 }
 
+/// One operation of a GATHER, on its way to the block that it reads.
+#[derive(Clone, Debug)]
+struct Walk {
+    chain: Option<Chain>,
+    onward: Arc<Region>,
+    block_words: usize,
+    picks: Arc<[Pick]>,
+    hops: u8,
+    /// Where in the answer its words go, and the count of hops.
+    position: usize,
+    hops_position: usize,
+}
+
 /// A position is where in the answer the result goes. `End` follows the instructions of that request.
 #[derive(Debug)]
 enum Instruction {
@@ -38,7 +52,9 @@ enum Instruction {
     Flush,
     /// Keeps the WRITEs that follow out of memory for this long.
     Hold(Time),
-    Read(Target, usize),
+    Read(Target, Pick),
+    /// Its target is the start of a block. It gives way to the next hop, or to the READs of that block's lines.
+    Hop(Target, Box<Walk>),
     Write(Target, Line),
     Swap {
         target: Target,
@@ -47,6 +63,23 @@ enum Instruction {
         position: usize,
     },
     End(usize),
+}
+
+impl Walk {
+    /// Tests the `block`, and returns what is to be done next.
+    fn next(&self, block: &Target, response: &mut [u64]) -> Vec<Instruction> {
+        let hop = |chain: Chain| {
+            chain.hop((&block.region, block.offset), self.block_words, self.hops, &self.onward)
+        };
+        let Some(offset) = self.chain.and_then(hop) else {
+            let read =
+                |pick: &Pick| Instruction::Read(block.clone(), pick.of_block(block.offset, self.position));
+            return self.picks.iter().map(read).collect();
+        };
+        response[self.hops_position] += 1;
+        let next = Target { region: Arc::clone(&self.onward), offset, ..*block };
+        vec![Instruction::Hop(next, Box::new(Walk { hops: self.hops + 1, ..self.clone() }))]
+    }
 }
 
 #[derive(Debug)]
@@ -135,6 +168,13 @@ impl Service {
                     places.for_each(|(&offset, room)| region.read_settled(offset, room));
                     return Ok(());
                 }
+                Action::Gather(gather) => {
+                    let onward =
+                        registry.region(verb.onward_region()).ok_or_else(|| invalid(verb, NO_SUCH_REGION))?;
+                    gather.offsets().for_each(|offset| region.prefetch(offset));
+                    response[start..].copy_from_slice(&gather.in_order(region, onward));
+                    return Ok(());
+                }
                 Action::CompareAndSwap { expected, new, offsets } => {
                     for (&offset, found) in offsets.iter().zip(&mut response[start..]) {
                         *found = region.compare_and_swap(offset, expected, new);
@@ -184,10 +224,23 @@ impl Service {
             Action::Read { words, offsets } => {
                 for &offset in offsets {
                     for target in lines(offset, words)? {
+                        let pick = Pick::run(target.offset, target.words, position);
                         position += target.words;
-                        let start = position - target.words;
-                        self.instructions.push_back(Instruction::Read(target, start));
+                        self.instructions.push_back(Instruction::Read(target, pick));
                     }
+                }
+            }
+            Action::Gather(gather) => {
+                let onward =
+                    registry.region(verb.onward_region()).ok_or_else(|| invalid(verb, NO_SUCH_REGION))?;
+                let (picks, hops_position) =
+                    (Arc::from_iter(gather.picks()), position + verb.action.response_words() - 1);
+                let (chain, block_words) = (gather.chain, gather.block_words());
+                for (offset, position) in gather.offsets().zip((position..).step_by(gather.wanted_words())) {
+                    let (onward, picks) = (Arc::clone(onward), Arc::clone(&picks));
+                    let walk = Walk { chain, onward, block_words, picks, hops: 0, position, hops_position };
+                    let start = lines(offset, block_words)?.next();
+                    self.instructions.extend(start.map(|start| Instruction::Hop(start, Box::new(walk))));
                 }
             }
             Action::CompareAndSwap { expected, new, offsets } => {
@@ -228,9 +281,12 @@ impl Service {
             let may_issue = match self.instructions.front() {
                 None => false,
                 Some(Instruction::Fence) => self.reads.is_empty(),
-                Some(Instruction::Flush | Instruction::Read(..) | Instruction::Swap { .. }) => {
-                    self.writes.is_empty()
-                }
+                Some(
+                    Instruction::Flush
+                    | Instruction::Read(..)
+                    | Instruction::Hop(..)
+                    | Instruction::Swap { .. },
+                ) => self.writes.is_empty(),
                 Some(Instruction::Hold(_) | Instruction::Write(..) | Instruction::End(_)) => true,
             };
             let issued = self.reads.len() + self.writes.len();
@@ -268,7 +324,7 @@ impl Service {
             Instruction::Fence | Instruction::Flush => {}
             Instruction::Hold(duration) => self.held_until = self.held_until.max(Some(now + duration)),
             Instruction::End(request) => self.unanswered[request - self.answered].missing -= 1,
-            read @ Instruction::Read(..) => self.reads.push(read),
+            read @ (Instruction::Read(..) | Instruction::Hop(..)) => self.reads.push(read),
             write @ Instruction::Write(..) => self.writes.push_back(write),
             swap @ Instruction::Swap { .. } => return Some(swap),
         }
@@ -293,8 +349,10 @@ impl Service {
 
     /// R1: the key is checked here, and not only when the request arrives.
     fn touch(&mut self, stage: &mut Stage, node: ProcessId, registry: &Registry, instruction: Instruction) {
-        let (Instruction::Read(target, _) | Instruction::Write(target, _) | Instruction::Swap { target, .. }) =
-            &instruction
+        let (Instruction::Read(target, _)
+        | Instruction::Hop(target, _)
+        | Instruction::Write(target, _)
+        | Instruction::Swap { target, .. }) = &instruction
         else {
             unreachable!("fences, holds and ends touch nothing")
         };
@@ -313,8 +371,12 @@ impl Service {
         }
         match (&instruction, unanswered.map(|unanswered| &mut unanswered.outcome)) {
             (Instruction::Write(_, line), None | Some(Ok(_))) => region.write_words(offset, &line[..words]),
-            (&Instruction::Read(_, position), Some(Ok(response))) => {
-                return region.read(offset, &mut response[position..][..words]);
+            (Instruction::Read(_, pick), Some(Ok(response))) => return pick.read(region, 0, response),
+            (Instruction::Hop(_, walk), Some(Ok(response))) => {
+                let next = walk.next(target, response);
+                stage.diary.add("fabric: pointer followed", matches!(next[0], Instruction::Hop(..)).into());
+                self.unanswered[request - self.answered].missing += next.len();
+                return self.reads.extend(next);
             }
             (&Instruction::Swap { expected, new, position, .. }, Some(Ok(response))) => {
                 response[position] = region.compare_and_swap(offset, expected, new);

@@ -27,6 +27,12 @@ impl Entry {
     pub fn new(place: Place) -> Entry {
         Entry { start: 0, table: place.table, record_bytes: place.record_bytes }
     }
+
+    /// Its words in the buffer.
+    #[inline]
+    pub fn words(self) -> Range<usize> {
+        self.start as usize..self.start as usize + usize::from(self.record_bytes).div_ceil(8)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,8 +90,7 @@ impl Fetched {
     /// The record at `index`, padded with zeros to whole words.
     #[inline]
     pub fn words(&self, index: usize) -> &[u64] {
-        let entry = self.entry(index);
-        &self.buffer.words[entry.start as usize..][..usize::from(entry.record_bytes).div_ceil(8)]
+        &self.buffer.words[self.entry(index).words()]
     }
 
     /// The record at `index`.

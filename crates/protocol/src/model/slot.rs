@@ -11,9 +11,10 @@
 //! R3: two different contents of a record never carry the same stamp, and a slot is accepted only
 //! when all its stamps agree. That holds in whatever order the lines were fetched or written.
 
-use crate::model::ids::{BatchNumber, Incarnation};
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation};
+use farline_verbs::gather::{Chain, HOPS_MAX};
 use farline_verbs::rules::Rule;
-use farline_verbs::{LINE_BYTES, LINE_WORDS};
+use farline_verbs::{LINE_BYTES, LINE_WORDS, RegionId};
 
 /// Which word of every line is the stamp.
 pub const STAMP_WORD: usize = 0;
@@ -23,7 +24,7 @@ pub const LOCK_WORD: usize = 1;
 pub const LOCK_OFFSET: u64 = 8 * LOCK_WORD as u64;
 
 const HEADING_WORDS: usize = 2;
-const RECORD_WORDS_PER_LINE: usize = LINE_WORDS - HEADING_WORDS;
+pub(crate) const RECORD_WORDS_PER_LINE: usize = LINE_WORDS - HEADING_WORDS;
 
 /// The size of the slot for a record of `record_words`.
 #[inline]
@@ -69,21 +70,31 @@ pub fn unpack(slot: &[u64], record: &mut [u64]) {
     }
 }
 
+/// For each line of the slot, a bit for each word that belongs to the record.
 #[inline]
-fn links_word(slot: &[u64]) -> usize {
-    if slot.len() == LINE_WORDS { LINE_WORDS - 1 } else { LINE_WORDS + 1 }
+pub(crate) fn record_bits(record_words: usize) -> impl Iterator<Item = u8> {
+    (0..words(record_words) / LINE_WORDS).map(move |line| {
+        let words = record_words.saturating_sub(line * RECORD_WORDS_PER_LINE).min(RECORD_WORDS_PER_LINE);
+        ((1 << words) - 1) << HEADING_WORDS
+    })
+}
+
+/// Which word of a slot of this size has the [`links`].
+#[inline]
+pub(crate) fn links_word(slot_words: usize) -> usize {
+    if slot_words == LINE_WORDS { LINE_WORDS - 1 } else { LINE_WORDS + 1 }
 }
 
 /// The word that links a slot to its older versions, with half for the recent [`Ring`] and half for the pinned.
 #[inline]
 pub fn links(slot: &[u64]) -> u64 {
-    slot[links_word(slot)]
+    slot[links_word(slot.len())]
 }
 
 /// Sets that word.
 #[inline]
 pub fn set_links(slot: &mut [u64], links: u64) {
-    slot[links_word(slot)] = links;
+    slot[links_word(slot.len())] = links;
 }
 
 /// The rings of older versions that a primary keeps.
@@ -105,6 +116,19 @@ impl Ring {
     #[inline]
     fn shift(self) -> u32 {
         if self == Ring::Recent { 0 } else { 32 }
+    }
+
+    /// Has an agent follow this ring's links into `history`, to the newest version that is no later than `state`. It tests the
+    /// stamp beside the links. In a torn slot another line's may be newer than they are, and a version would be passed over.
+    pub(crate) fn chain(self, slot_words: usize, history: RegionId, state: CutNumber) -> Chain {
+        let links = links_word(slot_words);
+        Chain {
+            bound: state.0,
+            key_word: (links / LINE_WORDS * LINE_WORDS + STAMP_WORD) as u8,
+            pointer_half: (2 * links as u32 + self.shift() / 32) as u8,
+            region: history,
+            hops: HOPS_MAX,
+        }
     }
 
     /// Where in the node's history this ring's half of `links` points.

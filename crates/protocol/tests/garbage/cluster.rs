@@ -272,6 +272,10 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
                     region.read(check(offset, words)?, &mut response[start..]);
                 }
             }
+            Action::Gather(gather) => {
+                gather.offsets().try_for_each(|offset| check(offset, gather.block_words()).map(drop))?;
+                response.extend(gather.in_order(region, registry.region(verb.onward_region()).unwrap()));
+            }
             Action::CompareAndSwap { expected, new, offsets } => {
                 for &offset in offsets {
                     response.push(region.compare_and_swap(check(offset, 1)?, expected, new));

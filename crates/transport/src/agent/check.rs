@@ -13,24 +13,33 @@ pub struct Target {
     pub has_doorbell: bool,
 }
 
-/// Returns the length of the response, and adds a target for each run of verbs on one region.
+/// Returns the length of the response, and adds a target for each run of verbs on one region. The region
+/// to which a verb's pointers lead counts as that of a verb behind it.
 pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Result<usize, Fault> {
     let mut response_words = 0usize;
     for (index, verb) in outbox::parse(body).enumerate() {
         let verb = verb?;
         let id = verb.region;
         let invalid = |why: String| Fault::Invalid(format!("verb {} on region {}: {why}", index + 1, id.0));
-        if targets.last().is_none_or(|target| target.id != id) {
-            let region = registry.region(id).ok_or_else(|| invalid("there is no such region".into()))?;
-            targets.push(Target { id, region: region.clone(), has_doorbell: registry.has_doorbell(id) });
-        }
-        let region_bytes = targets[targets.len() - 1].region.bytes();
-        match verb.action {
-            Action::Read { words, offsets } => check_offsets(offsets.iter(), words, region_bytes),
-            Action::Write { words, items } => {
-                check_offsets(items.iter().step_by(words + 1), words, region_bytes)
+        let mut aim_at = |id: RegionId| {
+            if targets.last().is_none_or(|target| target.id != id) {
+                targets.push(Target {
+                    id,
+                    region: registry.region(id)?.clone(),
+                    has_doorbell: registry.has_doorbell(id),
+                });
             }
-            Action::CompareAndSwap { offsets, .. } => check_offsets(offsets.iter(), 1, region_bytes),
+            Some(targets[targets.len() - 1].region.bytes())
+        };
+        let region_bytes = aim_at(id).ok_or_else(|| invalid("there is no such region".into()))?;
+        aim_at(verb.onward_region()).ok_or_else(|| invalid("its pointers lead to no region".into()))?;
+        match verb.action {
+            Action::Read { words, offsets } => check_offsets(offsets.iter().copied(), words, region_bytes),
+            Action::Write { words, items } => {
+                check_offsets(items.iter().copied().step_by(words + 1), words, region_bytes)
+            }
+            Action::CompareAndSwap { offsets, .. } => check_offsets(offsets.iter().copied(), 1, region_bytes),
+            Action::Gather(gather) => check_offsets(gather.offsets(), gather.block_words(), region_bytes),
         }
         .map_err(invalid)?;
         response_words = response_words.saturating_add(verb.action.response_words());
@@ -43,13 +52,9 @@ pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Re
     Ok(response_words)
 }
 
-fn check_offsets<'a>(
-    offsets: impl Iterator<Item = &'a u64>,
-    words: usize,
-    region_bytes: u64,
-) -> Result<(), String> {
+fn check_offsets(offsets: impl Iterator<Item = u64>, words: usize, region_bytes: u64) -> Result<(), String> {
     let bytes = 8 * words as u64;
-    for &offset in offsets {
+    for offset in offsets {
         if !offset.is_multiple_of(8) {
             return Err(format!("offset {offset} is not a multiple of 8"));
         }

@@ -149,15 +149,21 @@ impl Executor {
     ) -> Result<Option<Instant>, Fault> {
         let Executor { lines, targets } = self;
         lines.all_late = progress.park.is_some();
-        let (mut target_index, mut end) = (0, 0);
+        let (mut onward_index, mut end, mut is_gather) = (0, 0, false);
         for (index, verb) in outbox::parse(body).flatten().enumerate() {
-            target_index += usize::from(targets[target_index].id != verb.region);
+            let target_index = onward_index + usize::from(targets[onward_index].id != verb.region);
+            onward_index = target_index + usize::from(targets[target_index].id != verb.onward_region());
+            let follows_gather = std::mem::replace(&mut is_gather, matches!(verb.action, Action::Gather(_)));
             let (target, position) = (&targets[target_index], end);
             end += verb.action.response_words();
             if index < progress.verbs_done {
                 continue;
             }
             if verb.fence {
+                // A GATHER is seldom the last verb, and its lines should come as far apart as a READ's.
+                if let Some(duration) = progress.park.take_if(|_| follows_gather && !lines.late.is_empty()) {
+                    return Ok(Some(Instant::now() + duration));
+                }
                 pass = lines.finish_reads(pass, targets, response)?;
             }
             // The coin lets some of a request's WRITEs land before the first that is held.
@@ -182,6 +188,9 @@ impl Executor {
                 }
                 (Action::Read { words, offsets }, None) => {
                     lines.read((target_index, &target.region), words, offsets, response, position);
+                }
+                (Action::Gather(gather), None) => {
+                    lines.gather(gather, targets, [target_index, onward_index], response, position);
                 }
                 (Action::CompareAndSwap { expected, new, offsets }, None) => {
                     lines.compare_and_swap(target, expected, new, offsets, &mut response[position..]);

@@ -5,6 +5,7 @@ use super::check::Target;
 use super::pass::Pass;
 use crate::Disorder;
 use crate::disorder::{Dice, linger};
+use farline_verbs::gather::{Gather, Pick};
 use farline_verbs::{Fault, LINE_BYTES, LINE_WORDS, Line, Region};
 use std::ops::Range;
 use std::time::Duration;
@@ -43,8 +44,7 @@ impl Span {
 #[derive(Debug)]
 pub struct LateLine {
     target: usize,
-    offset: u64,
-    in_response: Range<usize>,
+    pick: Pick,
 }
 
 /// One serving thread's access to lines, and its record of what it did.
@@ -59,6 +59,8 @@ pub struct Lines {
     /// Every READ of this request leaves lines to be fetched late.
     pub all_late: bool,
     pub late: Vec<LateLine>,
+    /// Those of the GATHER in hand.
+    picks: Vec<Pick>,
 }
 
 impl Lines {
@@ -71,6 +73,7 @@ impl Lines {
             pause: None,
             all_late: false,
             late: Vec::new(),
+            picks: Vec::new(),
         }
     }
 
@@ -91,12 +94,16 @@ impl Lines {
         mut position: usize,
     ) {
         let (mut lines_read, mut reads_shuffled) = (0, 0);
-        for offset in prefetching(region, words, offsets) {
+        for offset in prefetching(region, [0, 8 * words.saturating_sub(1) as u64], offsets.iter().copied()) {
             let span = Span { offset, words };
             let line_count = span.line_count();
             let into = &mut response[position..][..words];
             if self.dice.read_is_late() || self.all_late {
-                self.read_with_gap((target, region), span, into, position);
+                let pick = |line| {
+                    let (offset, part) = span.part(line);
+                    Pick::run(offset, part.len(), position + part.start)
+                };
+                self.read_with_gap((target, region), line_count, pick, response);
             } else if let (([first, second], []), 2) = (into.as_chunks_mut(), line_count) {
                 self.read_pair(region, offset, [first, second]);
             } else if let (([only], []), 1) = (into.as_chunks_mut(), line_count) {
@@ -124,25 +131,60 @@ impl Lines {
         }
     }
 
+    /// As [`read`](Self::read), for a GATHER that starts in the `first` of the `targets`, and may go on to another.
+    pub fn gather(
+        &mut self,
+        gather: Gather,
+        targets: &[Target],
+        [first, onward]: [usize; 2],
+        response: &mut [u64],
+        mut position: usize,
+    ) {
+        let mut picks = std::mem::take(&mut self.picks);
+        picks.splice(.., gather.picks());
+        let (words, mut all_hops) = (gather.wanted_words(), 0);
+        let (region, onward_region) = (&*targets[first].region, &*targets[onward].region);
+        let tested = gather.chain.map(|chain| chain.line() as u64 * LINE_BYTES);
+        let prefetched = [picks[0].offset, tested.unwrap_or(picks[picks.len() - 1].offset)];
+        for offset in prefetching(region, prefetched, gather.offsets()) {
+            let ((region, offset), hops) = gather.follow((region, offset), onward_region);
+            let into = &mut response[position..][..words];
+            if self.dice.read_is_late() || self.all_late {
+                let target = if hops == 0 { first } else { onward };
+                let pick = |line: usize| picks[line].of_block(offset, position);
+                self.read_with_gap((target, region), picks.len(), pick, response);
+            } else if let [only] = picks[..] {
+                only.read(region, offset, into);
+            } else if let pair @ [_, _] = &picks[..] {
+                let first = usize::from(self.dice.coin());
+                pair[first].read(region, offset, into);
+                pair[1 - first].read(region, offset, into);
+            } else {
+                self.dice.order(picks.len()).for_each(|line| picks[line].read(region, offset, into));
+            }
+            position += words;
+            all_hops += u64::from(hops);
+        }
+        response[position] = all_hops;
+        self.counters.lines_read += (picks.len() * gather.count()) as u64 + all_hops;
+        self.counters.reads_shuffled += if picks.len() > 1 { gather.count() as u64 } else { 0 };
+        self.picks = picks;
+    }
+
     #[cold]
     fn read_with_gap(
         &mut self,
         (target, region): (usize, &Region),
-        span: Span,
-        into: &mut [u64],
-        position: usize,
+        line_count: usize,
+        pick: impl Fn(usize) -> Pick,
+        response: &mut [u64],
     ) {
-        for (turn, line) in self.dice.order(span.line_count()).enumerate() {
-            let (offset, part) = span.part(line);
+        for (turn, line) in self.dice.order(line_count).enumerate() {
             // Of several lines at least one is late and one is not, so that the gap is between them.
             if turn == 0 || (turn > 1 && self.dice.coin()) {
-                self.late.push(LateLine {
-                    target,
-                    offset,
-                    in_response: position + part.start..position + part.end,
-                });
+                self.late.push(LateLine { target, pick: pick(line) });
             } else {
-                region.read(offset, &mut into[part]);
+                pick(line).read(region, 0, response);
             }
         }
         self.counters.gaps_opened += 1;
@@ -158,8 +200,8 @@ impl Lines {
         if !self.late.is_empty() && self.takes_pause() {
             pass = self.stretch(pass)?;
         }
-        for LateLine { target, offset, in_response } in self.late.drain(..) {
-            targets[target].region.read(offset, &mut response[in_response]);
+        for LateLine { target, pick } in self.late.drain(..) {
+            pick.read(&targets[target].region, 0, response);
         }
         Ok(pass)
     }
@@ -221,18 +263,23 @@ impl Lines {
     }
 }
 
-/// Yields `offsets`, while the first and last lines of those to come are already on their way.
+/// Yields `offsets`, while the lines at two `distances` from each of those to come are already on their way.
 #[inline]
-fn prefetching(region: &Region, words: usize, offsets: &[u64]) -> impl Iterator<Item = u64> {
-    let prefetch = move |&offset: &u64| {
-        region.prefetch(offset);
-        if words > LINE_WORDS {
-            region.prefetch(offset + 8 * (words as u64 - 1));
+fn prefetching(
+    region: &Region,
+    distances: [u64; 2],
+    offsets: impl Iterator<Item = u64> + Clone,
+) -> impl Iterator<Item = u64> {
+    let prefetch = move |offset: u64| {
+        region.prefetch(offset + distances[0]);
+        if distances[0].abs_diff(distances[1]) >= LINE_BYTES {
+            region.prefetch(offset + distances[1]);
         }
     };
-    offsets.iter().enumerate().map(move |(index, &offset)| {
+    let mut ahead = offsets.clone();
+    offsets.enumerate().map(move |(index, offset)| {
         if index.is_multiple_of(PREFETCH_BURST) {
-            offsets[index..].iter().take(PREFETCH_BURST).for_each(prefetch);
+            ahead.by_ref().take(PREFETCH_BURST).for_each(prefetch);
         }
         offset
     })

@@ -127,7 +127,7 @@ fn another_kind_of_server_is_named_as_such() {
 fn garbage_frames_are_refused_with_the_reason() {
     let node = Node::start(Disorder::Mild);
     let garbage = [
-        (frame(Header::REQUEST, &[200, 0]), "invalid request: verb 1 is not READ, WRITE or CAS"),
+        (frame(Header::REQUEST, &[200, 0]), "invalid request: verb 1 is not READ, WRITE, CAS or GATHER"),
         (frame(Header::REQUEST, &[1, 5 << 32, 0]), "invalid request: verb 1 runs past the end of the frame"),
         (frame(999, &[]), "a frame of kind 999 with tag 0 is not expected"),
         ((Header::parse(&[u64::MAX; 3]).unwrap(), vec![]), "frame 3 of the link has 4294967295 words"),
@@ -151,7 +151,7 @@ fn an_answer_of_the_wrong_length_breaks_the_link() {
 
 /// Words that are often almost a verb.
 fn plausible_words() -> impl Strategy<Value = Vec<u64>> {
-    let heading = (1..4u64, 0..2u64).prop_map(|(code, fence)| code | fence << 8 | u64::from(REGION.0) << 32);
+    let heading = (1..5u64, 0..4u64).prop_map(|(code, flags)| code | flags << 8 | u64::from(REGION.0) << 32);
     let number = || prop_oneof![8 => 0..4u64, 1 => Just(u64::from(u32::MAX))];
     let sizes = (number(), number()).prop_map(|(words, count)| words | count << 32);
     let operand =

@@ -8,6 +8,7 @@ mod crowds;
 mod damage;
 mod exhaustion;
 mod gate;
+mod gather;
 mod handshake;
 mod holding;
 mod links;

@@ -6,23 +6,27 @@ use super::request::Read;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::fetched::{Buffer, Entry, Fetched};
-use crate::client::operation::Done;
+use crate::client::operation::{Done, Token};
 use crate::model::table::Place;
 use crate::timing::SNAPSHOT_WAIT_MAX;
 use crate::wire::fanout::Part;
 use crate::wire::snapshot::Snapshot;
-use std::cell::LazyCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 #[derive(Debug, Default)]
 pub struct Contents {
     /// Each read, with the index of its first entry.
     pub reads: Vec<(Read, usize)>,
+    /// How many it began with.
+    pub reads_taken: usize,
     /// The reads for which the round's state will not do. They leave it each time that it has advanced.
     pub put_off: Vec<Read>,
     /// Each entry whose record an earlier one fetches, and that one.
     repeats: Vec<(u32, u32)>,
     pub buffer: Buffer,
+    /// While reads are delivered ahead of others: a bit for each word of the buffer, set where a missing record starts.
+    missing: Vec<u64>,
 }
 
 impl Contents {
@@ -69,6 +73,7 @@ impl Contents {
             end += read.places.len();
             (read, first)
         }));
+        self.reads_taken = self.reads.len();
     }
 
     /// Gives the records room in the order in which they will arrive, so that each response is copied to
@@ -85,6 +90,7 @@ impl Contents {
         for (repeat, first) in self.repeats.drain(..) {
             entries[repeat as usize].start = entries[first as usize].start;
         }
+        self.missing.resize(used_words.div_ceil(64), 0);
         if words.is_empty() {
             *words = vec![0; used_words];
         } else if words.len() < used_words {
@@ -106,7 +112,7 @@ impl Contents {
         self.is_usual_size() && asked.any(|asked| now > asked + SNAPSHOT_WAIT_MAX)
     }
 
-    /// Delivers the reads that have no record at one of the `missing` starts, from a copy of the buffer. Nearly every
+    /// Delivers the reads that have no record at one of the `missing` starts, with a copy of their records. Nearly every
     /// round has some hot record, and most of its reads have none.
     pub fn deliver_settled(
         &mut self,
@@ -114,25 +120,41 @@ impl Contents {
         snapshot: Snapshot,
         missing: impl Iterator<Item = u32>,
     ) {
-        let mut missing = Vec::from_iter(missing);
-        missing.sort_unstable();
-        let is_settled = |(read, first): &mut (Read, usize)| {
-            let entries = &self.buffer.entries[*first..][..read.places.len()];
-            entries.iter().all(|entry| missing.binary_search(&entry.start).is_err())
-        };
-        let copy = LazyCell::new(|| Arc::new(Buffer { snapshot, ..self.buffer.clone() }));
-        self.reads.extract_if(.., is_settled).for_each(|read| hand_over(shared, &copy, read));
+        let Contents { reads, buffer, missing: bits, .. } = self;
+        bits.fill(0);
+        missing.for_each(|start| bits[start as usize / 64] |= 1 << (start % 64));
+        let entries = |(read, first): &(Read, usize)| &buffer.entries[*first..][..read.places.len()];
+        let is_there = |entry: &Entry| bits[entry.start as usize / 64] >> (entry.start % 64) & 1 == 0;
+        let mut copy = Buffer { snapshot, ..Buffer::default() };
+        let settled =
+            Vec::from_iter(reads.extract_if(.., |read| entries(read).iter().all(is_there)).map(|read| {
+                let first = copy.entries.len();
+                copy.entries.extend_from_slice(entries(&read));
+                (read.0.token, first..copy.entries.len())
+            }));
+        copy.words.reserve_exact(copy.entries.iter().map(|entry| entry.words().len()).sum());
+        for entry in &mut copy.entries {
+            let words = &buffer.words[entry.words()];
+            entry.start = copy.words.len() as u32;
+            copy.words.extend_from_slice(words);
+        }
+        hand_over(shared, &Arc::new(copy), settled.into_iter());
     }
 
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
         let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
-        self.reads.drain(..).for_each(|read| hand_over(shared, &buffer, read));
+        hand_over(
+            shared,
+            &buffer,
+            self.reads.drain(..).map(|(read, first)| (read.token, first..first + read.places.len())),
+        );
         buffer
     }
 }
 
+/// Ends the `reads`, each of which has a range of the buffer's entries.
 #[inline]
-fn hand_over(shared: &mut Shared, buffer: &Arc<Buffer>, (read, first): (Read, usize)) {
-    let fetched = Fetched::new(Arc::clone(buffer), first..first + read.places.len());
-    shared.done.push_back(Done::Read(read.token, Ok(fetched)));
+fn hand_over(shared: &mut Shared, buffer: &Arc<Buffer>, reads: impl Iterator<Item = (Token, Range<usize>)>) {
+    let done = |(token, entries)| Done::Read(token, Ok(Fetched::new(Arc::clone(buffer), entries)));
+    shared.done.extend(reads.map(done));
 }

@@ -42,6 +42,11 @@ impl Laggards {
         std::iter::from_fn(|| self.answers.pop()).find(|&(_, applied)| applied < state).map(|it| it.0)
     }
 
+    /// The requests whose replicas had yet to apply `state`, among those that have yet to be judged.
+    pub fn lagging(&self, state: CutNumber) -> impl Iterator<Item = usize> {
+        self.answers.iter().filter(move |&&(_, applied)| applied < state).map(|it| it.0)
+    }
+
     pub fn pass_over(&mut self, member: MemberIndex) {
         if !self.passed_over.contains(&member) {
             self.passed_over.push(member);

@@ -15,8 +15,7 @@ pub const LONG_READ_WORDS: usize = 1 << 24;
 /// Buffers up to this size are used again, once the caller has let go of their records.
 pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 pub const SPARE_BUFFERS_MAX: usize = 16;
-/// A first trip that has taken this long no longer holds the next round back. Where trips take this
-/// long, reads that need no further one are delivered ahead of their round.
+/// A first trip that has taken this long no longer holds the next round back.
 pub const LONG_TRIP: Duration = Duration::from_millis(6);
 /// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
 /// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
@@ -41,6 +40,18 @@ pub const WAIT_FOR_CLOCK_MAX: Duration = Duration::from_secs(2);
 /// Rounds have stopped failing once none has for this long after a pause. One that succeeds does not show
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
+
+/// The sequencer gets a head start while this share of the reads would wait for a second trip, in about so many rounds.
+pub const HEAD_START_FROM_SHARE: f64 = 0.75;
+pub const SECOND_TRIPS_MEMORY: f64 = 8.0;
+pub const HEAD_STARTS_IN_A_ROW: u32 = 7;
+/// It lasts no longer than this, or a round would wait in turn for two members that run only now and then.
+pub const HEAD_START_MAX: Duration = Duration::from_millis(50);
+/// Where trips take this long, reads are delivered ahead of their round once at most one request in so many is unanswered.
+pub const EARLY_AFTER: Duration = Duration::from_millis(1);
+pub const EARLY_ONE_IN: usize = 4;
+/// A GATHER has a longer heading than a READ, and makes up for that from so many records on.
+pub const GATHERED_RECORDS_MIN: usize = 3;
 
 /// How often the replicas are chosen anew.
 pub const CHOICE_INTERVAL: Duration = Duration::from_millis(100);

@@ -25,7 +25,7 @@ pub enum Seen {
     Torn,
     Version {
         stamp: u64,
-        links: u64,
+        links: Option<u64>,
     },
 }
 
@@ -36,7 +36,9 @@ impl Unsettled {
             _ if self.applied < state => None,
             Seen::Nothing => Some(Fetch::Elsewhere),
             Seen::Torn => Some(Fetch::Again),
-            Seen::Version { stamp, .. } => (stamp > state.0 && Rule::R6.holds()).then_some(Fetch::Back),
+            Seen::Version { stamp, .. } if stamp <= state.0 || !Rule::R6.holds() => None,
+            Seen::Version { links: None, .. } => Some(Fetch::Again),
+            Seen::Version { links: Some(_), .. } => Some(Fetch::Back),
         }
     }
 }

@@ -497,6 +497,9 @@ fn serve_verbs(memory: &Memory, key: Key, body: &[u64]) -> Result<Vec<u64>, Faul
             Action::Read { words, offsets } => {
                 response.extend(offsets.iter().flat_map(|&offset| region.settled(offset, words)));
             }
+            Action::Gather(gather) => {
+                response.extend(gather.in_order(region, registry.region(verb.onward_region()).unwrap()));
+            }
             Action::CompareAndSwap { expected, new, offsets } => {
                 response.extend(offsets.iter().map(|&offset| region.compare_and_swap(offset, expected, new)));
             }

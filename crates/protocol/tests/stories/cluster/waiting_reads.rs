@@ -20,9 +20,11 @@ fn slots_asked(rig: &mut Rig, milliseconds: u64, nodes: &[u16]) -> usize {
         let verbs = outbox::parse(words).flatten().filter(|verb| verb.region.0 >= FIRST_TABLE.0);
         // A single word is a link, and no slot.
         verbs
-            .map(
-                |verb| if let Action::Read { words: 2.., offsets } = verb.action { offsets.len() } else { 0 },
-            )
+            .map(|verb| match verb.action {
+                Action::Read { words: 2.., offsets } => offsets.len(),
+                Action::Gather(gather) => gather.count(),
+                _ => 0,
+            })
             .sum()
     };
     let mut count = 0;

@@ -1,6 +1,7 @@
 //! A client, with the test in the place of the nodes.
 
 mod crowds;
+mod early_reads;
 mod load;
 mod reads;
 mod rpcs;
@@ -99,7 +100,10 @@ impl Client {
                 message::encode(&response)
             } else {
                 self.requested.push(member);
-                outbox::parse(&body).flatten().flat_map(|verb| agent(member, verb)).collect()
+                outbox::parse(&body)
+                    .flatten()
+                    .flat_map(|verb| as_plain_read(verb, |verb| agent(member, verb)))
+                    .collect()
             };
             self.engine.on_response(Tag(header.tag), Ok(&response));
         }
@@ -194,6 +198,15 @@ impl Client {
         let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), pinned: None };
         self.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
     }
+}
+
+/// Puts a GATHER to the `agent` as a READ, and follows no pointer. So each version of a chain takes a trip.
+fn as_plain_read(verb: Verb, mut agent: impl FnMut(Verb) -> Vec<u64>) -> Vec<u64> {
+    let Action::Gather(gather) = verb.action else { return agent(verb) };
+    let (words, offsets) = (gather.block_words(), &Vec::from_iter(gather.offsets()));
+    let is_wanted = |index: usize| gather.wanted[index % words / 8] >> (index % 8) & 1 == 1;
+    let blocks = agent(Verb { action: Action::Read { words, offsets }, ..verb }).into_iter().enumerate();
+    blocks.filter_map(|(index, word)| is_wanted(index).then_some(word)).chain([0]).collect()
 }
 
 /// A line of zeros with a stamp.

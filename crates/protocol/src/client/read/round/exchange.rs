@@ -4,17 +4,36 @@ use super::{Progress, Round};
 use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
-use crate::client::read::policy::{PAUSE_AFTER_FAULT, STALLED_TRIP};
+use crate::client::read::excerpt::{Excerpt, Extras};
+use crate::client::read::policy::{GATHERED_RECORDS_MIN, PAUSE_AFTER_FAULT, STALLED_TRIP};
 use crate::client::read::trip::Fetch;
 use crate::client::read::unsettled::{Seen, Unsettled};
 use crate::model::ids::CutNumber;
-use crate::model::slot::{self, Ring};
+use crate::model::slot::Ring;
 use crate::model::table::Place;
 use crate::timing::retry_interval;
+use crate::wire::fanout::Part;
 use crate::wire::layout::{self, CONTROL, HISTORY, control};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
 use std::time::Duration;
+
+/// How a request fetches its slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Means {
+    Read,
+    Gather(Extras),
+    /// A GATHER that follows the version chains back to the round's state.
+    Follow(Extras),
+}
+
+impl Means {
+    fn excerpt(self, place: Place) -> Excerpt {
+        let extras =
+            if let Means::Gather(extras) | Means::Follow(extras) = self { extras } else { Extras::All };
+        Excerpt::new(place.record_words(), extras)
+    }
+}
 
 impl Round {
     fn finds_state(&self, fetch: Fetch) -> bool {
@@ -26,6 +45,21 @@ impl Round {
         self.finds_state(fetch) || (is_new_to_replica && self.laggards.most > 0)
     }
 
+    fn means(&self, fetch: Fetch, part: &Part) -> Means {
+        // The first link into the lasting ring is not in the slot, and some replicas' links lead nowhere (C7).
+        let has_links = self.state.ring(part.place) != Ring::Lasting && self.without_versions.is_empty();
+        match fetch {
+            Fetch::Back => Means::Follow(Extras::Links),
+            _ if !has_links => Means::Read,
+            Fetch::Elsewhere | Fetch::Again => Means::Follow(Extras::Links),
+            Fetch::First if self.state.at.is_some() => Means::Follow(Extras::Links),
+            // The way back to the latest state is nearly always short enough for one request, which needs no link to start from.
+            Fetch::First if self.state.is_fixed => Means::Follow(Extras::None),
+            Fetch::First if part.items.len() >= GATHERED_RECORDS_MIN => Means::Gather(Extras::None),
+            Fetch::First => Means::Read,
+        }
+    }
+
     #[inline]
     pub(super) fn request(&self, view: &View, outbox: &mut Outbox, index: usize) {
         let fetch = self.trip.fetches[index].expect("a request that has been answered is not posted");
@@ -35,20 +69,28 @@ impl Round {
             request.read(CONTROL, 3, [control::APPLIED]).fence();
         }
         let Some(part) = self.trip.part(index) else { return };
-        let (offsets, ring) = (part.offsets.iter().copied(), self.state.ring(part.place));
-        if fetch == Fetch::Back {
+        let ring = self.state.ring(part.place);
+        let region = if fetch == Fetch::Back { HISTORY } else { layout::table_region(part.place.table) };
+        let (means, offsets) = (self.means(fetch, part), part.offsets.iter().copied());
+        let chain =
+            matches!(means, Means::Follow(_)).then(|| ring.chain(part.slot_words, HISTORY, self.state.cut));
+        match means {
+            Means::Read => request.read(region, part.slot_words, offsets.clone()),
+            _ => request.gather(
+                region,
+                &means.excerpt(part.place).wanted,
+                chain.filter(|_| Rule::R6.holds()),
+                &part.offsets,
+            ),
+        };
+        if chain.is_some() {
             // Read afterwards, the horizon shows that nothing was overwritten meanwhile.
-            request.read(HISTORY, part.slot_words, offsets).fence();
-            request.read(CONTROL, 1, [control::horizon(ring)]);
-        } else {
-            let region = layout::table_region(part.place.table);
-            request.read(region, part.slot_words, offsets.clone());
-            if ring == Ring::Lasting
-                && let Some(table) = view.metadata.table(part.place.table)
-            {
-                // Read afterwards, each link is at least as new as its slot.
-                request.fence().read(region, 1, offsets.map(|offset| table.shape.lasting_link(offset).0));
-            }
+            request.fence().read(CONTROL, 1, [control::horizon(ring)]);
+        } else if ring == Ring::Lasting
+            && let Some(table) = view.metadata.table(part.place.table)
+        {
+            // Read afterwards, each link is at least as new as its slot.
+            request.fence().read(region, 1, offsets.map(|offset| table.shape.lasting_link(offset).0));
         }
     }
 
@@ -76,7 +118,7 @@ impl Round {
                 applied = CutNumber(words[0]);
                 self.laggards.note_answer(index, applied);
             }
-            if self.laggards.most > 0 && fetch == Fetch::First {
+            if self.laggards.most > 0 && fetch == Fetch::First && self.trip.head_start_ends.is_none() {
                 self.laggards.untimed.push(member);
             }
             words = &words[3..];
@@ -113,43 +155,39 @@ impl Round {
         words: &[u64],
     ) {
         let Some(part) = self.trip.part(index) else { return };
+        let (ring, means) = (self.state.ring(part.place), self.means(fetch, part));
+        let excerpt = means.excerpt(part.place);
+        let (slots, rest) = words.split_at(excerpt.words * part.items.len());
         let is_back = fetch == Fetch::Back;
-        if is_back && words[words.len() - 1] > self.state.cut.0 {
-            self.end = Some(Progress::TooOld);
-            return;
-        }
-        let record_words = part.place.record_words();
-        let (slots, lasting_links) = words.split_at(words.len().min(part.slot_words * part.items.len()));
-        let has_links_apart = !is_back && self.state.ring(part.place) == Ring::Lasting;
-        if has_links_apart && lasting_links.len() < part.items.len() {
+        let has_links_apart = !is_back && ring == Ring::Lasting;
+        if let Means::Follow(_) = means {
+            let (hops, horizon) = (rest[0], CutNumber(rest[1]));
+            // D2: nothing is made of a laggard's answer.
+            if (is_back || hops > 0) && horizon > self.state.cut && applied >= self.state.cut {
+                self.end = Some(Progress::TooOld);
+                return;
+            }
+        } else if has_links_apart && rest.len() < part.items.len() {
             // The table has been dropped.
             self.end = Some(Progress::TooOld);
             return;
         }
-        for (item, ((&start, &offset), slot)) in
-            part.items.iter().zip(&part.offsets).zip(slots.chunks_exact(part.slot_words)).enumerate()
-        {
-            let stamp = slot::stamp(slot);
-            slot::unpack(slot, &mut self.contents.buffer.words[start as usize..][..record_words]);
+        for (item, (&start, slot)) in part.items.iter().zip(slots.chunks_exact(excerpt.words)).enumerate() {
+            let stamp = excerpt.unpack(slot, &mut self.contents.buffer.words[start as usize..]);
             if stamp.is_none_or(|stamp| stamp > self.state.floor.0) {
                 if is_back && stamp.is_none() {
                     // An older version is whole before anything links to it, so this was not one.
                     self.end = Some(Progress::TooOld);
                 }
                 shared.counters.torn_reads += u64::from(stamp.is_none());
-                let place = Place { offset, ..part.place };
+                let place = Place { offset: part.offsets[item], ..part.place };
                 let links = if has_links_apart {
-                    lasting_links[item] >> place.lasting_link_shift() << 32
+                    Some(rest[item] >> place.lasting_link_shift() << 32)
                 } else {
-                    slot::links(slot)
+                    excerpt.links(slot)
                 };
-                self.unsettled.push(Unsettled {
-                    place,
-                    member: part.member,
-                    start,
-                    seen: stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links }),
-                    applied,
-                });
+                let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
+                self.unsettled.push(Unsettled { place, member: part.member, start, seen, applied });
             }
         }
     }

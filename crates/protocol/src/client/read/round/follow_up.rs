@@ -12,7 +12,7 @@ use crate::wire::fanout::Part;
 
 impl Round {
     /// Ends the first trip without its last few requests, if those are late and other replicas have their records. Returns
-    /// whether it has. Nearly every round makes a second trip anyway, and most of its reads need none.
+    /// whether it has.
     pub(super) fn leave_the_late(
         &mut self,
         shared: &mut Shared,
@@ -23,15 +23,13 @@ impl Round {
         let are_few_left = trip.unanswered <= most.max(trip.fetches.len() * most / view.peers.len());
         let has_only_first_requests =
             self.patience.trips + self.laps == 0 && trip.fetches.len() == self.lap_end;
-        // C3: the witnesses must answer all the same.
-        let is_needed = |request| self.state.at.is_none() && map.witnesses().contains(&trip.member(request));
         if !are_few_left
             || !has_only_first_requests
             || trip.posted < self.lap_end
             || trip.unanswered == trip.posted
             || !self.contents.is_usual_size()
-            || trip.unanswered_requests().any(is_needed)
-            || !shared.is_due(self.laggards.late_at(self.state.started..shared.now))
+            || self.awaits_witnesses(map)
+            || !shared.is_due(self.laggards.late_at(trip.left..shared.now))
         {
             return false;
         }
@@ -47,7 +45,7 @@ impl Round {
             return false;
         }
         for (request, member) in requests.into_iter().zip(late) {
-            replicas.avoid(member, self.trip.tag(request), self.state.started);
+            replicas.avoid(member, self.trip.tag(request), self.trip.left);
             self.trip.fetches[request] = None;
             self.pass_over(request);
         }
@@ -87,7 +85,9 @@ impl Round {
             {
                 let mut offset = place.offset;
                 match (seen, view.metadata.table(place.table)) {
-                    (Seen::Version { links, .. }, _) => offset = self.state.ring(place).offset_in(links),
+                    (Seen::Version { links: Some(links), .. }, _) => {
+                        offset = self.state.ring(place).offset_in(links)
+                    }
                     (Seen::Nothing, Some(table)) => {
                         // A request has records of many shards, and keeps only their offsets.
                         place.shard = table.shape.occupant(offset).0;

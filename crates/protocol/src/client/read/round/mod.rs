@@ -12,8 +12,8 @@ use super::contents::Contents;
 use super::laggards::Laggards;
 use super::patience::Patience;
 use super::policy::{
-    ALL_ROUNDS_IN_FLIGHT, HURRIED_PARTS_MAX, LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS,
-    STALLED_TRIP, UNTIMED_TRIPS,
+    ALL_ROUNDS_IN_FLIGHT, EARLY_AFTER, EARLY_ONE_IN, HEAD_START_MAX, HURRIED_PARTS_MAX, ROUND_RECORDS,
+    ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, STALLED_TRIP, UNTIMED_TRIPS,
 };
 use super::replicas::Replicas;
 use super::request::Read;
@@ -59,7 +59,11 @@ pub struct Round {
     /// answered. The first finds the state.
     laps: u32,
     lap_end: usize,
+    /// How many of the trip's requests were unanswered when reads last left ahead of it.
+    delivered_at: Option<usize>,
     unsettled: Vec<Unsettled>,
+    /// The share of its reads that have waited for a second trip, unless the first stalled.
+    pub second_trip_share: f64,
     laggards: Laggards,
     /// The records whose older versions no serving replica has, in order.
     without_versions: Vec<(TableId, u64)>,
@@ -82,6 +86,7 @@ impl Round {
         self.state = State::new(shared.now, view.map(), self.laggards.most, at, known);
         self.trip.begin(shared);
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
+        (self.delivered_at, self.second_trip_share) = (None, 0.0);
         self.unsettled.clear();
         self.without_versions.clear();
     }
@@ -91,7 +96,10 @@ impl Round {
     }
 
     pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {
-        self.patience.trips == 0 && self.state.at == at && self.contents.records() <= ROUND_RECORDS / 2
+        self.patience.trips == 0
+            && self.delivered_at.is_none()
+            && self.state.at == at
+            && self.contents.records() <= ROUND_RECORDS / 2
     }
 
     /// Whether it reads a few records at a given state, or not many for reads that have all timed out.
@@ -124,7 +132,7 @@ impl Round {
     }
 
     /// Called when all reads have been added.
-    pub fn prepare(&mut self, map: &Map) {
+    pub fn prepare(&mut self, map: &Map, has_head_start: bool) {
         let Trip { fanout, probes, .. } = &mut self.trip;
         self.contents.lay_out(fanout.parts_mut());
         self.without_versions.sort_unstable();
@@ -132,8 +140,12 @@ impl Round {
             // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
             // an old state.
             let witnesses = if Rule::C3.holds() { map.witnesses() } else { &[map.sequencer()] };
-            let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
-            probes.extend(witnesses.iter().copied().filter(unasked));
+            let ahead = has_head_start.then(|| map.sequencer());
+            let unasked = |&member: &MemberIndex| {
+                Some(member) != ahead && fanout.parts().iter().all(|part| part.member != member)
+            };
+            probes.extend(ahead.into_iter().chain(witnesses.iter().copied().filter(unasked)));
+            self.trip.head_start_ends = has_head_start.then(|| self.state.started + HEAD_START_MAX);
         }
         self.trip.close_requests(Fetch::First);
         self.lap_end = self.trip.fetches.len();
@@ -147,12 +159,13 @@ impl Round {
         view: &View,
         outbox: &mut Outbox,
     ) -> Progress {
-        let (took, is_usual_size) = (shared.now - self.state.started, self.contents.is_usual_size());
+        let (took, is_usual_size) = (shared.now - self.trip.left, self.contents.is_usual_size());
         self.laggards
             .untimed
             .drain(..)
             .filter(|_| is_usual_size)
             .for_each(|member| replicas.note(member, took));
+        self.end_head_start(shared);
         loop {
             if let Some(end) = self.end.take() {
                 return end;
@@ -168,8 +181,44 @@ impl Round {
             } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
                 self.hurry(shared, replicas, view);
             } else {
+                self.deliver_early(shared, view.map());
                 return Progress::UnderWay;
             }
+        }
+    }
+
+    /// Lets the other requests go when the sequencer has told the state, or has had its time.
+    fn end_head_start(&mut self, shared: &mut Shared) {
+        let has_answered = self.trip.fetches.first() == Some(&None);
+        if self.trip.head_start_ends.take_if(|end| has_answered || shared.is_due(*end)).is_some() {
+            self.trip.left = shared.now;
+            if has_answered {
+                self.state.fix();
+            }
+        }
+    }
+
+    /// C3: no read of the latest state counts until they have all answered.
+    fn awaits_witnesses(&self, map: &Map) -> bool {
+        let is_awaited = |request: usize| {
+            self.trip.fetches[request] == Some(Fetch::First)
+                && map.witnesses().contains(&self.trip.member(request))
+        };
+        self.state.at.is_none() && self.trip.unanswered_requests().any(is_awaited)
+    }
+
+    /// While a trip waits for its last few members, delivers the reads that do not. Once the sequencer has answered, the
+    /// bound on the state is itself a state that will do, though the rest of the round may come to read an earlier one.
+    fn deliver_early(&mut self, shared: &mut Shared, map: &Map) {
+        let most = self.delivered_at.map_or(self.trip.fetches.len() / EARLY_ONE_IN, |before| before * 3 / 4);
+        if self.trip.unanswered <= most
+            && self.contents.reads_taken > 1
+            && !self.awaits_witnesses(map)
+            && shared.is_due(self.trip.left + EARLY_AFTER)
+        {
+            self.delivered_at = Some(self.trip.unanswered);
+            self.put_off_late_reads();
+            self.deliver_settled(shared, map);
         }
     }
 
@@ -222,12 +271,16 @@ impl Round {
             return;
         }
         self.trip.begin(shared);
+        self.delivered_at = None;
         self.follow_up(now, replicas, view);
         self.patience.note_trips(std::mem::take(&mut self.laps).max(1), now, self.laggards.resumes_at);
         let trips = self.patience.trips;
-        let trips_are_long = now >= self.state.started + LONG_TRIP * trips;
+        let trips_are_long = now >= self.state.started + EARLY_AFTER * trips;
         if trips_are_long && trips <= UNTIMED_TRIPS && self.contents.reads.len() > 1 {
             self.deliver_settled(shared, view.map());
+        }
+        if trips == 1 && now < self.state.started + STALLED_TRIP {
+            self.second_trip_share = self.contents.reads.len() as f64 / self.contents.reads_taken as f64;
         }
         if self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
             self.end = Some(Progress::TooOld);
@@ -236,14 +289,14 @@ impl Round {
         shared.counters.extra_trips += 1;
     }
 
-    /// Delivers the reads that wait for no request.
+    /// Delivers the reads whose records are all as the state has them.
     fn deliver_settled(&mut self, shared: &mut Shared, map: &Map) {
-        let parts = self.trip.unanswered_requests().filter_map(|request| self.trip.part(request));
-        self.contents.deliver_settled(
-            shared,
-            self.state.snapshot(map),
-            parts.flat_map(|part| &part.items).copied(),
-        );
+        let state = self.state.cut;
+        let requests = self.trip.unanswered_requests().chain(self.laggards.lagging(state));
+        let unfetched = requests.filter_map(|request| self.trip.part(request)).flat_map(|part| &part.items);
+        let unsettled = self.unsettled.iter().filter(|record| record.need(state).is_some());
+        let missing = unfetched.copied().chain(unsettled.map(|record| record.start));
+        self.contents.deliver_settled(shared, self.state.snapshot(map), missing);
     }
 
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
