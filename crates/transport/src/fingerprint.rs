@@ -7,6 +7,7 @@ use crate::frame::{
 };
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Secret, VERSION};
+use farline_verbs::gather::Chain;
 use farline_verbs::{Fault, Key, Outbox, Peer, RegionId, Tag};
 use std::io::Read;
 use std::net::{TcpListener, TcpStream};
@@ -23,6 +24,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (11, "34a7981a5e3c4980"),
     (12, "709e0cfdfdbd2ddf"),
     (13, "3e801051d2deea56"),
+    (14, "3246d705de76f8aa"),
 ];
 
 #[test]
@@ -54,6 +56,13 @@ fn samples() -> Vec<u8> {
         .read(region, 2, [8, 16])
         .fence()
         .write(region, 24, &[5, 6])
+        .gather(
+            region,
+            &[1, 2],
+            Some(Chain { bound: 3, key_word: 8, pointer_half: 19, region, hops: 5 }),
+            &[64, 128, 192],
+        )
+        .gather(region, &[1], None, &[64 << 32])
         .compare_and_swap(region, 7, 8, [32]);
     outbox.rpc(Peer(1), Tag(9), &[10]);
     outbox.priority_rpc(Peer(1), Tag(9), &[10]);
