@@ -37,19 +37,32 @@ impl World {
         }
     }
 
-    pub(super) fn lag_link(&mut self, from: Caller, to: usize, part: LinkPart, lasts: Span) -> Struck {
-        let (link, until) = (self.find_link(from, to)?, self.stage.now + lasts.0);
+    pub(super) fn lag_link(
+        &mut self,
+        from: Caller,
+        to: usize,
+        part: LinkPart,
+        lasts: Span,
+    ) -> Result<Struck, Violation> {
+        self.await_link(from, to)?;
+        let Some(link) = self.find_link(from, to) else { return Ok(None) };
+        let until = self.stage.now + lasts.0;
         self.network.lag(&mut self.stage, link, part, until);
         self.watch.links_failed = true;
-        self.disturb_for("fault: link lags", lasts.0, Remedy::EndLag)
+        Ok(self.disturb_for("fault: link lags", lasts.0, Remedy::EndLag))
     }
 
-    /// One reset is no excuse for dropping a node, so this does not count as links having failed.
-    /// While links flap, it waits for the next if this one happens to be down.
-    pub(super) fn reset_link(&mut self, from: Caller, to: usize) -> Result<Struck, Violation> {
+    /// While links flap, a fault waits for the next if this one happens to be down.
+    fn await_link(&mut self, from: Caller, to: usize) -> Result<(), Violation> {
         if self.network.flapping > 0 {
             self.run_until(Duration::from_secs(1), |world| world.find_link(from, to).is_some())?;
         }
+        Ok(())
+    }
+
+    /// One reset is no excuse for dropping a node, so this does not count as links having failed.
+    pub(super) fn reset_link(&mut self, from: Caller, to: usize) -> Result<Struck, Violation> {
+        self.await_link(from, to)?;
         Ok(self.find_link(from, to).map(|link| {
             self.disturb("fault: link reset");
             self.network.reset(&mut self.stage, link);

@@ -102,7 +102,7 @@ impl World {
                 Some(())
             }
             Fault::Drain(node) => self.drain(node),
-            Fault::LagLink { from, to, part, lasts } => self.lag_link(from, to, part, lasts),
+            Fault::LagLink { from, to, part, lasts } => self.lag_link(from, to, part, lasts)?,
             Fault::ResetLink { from, to } => self.reset_link(from, to)?,
             Fault::FlapLinks { lasts } => {
                 self.network.flapping += 1;
