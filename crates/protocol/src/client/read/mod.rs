@@ -2,12 +2,11 @@
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
 //! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
 //! `outages` keeps those that need a member which does not serve. `replicas` says where each shard is read, and `laggards`
-//! where else. A round is made of its `contents`, its `state` and its `trip`, and `head_start` says when it finds the state first.
+//! where else. A round is made of its `contents`, its `state` and its `trip`.
 
 mod added;
 mod contents;
 mod excerpt;
-mod head_start;
 mod laggards;
 mod outages;
 mod pace;
@@ -37,7 +36,6 @@ use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
-use head_start::HeadStart;
 use outages::Outages;
 use pace::Pace;
 use policy::{
@@ -91,7 +89,6 @@ pub struct Reader {
     /// By how many the rounds in flight are limited further, since rounds have failed.
     rounds_withheld: usize,
     pace: Pace,
-    head_start: HeadStart,
     /// The writer shares it.
     pub lateness: Lateness,
     vigil: Vigil,
@@ -369,7 +366,7 @@ impl Reader {
         };
         let count = self.waiting.iter().take(reads_max).take_while(fits).count();
         round.contents.take_reads(self.waiting.drain(..count));
-        round.prepare(view.map(), at.is_none() && self.head_start.take());
+        round.prepare(view.map());
         round
     }
 
@@ -378,9 +375,6 @@ impl Reader {
             Progress::Complete(snapshot) => {
                 self.closed = self.closed.max(snapshot.cut);
                 self.rounds_withheld = self.rounds_withheld.saturating_sub(1);
-                if !round.state.is_fixed {
-                    self.head_start.note_second_trips(round.second_trip_share);
-                }
                 let buffer = round.deliver(shared, snapshot);
                 if buffer.words.capacity() > SPARE_BUFFER_WORDS_MAX {
                     return;

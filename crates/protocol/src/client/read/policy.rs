@@ -41,12 +41,6 @@ pub const WAIT_FOR_CLOCK_MAX: Duration = Duration::from_secs(2);
 /// it, since it may not have needed the node at fault.
 pub const CALM_AFTER_PAUSE: Duration = Duration::from_millis(100);
 
-/// The sequencer gets a head start while this share of the reads would wait for a second trip, in about so many rounds.
-pub const HEAD_START_FROM_SHARE: f64 = 0.75;
-pub const SECOND_TRIPS_MEMORY: f64 = 8.0;
-pub const HEAD_STARTS_IN_A_ROW: u32 = 7;
-/// It lasts no longer than this, or a round would wait in turn for two members that run only now and then.
-pub const HEAD_START_MAX: Duration = Duration::from_millis(50);
 /// Where trips take this long, reads are delivered ahead of their round once at most one request in so many is unanswered.
 pub const EARLY_AFTER: Duration = Duration::from_millis(1);
 pub const EARLY_ONE_IN: usize = 4;

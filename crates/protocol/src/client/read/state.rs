@@ -24,10 +24,7 @@ pub struct State {
     /// The state is known to be no earlier than this.
     pub floor: CutNumber,
     bound: ClosedBound,
-    /// Until it has answered.
-    sequencer: Option<MemberIndex>,
-    /// Whether the state was known before any record was asked for. It falls no further then.
-    pub is_fixed: bool,
+    sequencer: MemberIndex,
     /// R13: what was known when the round began, and what the sequencer has said since.
     assurances: [Assurance; 2],
     /// What the sequencer has said, if that came before the clocks had been compared.
@@ -43,8 +40,7 @@ impl State {
             cut: at.map_or(CutNumber::END, |at| at.cut),
             floor: at.map_or(known.closed, |at| at.cut),
             bound: ClosedBound::new(lagging_max),
-            sequencer: Some(map.sequencer()),
-            is_fixed: at.is_some(),
+            sequencer: map.sequencer(),
             assurances: [known; 2],
             unread_word: None,
         }
@@ -71,11 +67,8 @@ impl State {
         member: MemberIndex,
         [applied, closed, readable_until]: [u64; 3],
     ) {
-        if self.is_fixed {
-            return;
-        }
         self.bound.note_applied(member, CutNumber(applied));
-        let is_sequencer = self.sequencer.take_if(|sequencer| *sequencer == member).is_some();
+        let is_sequencer = member == self.sequencer;
         if is_sequencer {
             self.bound.note_closed(CutNumber(closed));
             self.assurances[1] = lateness.assure(self.started, CutNumber(closed), readable_until);
@@ -85,10 +78,6 @@ impl State {
             let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
             self.unread_word = needs_comparison.then_some(readable_until);
         }
-    }
-
-    pub fn fix(&mut self) {
-        (self.floor, self.is_fixed) = (self.cut, true);
     }
 
     /// R13: without a comparison of the clocks, all the round's reads would be put off, and their records fetched again.

@@ -23,10 +23,7 @@ pub enum Fetch {
 #[derive(Debug, Default)]
 pub struct Trip {
     pub serial: u32,
-    /// When its records were asked for.
-    pub left: Time,
-    /// Until then, only its first request is posted.
-    pub head_start_ends: Option<Time>,
+    pub began: Time,
     /// Members that are asked only how far they are. The trip's requests are these, and then its parts.
     pub probes: Vec<MemberIndex>,
     /// Its items are entries until the buffer is laid out, and then starts in the buffer.
@@ -45,7 +42,7 @@ impl Trip {
     pub fn begin(&mut self, shared: &mut Shared) {
         self.serial = shared.serials.take(purpose::ROUND);
         (self.posted, self.unanswered, self.unanswered_words) = (0, 0, 0);
-        (self.left, self.head_start_ends) = (shared.now, None);
+        self.began = shared.now;
         self.fanout.clear();
         self.probes.clear();
         self.fetches.clear();
@@ -67,8 +64,7 @@ impl Trip {
     }
 
     pub fn tag(&self, request: usize) -> Tag {
-        let tag = tags::tag(purpose::ROUND, self.serial, request);
-        if self.head_start_ends.is_some() { tags::pressing(tag) } else { tag }
+        tags::tag(purpose::ROUND, self.serial, request)
     }
 
     pub fn unanswered_requests(&self) -> impl Iterator<Item = usize> {
@@ -84,8 +80,7 @@ impl Trip {
         let are_repeats_due = !self.failed.is_empty() && shared.is_due(self.next_try);
         let repeats = if are_repeats_due { std::mem::take(&mut self.failed) } else { Vec::new() };
         let first = self.posted;
-        let end = if self.head_start_ends.is_some() { 1 } else { self.fetches.len() };
-        while self.posted < end && self.unanswered_words < UNANSWERED_WORDS_MAX {
+        while self.posted < self.fetches.len() && self.unanswered_words < UNANSWERED_WORDS_MAX {
             self.unanswered_words += self.words(self.posted);
             self.posted += 1;
             self.unanswered += 1;

@@ -22,15 +22,19 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Means {
     Read,
-    Gather(Extras),
+    /// A GATHER of the records and their stamps alone.
+    Gather,
     /// A GATHER that follows the version chains back to the round's state.
-    Follow(Extras),
+    Follow,
 }
 
 impl Means {
     fn excerpt(self, place: Place) -> Excerpt {
-        let extras =
-            if let Means::Gather(extras) | Means::Follow(extras) = self { extras } else { Extras::All };
+        let extras = match self {
+            Means::Read => Extras::All,
+            Means::Gather => Extras::None,
+            Means::Follow => Extras::Links,
+        };
         Excerpt::new(place.record_words(), extras)
     }
 }
@@ -49,13 +53,12 @@ impl Round {
         // The first link into the lasting ring is not in the slot, and some replicas' links lead nowhere (C7).
         let has_links = self.state.ring(part.place) != Ring::Lasting && self.without_versions.is_empty();
         match fetch {
-            Fetch::Back => Means::Follow(Extras::Links),
+            Fetch::Back => Means::Follow,
             _ if !has_links => Means::Read,
-            Fetch::Elsewhere | Fetch::Again => Means::Follow(Extras::Links),
-            Fetch::First if self.state.at.is_some() => Means::Follow(Extras::Links),
+            Fetch::Elsewhere | Fetch::Again => Means::Follow,
+            Fetch::First if self.state.at.is_some() => Means::Follow,
             // The way back to the latest state is nearly always short enough for one request, which needs no link to start from.
-            Fetch::First if self.state.is_fixed => Means::Follow(Extras::None),
-            Fetch::First if part.items.len() >= GATHERED_RECORDS_MIN => Means::Gather(Extras::None),
+            Fetch::First if part.items.len() >= GATHERED_RECORDS_MIN => Means::Gather,
             Fetch::First => Means::Read,
         }
     }
@@ -72,8 +75,7 @@ impl Round {
         let ring = self.state.ring(part.place);
         let region = if fetch == Fetch::Back { HISTORY } else { layout::table_region(part.place.table) };
         let (means, offsets) = (self.means(fetch, part), part.offsets.iter().copied());
-        let chain =
-            matches!(means, Means::Follow(_)).then(|| ring.chain(part.slot_words, HISTORY, self.state.cut));
+        let chain = (means == Means::Follow).then(|| ring.chain(part.slot_words, HISTORY, self.state.cut));
         match means {
             Means::Read => request.read(region, part.slot_words, offsets.clone()),
             _ => request.gather(
@@ -118,7 +120,7 @@ impl Round {
                 applied = CutNumber(words[0]);
                 self.laggards.note_answer(index, applied);
             }
-            if self.laggards.most > 0 && fetch == Fetch::First && self.trip.head_start_ends.is_none() {
+            if self.laggards.most > 0 && fetch == Fetch::First {
                 self.laggards.untimed.push(member);
             }
             words = &words[3..];
@@ -160,7 +162,7 @@ impl Round {
         let (slots, rest) = words.split_at(excerpt.words * part.items.len());
         let is_back = fetch == Fetch::Back;
         let has_links_apart = !is_back && ring == Ring::Lasting;
-        if let Means::Follow(_) = means {
+        if means == Means::Follow {
             let (hops, horizon) = (rest[0], CutNumber(rest[1]));
             // D2: nothing is made of a laggard's answer.
             if (is_back || hops > 0) && horizon > self.state.cut && applied >= self.state.cut {

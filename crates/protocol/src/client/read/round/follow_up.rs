@@ -29,7 +29,7 @@ impl Round {
             || trip.unanswered == trip.posted
             || !self.contents.is_usual_size()
             || self.awaits_witnesses(map)
-            || !shared.is_due(self.laggards.late_at(trip.left..shared.now))
+            || !shared.is_due(self.laggards.late_at(trip.began..shared.now))
         {
             return false;
         }
@@ -45,7 +45,7 @@ impl Round {
             return false;
         }
         for (request, member) in requests.into_iter().zip(late) {
-            replicas.avoid(member, self.trip.tag(request), self.trip.left);
+            replicas.avoid(member, self.trip.tag(request), self.trip.began);
             self.trip.fetches[request] = None;
             self.pass_over(request);
         }

@@ -12,8 +12,8 @@ use super::contents::Contents;
 use super::laggards::Laggards;
 use super::patience::Patience;
 use super::policy::{
-    ALL_ROUNDS_IN_FLIGHT, EARLY_AFTER, EARLY_ONE_IN, HEAD_START_MAX, HURRIED_PARTS_MAX, ROUND_RECORDS,
-    ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, STALLED_TRIP, UNTIMED_TRIPS,
+    ALL_ROUNDS_IN_FLIGHT, EARLY_AFTER, EARLY_ONE_IN, HURRIED_PARTS_MAX, ROUND_RECORDS, ROUNDS_IN_FLIGHT,
+    SHORT_READ_RECORDS, STALLED_TRIP, UNTIMED_TRIPS,
 };
 use super::replicas::Replicas;
 use super::request::Read;
@@ -62,8 +62,6 @@ pub struct Round {
     /// How many of the trip's requests were unanswered when reads last left ahead of it.
     delivered_at: Option<usize>,
     unsettled: Vec<Unsettled>,
-    /// The share of its reads that have waited for a second trip, unless the first stalled.
-    pub second_trip_share: f64,
     laggards: Laggards,
     /// The records whose older versions no serving replica has, in order.
     without_versions: Vec<(TableId, u64)>,
@@ -86,7 +84,7 @@ impl Round {
         self.state = State::new(shared.now, view.map(), self.laggards.most, at, known);
         self.trip.begin(shared);
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
-        (self.delivered_at, self.second_trip_share) = (None, 0.0);
+        self.delivered_at = None;
         self.unsettled.clear();
         self.without_versions.clear();
     }
@@ -132,7 +130,7 @@ impl Round {
     }
 
     /// Called when all reads have been added.
-    pub fn prepare(&mut self, map: &Map, has_head_start: bool) {
+    pub fn prepare(&mut self, map: &Map) {
         let Trip { fanout, probes, .. } = &mut self.trip;
         self.contents.lay_out(fanout.parts_mut());
         self.without_versions.sort_unstable();
@@ -140,12 +138,8 @@ impl Round {
             // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
             // an old state.
             let witnesses = if Rule::C3.holds() { map.witnesses() } else { &[map.sequencer()] };
-            let ahead = has_head_start.then(|| map.sequencer());
-            let unasked = |&member: &MemberIndex| {
-                Some(member) != ahead && fanout.parts().iter().all(|part| part.member != member)
-            };
-            probes.extend(ahead.into_iter().chain(witnesses.iter().copied().filter(unasked)));
-            self.trip.head_start_ends = has_head_start.then(|| self.state.started + HEAD_START_MAX);
+            let unasked = |&member: &MemberIndex| fanout.parts().iter().all(|part| part.member != member);
+            probes.extend(witnesses.iter().copied().filter(unasked));
         }
         self.trip.close_requests(Fetch::First);
         self.lap_end = self.trip.fetches.len();
@@ -159,13 +153,12 @@ impl Round {
         view: &View,
         outbox: &mut Outbox,
     ) -> Progress {
-        let (took, is_usual_size) = (shared.now - self.trip.left, self.contents.is_usual_size());
+        let (took, is_usual_size) = (shared.now - self.state.started, self.contents.is_usual_size());
         self.laggards
             .untimed
             .drain(..)
             .filter(|_| is_usual_size)
             .for_each(|member| replicas.note(member, took));
-        self.end_head_start(shared);
         loop {
             if let Some(end) = self.end.take() {
                 return end;
@@ -187,17 +180,6 @@ impl Round {
         }
     }
 
-    /// Lets the other requests go when the sequencer has told the state, or has had its time.
-    fn end_head_start(&mut self, shared: &mut Shared) {
-        let has_answered = self.trip.fetches.first() == Some(&None);
-        if self.trip.head_start_ends.take_if(|end| has_answered || shared.is_due(*end)).is_some() {
-            self.trip.left = shared.now;
-            if has_answered {
-                self.state.fix();
-            }
-        }
-    }
-
     /// C3: no read of the latest state counts until they have all answered.
     fn awaits_witnesses(&self, map: &Map) -> bool {
         let is_awaited = |request: usize| {
@@ -214,7 +196,7 @@ impl Round {
         if self.trip.unanswered <= most
             && self.contents.reads_taken > 1
             && !self.awaits_witnesses(map)
-            && shared.is_due(self.trip.left + EARLY_AFTER)
+            && shared.is_due(self.trip.began + EARLY_AFTER)
         {
             self.delivered_at = Some(self.trip.unanswered);
             self.put_off_late_reads();
@@ -278,9 +260,6 @@ impl Round {
         let trips_are_long = now >= self.state.started + EARLY_AFTER * trips;
         if trips_are_long && trips <= UNTIMED_TRIPS && self.contents.reads.len() > 1 {
             self.deliver_settled(shared, view.map());
-        }
-        if trips == 1 && now < self.state.started + STALLED_TRIP {
-            self.second_trip_share = self.contents.reads.len() as f64 / self.contents.reads_taken as f64;
         }
         if self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
             self.end = Some(Progress::TooOld);
