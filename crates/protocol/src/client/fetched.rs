@@ -1,5 +1,6 @@
 //! The records that a read returns. All the reads of one round share one buffer.
 
+use super::selection::Selection;
 use crate::model::ids::TableId;
 use crate::model::table::Place;
 use crate::wire::snapshot::Snapshot;
@@ -13,25 +14,34 @@ pub const READ_WORDS_MAX: usize = 1 << 30;
 
 const PREFETCHED_RECORDS: usize = 8;
 
+/// How many words of the record at `place` a read with this `selection` fetches.
+#[inline]
+pub(super) fn fetched_words(place: Place, selection: Option<&Selection>) -> usize {
+    selection.filter(|it| it.table() == place.table).map_or(place.record_words(), Selection::words)
+}
+
 /// Where one record of one read is in the buffer.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
     pub start: u32,
     pub table: TableId,
     pub record_bytes: u16,
+    /// How many of its words are fetched.
+    words: u16,
 }
 
 impl Entry {
     /// Its start is set when the round is prepared.
     #[inline]
-    pub fn new(place: Place) -> Entry {
-        Entry { start: 0, table: place.table, record_bytes: place.record_bytes }
+    pub fn new(place: Place, selection: Option<&Selection>) -> Entry {
+        let words = fetched_words(place, selection) as u16;
+        Entry { start: 0, table: place.table, record_bytes: place.record_bytes, words }
     }
 
     /// Its words in the buffer.
     #[inline]
     pub fn words(self) -> Range<usize> {
-        self.start as usize..self.start as usize + usize::from(self.record_bytes).div_ceil(8)
+        self.start as usize..self.start as usize + usize::from(self.words)
     }
 }
 
@@ -40,6 +50,7 @@ pub(super) struct Buffer {
     pub words: Vec<u64>,
     pub entries: Vec<Entry>,
     pub snapshot: Snapshot,
+    pub selection: Option<Selection>,
 }
 
 /// The records of one read, in the order asked for.
@@ -78,7 +89,8 @@ impl Fetched {
     /// Starts fetching the first few records into the processor's cache.
     #[inline]
     pub(super) fn prefetch(&self) {
-        (0..self.len().min(PREFETCHED_RECORDS)).for_each(|index| prefetch_all(self.words(index)));
+        (0..self.len().min(PREFETCHED_RECORDS))
+            .for_each(|index| prefetch_all(&self.buffer.words[self.entry(index).words()]));
     }
 
     /// The table of the record at `index`.
@@ -87,13 +99,28 @@ impl Fetched {
         self.entry(index).table
     }
 
-    /// The record at `index`, padded with zeros to whole words.
+    /// Whether all of the record at `index` was fetched.
+    #[inline]
+    pub fn is_whole(&self, index: usize) -> bool {
+        let entry = self.entry(index);
+        8 * entry.words >= entry.record_bytes
+    }
+
+    /// These `bytes` of the record at `index`, if they were fetched. They must lie in the record.
+    #[inline]
+    pub fn field(&self, index: usize, bytes: Range<usize>) -> Option<&[u8]> {
+        let bytes = if self.is_whole(index) { bytes } else { self.buffer.selection.as_ref()?.find(bytes)? };
+        Some(&self.buffer.words[self.entry(index).words()].as_bytes()[bytes])
+    }
+
+    /// The record at `index`, padded with zeros to whole words. It must [be whole](Self::is_whole).
     #[inline]
     pub fn words(&self, index: usize) -> &[u64] {
+        assert!(self.is_whole(index), "only some fields of record {index} were read");
         &self.buffer.words[self.entry(index).words()]
     }
 
-    /// The record at `index`.
+    /// The same, without the padding.
     #[inline]
     pub fn bytes(&self, index: usize) -> &[u8] {
         &self.words(index).as_bytes()[..self.entry(index).record_bytes.into()]

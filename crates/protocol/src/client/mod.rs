@@ -16,12 +16,14 @@ mod operation;
 mod pauses;
 mod read;
 mod rpcs;
+mod selection;
 mod silences;
 mod standing_in;
 
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
-pub use operation::{Counters, Done, Failure, Token};
+pub use operation::{Counters, Done, Failure, ReadOptions, Token};
+pub use selection::Selection;
 
 use crate::Time;
 use crate::model::form::Filled;
@@ -163,13 +165,18 @@ impl ClientEngine {
     /// Reads records from one committed state: `at`, or else the latest.
     /// Their places must be in range.
     pub fn read(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+        self.read_with(token, deadline, places, ReadOptions { at, selection: None });
+    }
+
+    /// The same, with all the options.
+    pub fn read_with(&mut self, token: Token, deadline: Time, places: &[Place], options: ReadOptions) {
         self.shared.stage_times.note_read();
-        if at.zip(self.view.as_ref()).is_some_and(|(at, view)| !view.had_tables_at(at, places)) {
+        if options.at.zip(self.view.as_ref()).is_some_and(|(at, view)| !view.had_tables_at(at, places)) {
             return self.shared.done.push_back(Done::Read(token, Err(Failure::SnapshotTooOld)));
         }
         match self.refusal(places.iter().copied()) {
             Some(failure) => self.shared.done.push_back(Done::Read(token, Err(failure))),
-            None => self.reader.submit(token, deadline.saturating_sub(self.excused), places, at),
+            None => self.reader.submit(token, deadline.saturating_sub(self.excused), places, options),
         }
     }
 

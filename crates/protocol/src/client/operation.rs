@@ -1,9 +1,11 @@
 //! What a caller sees of its operations: their names, their results, and why they fail.
 
 use super::fetched::Fetched;
+use super::selection::Selection;
 use crate::model::ids::TableId;
 use crate::model::update::Outcome;
 use crate::wire::message::Response;
+use crate::wire::snapshot::Snapshot;
 use std::collections::VecDeque;
 
 /// Thousands of operations in flight do not fit the cache, so each pass over them asks for their memory
@@ -17,6 +19,15 @@ pub struct Token {
     pub serial: u64,
     /// Anything.
     pub tag: u64,
+}
+
+/// What a read asks for, besides its records.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadOptions<'a> {
+    /// The state to read, or else the latest.
+    pub at: Option<Snapshot>,
+    /// The words to fetch of one table's records, or else all.
+    pub selection: Option<&'a Selection>,
 }
 
 /// Why an operation has no result.

@@ -5,8 +5,9 @@ use super::policy::ROUND_RECORDS;
 use super::request::Read;
 use crate::Time;
 use crate::client::context::Shared;
-use crate::client::fetched::{Buffer, Entry, Fetched};
+use crate::client::fetched::{Buffer, Entry, Fetched, fetched_words};
 use crate::client::operation::{Done, Token};
+use crate::client::selection::Selection;
 use crate::model::table::Place;
 use crate::timing::SNAPSHOT_WAIT_MAX;
 use crate::wire::fanout::Part;
@@ -41,6 +42,11 @@ impl Contents {
         self.buffer.entries.len()
     }
 
+    /// The words that are wanted of the record at `place`, unless all are.
+    pub fn selection_of(&self, place: Place) -> Option<&Selection> {
+        self.buffer.selection.as_ref().filter(|selection| selection.table() == place.table)
+    }
+
     /// Otherwise it is one read that needs a round of its own, and may take long by its size alone.
     pub fn is_usual_size(&self) -> bool {
         self.records() <= ROUND_RECORDS
@@ -53,7 +59,9 @@ impl Contents {
         if first > 0 && first + read.places.len() > ROUND_RECORDS {
             return false;
         }
-        self.buffer.entries.extend(read.places.iter().map(|&place| Entry::new(place)));
+        self.buffer
+            .entries
+            .extend(read.places.iter().map(|&place| Entry::new(place, self.buffer.selection.as_ref())));
         // A longer read would overrun the cells, and pay for each lookup with few finds.
         let looks_for_repeats = read.places.len() <= Added::CELLS;
         for (&place, entry) in read.places.iter().zip(first as u32..) {
@@ -79,12 +87,13 @@ impl Contents {
     /// Gives the records room in the order in which they will arrive, so that each response is copied to
     /// one run of memory. In the order of the reads, nearly every record would miss the cache.
     pub fn lay_out(&mut self, parts: &mut [Part]) {
-        let (Buffer { entries, words, .. }, mut used_words) = (&mut self.buffer, 0);
+        let (Buffer { entries, words, selection, .. }, mut used_words) = (&mut self.buffer, 0);
         for part in parts {
+            let record_words = fetched_words(part.place, selection.as_ref());
             for item in &mut part.items {
                 let entry = std::mem::replace(item, used_words as u32);
                 entries[entry as usize].start = *item;
-                used_words += part.place.record_words();
+                used_words += record_words;
             }
         }
         for (repeat, first) in self.repeats.drain(..) {
@@ -125,7 +134,7 @@ impl Contents {
         missing.for_each(|start| bits[start as usize / 64] |= 1 << (start % 64));
         let entries = |(read, first): &(Read, usize)| &buffer.entries[*first..][..read.places.len()];
         let is_there = |entry: &Entry| bits[entry.start as usize / 64] >> (entry.start % 64) & 1 == 0;
-        let mut copy = Buffer { snapshot, ..Buffer::default() };
+        let mut copy = Buffer { snapshot, selection: buffer.selection.clone(), ..Buffer::default() };
         let settled =
             Vec::from_iter(reads.extract_if(.., |read| entries(read).iter().all(is_there)).map(|read| {
                 let first = copy.entries.len();

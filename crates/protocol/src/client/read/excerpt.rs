@@ -2,6 +2,7 @@
 //!
 //! R3: each line of which anything is fetched comes with its stamp.
 
+use crate::client::selection::Selection;
 use crate::model::slot::{self, STAMP_WORD};
 use farline_verbs::LINE_WORDS;
 use farline_verbs::rules::Rule;
@@ -12,7 +13,7 @@ use smallvec::SmallVec;
 pub enum Extras {
     None,
     Links,
-    /// The whole slot, as a plain READ returns it.
+    /// The whole slot, as a plain READ returns it. It does not go with a selection.
     All,
 }
 
@@ -34,9 +35,10 @@ pub struct Excerpt {
 }
 
 impl Excerpt {
-    pub fn new(record_words: usize, extras: Extras) -> Excerpt {
+    pub fn new(record_words: usize, selection: Option<&Selection>, extras: Extras) -> Excerpt {
         let (mut excerpt, links_word) = (Excerpt::default(), slot::links_word(slot::words(record_words)));
         for (line, record_bits) in slot::record_bits(record_words).enumerate() {
+            let record_bits = selection.map_or(record_bits, |selection| selection.slot_bits()[line]);
             let has_links = extras != Extras::None && line == links_word / LINE_WORDS;
             let bits = match record_bits | u8::from(has_links) << (links_word % LINE_WORDS) {
                 _ if extras == Extras::All => u8::MAX,

@@ -23,7 +23,7 @@ mod vigil;
 use super::context::{Shared, View, purpose};
 use super::fetched::Buffer;
 use super::lateness::{Assurance, Lateness};
-use super::operation::{Done, Failure, Token};
+use super::operation::{Done, Failure, ReadOptions, Token};
 use crate::Time;
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
@@ -32,7 +32,6 @@ use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Command, Request, Response};
-use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
@@ -101,11 +100,18 @@ pub struct Reader {
 
 impl Reader {
     #[inline]
-    pub fn submit(&mut self, token: Token, deadline: Time, places: &[Place], at: Option<Snapshot>) {
+    pub fn submit(
+        &mut self,
+        token: Token,
+        deadline: Time,
+        places: &[Place],
+        ReadOptions { at, selection }: ReadOptions,
+    ) {
         let read = Read {
             token,
             deadline,
             places: SmallVec::from_slice(places),
+            selection: selection.cloned(),
             at,
             chosen: at.is_some(),
             is_pinned: at
@@ -321,7 +327,7 @@ impl Reader {
     /// Only where trips are long is that wait worth a second round, and only where they stall is it worth more.
     fn may_start_round(&self, shared: &mut Shared) -> bool {
         let mut short =
-            self.rounds.iter().rev().filter(|round| round.is_short_first_trip(self.waiting[0].at));
+            self.rounds.iter().rev().filter(|round| round.is_short_first_trip_for(&self.waiting[0]));
         self.rounds.len() + self.rounds_withheld < ALL_ROUNDS_IN_FLIGHT
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
             && match (short.next(), short.next()) {
@@ -343,8 +349,9 @@ impl Reader {
     /// Moves the waiting reads of the first one's state up behind it. Otherwise a backlog in which
     /// states alternate would cost a round for every read. It looks no further than one round could take.
     fn bring_forward(&mut self, reads_max: usize) {
-        let kind = self.waiting[0].kind();
-        let is_other = |read: &Read| read.kind() != kind;
+        let (at, is_pinned, selection) = self.waiting[0].kind();
+        let selection = selection.cloned();
+        let is_other = |read: &Read| read.kind() != (at, is_pinned, selection.as_ref());
         let near = self.waiting.len().min(reads_max).min(ROUND_RECORDS);
         if self.waiting.range(..near).any(is_other) {
             self.waiting.make_contiguous()[..near].sort_by_key(is_other);
@@ -357,8 +364,9 @@ impl Reader {
         let free = self.spare_buffers.iter().position(|buffer| Arc::strong_count(buffer) == 1);
         let buffer =
             free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
-        let kind @ (at, _) = self.waiting[0].kind();
         self.bring_forward(reads_max);
+        let kind @ (at, _, selection) = self.waiting[0].kind();
+        let buffer = Buffer { selection: selection.cloned(), ..buffer };
         round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
         self.added.forget();
         let fits = |read: &&Read| {

@@ -3,6 +3,7 @@
 use super::replicas::Replicas;
 use crate::Time;
 use crate::client::operation::Token;
+use crate::client::selection::Selection;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
 use crate::model::metadata::Pin;
@@ -15,6 +16,7 @@ pub struct Read {
     pub token: Token,
     pub deadline: Time,
     pub places: SmallVec<[Place; 8]>,
+    pub selection: Option<Selection>,
     /// The state to read, once it is fixed.
     pub at: Option<Snapshot>,
     /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
@@ -30,8 +32,8 @@ pub struct Read {
 
 impl Read {
     /// Reads may share a round if they agree in this.
-    pub fn kind(&self) -> (Option<Snapshot>, bool) {
-        (self.at, self.is_pinned)
+    pub fn kind(&self) -> (Option<Snapshot>, bool, Option<&Selection>) {
+        (self.at, self.is_pinned, self.selection.as_ref())
     }
 
     /// Whether a round must ask this member for it.

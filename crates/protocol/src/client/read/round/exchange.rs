@@ -22,21 +22,9 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Means {
     Read,
-    /// A GATHER of the records and their stamps alone.
-    Gather,
+    Gather(Extras),
     /// A GATHER that follows the version chains back to the round's state.
     Follow,
-}
-
-impl Means {
-    fn excerpt(self, place: Place) -> Excerpt {
-        let extras = match self {
-            Means::Read => Extras::All,
-            Means::Gather => Extras::None,
-            Means::Follow => Extras::Links,
-        };
-        Excerpt::new(place.record_words(), extras)
-    }
 }
 
 impl Round {
@@ -52,15 +40,28 @@ impl Round {
     fn means(&self, fetch: Fetch, part: &Part) -> Means {
         // The first link into the lasting ring is not in the slot, and some replicas' links lead nowhere (C7).
         let has_links = self.state.ring(part.place) != Ring::Lasting && self.without_versions.is_empty();
+        let is_whole = self.contents.selection_of(part.place).is_none();
         match fetch {
             Fetch::Back => Means::Follow,
-            _ if !has_links => Means::Read,
+            _ if !has_links && is_whole => Means::Read,
+            _ if !has_links => Means::Gather(Extras::Links),
             Fetch::Elsewhere | Fetch::Again => Means::Follow,
             Fetch::First if self.state.at.is_some() => Means::Follow,
             // The way back to the latest state is nearly always short enough for one request, which needs no link to start from.
-            Fetch::First if part.items.len() >= GATHERED_RECORDS_MIN => Means::Gather,
+            Fetch::First if !is_whole || part.items.len() >= GATHERED_RECORDS_MIN => {
+                Means::Gather(Extras::None)
+            }
             Fetch::First => Means::Read,
         }
+    }
+
+    fn excerpt(&self, means: Means, place: Place) -> Excerpt {
+        let extras = match means {
+            Means::Read => Extras::All,
+            Means::Gather(extras) => extras,
+            Means::Follow => Extras::Links,
+        };
+        Excerpt::new(place.record_words(), self.contents.selection_of(place), extras)
     }
 
     #[inline]
@@ -80,7 +81,7 @@ impl Round {
             Means::Read => request.read(region, part.slot_words, offsets.clone()),
             _ => request.gather(
                 region,
-                &means.excerpt(part.place).wanted,
+                &self.excerpt(means, part.place).wanted,
                 chain.filter(|_| Rule::R6.holds()),
                 &part.offsets,
             ),
@@ -158,12 +159,13 @@ impl Round {
     ) {
         let Some(part) = self.trip.part(index) else { return };
         let (ring, means) = (self.state.ring(part.place), self.means(fetch, part));
-        let excerpt = means.excerpt(part.place);
+        let excerpt = self.excerpt(means, part.place);
         let (slots, rest) = words.split_at(excerpt.words * part.items.len());
+        let (hops, rest) = rest.split_at(usize::from(means != Means::Read));
         let is_back = fetch == Fetch::Back;
         let has_links_apart = !is_back && ring == Ring::Lasting;
         if means == Means::Follow {
-            let (hops, horizon) = (rest[0], CutNumber(rest[1]));
+            let (hops, horizon) = (hops[0], CutNumber(rest[0]));
             // D2: nothing is made of a laggard's answer.
             if (is_back || hops > 0) && horizon > self.state.cut && applied >= self.state.cut {
                 self.end = Some(Progress::TooOld);

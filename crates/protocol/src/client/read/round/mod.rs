@@ -93,10 +93,11 @@ impl Round {
         if self.patience.trips + self.laps == 0 { Stage::FirstTrip } else { Stage::LaterTrips }
     }
 
-    pub fn is_short_first_trip(&self, at: Option<Snapshot>) -> bool {
+    pub fn is_short_first_trip_for(&self, read: &Read) -> bool {
         self.patience.trips == 0
             && self.delivered_at.is_none()
-            && self.state.at == at
+            && self.state.at == read.at
+            && self.contents.buffer.selection == read.selection
             && self.contents.records() <= ROUND_RECORDS / 2
     }
 
