@@ -27,3 +27,9 @@ if connecting took 200 ms. It now always runs.
 The requirement has moved to `a_coordinator_that_a_rival_has_sealed_gives_its_proposal_up`, whose script reaches that branch in 45 runs of 48, under the same checks. No seed was changed.
 
 **A power cut that was not over.** The checkpoint tests took a killed node for gone once it had one thread and no environment. On a loaded machine that thread may still be ending, and `farline up` then refused the directory as in use, once. They now wait until only its exit status is left.
+
+**A split that showed nothing stale without C3.** The cut-off machine sometimes has etcd's leader too, and the failover then waits for an election. Two runs with the leader elsewhere had about 2,100 stale reads,
+twelve with it had 411 to 1,321, and one with a slower election had none. The first guess was that R13 alone had stopped the far side's readers, but there were none without R13 either.
+A client that reaches both sides becomes a ferry after about 1.9 s, and the far side is then sealed like the rest. The run now lacks both R13 and such a client, and a second run with C3 requires that nothing is stale.
+
+One of those runs had a wait of 4.3 s after the cut had healed. The returning member of etcd, which has no `--pre-vote` there, left it without a leader for 3 s just as all had sealed. That was left alone.

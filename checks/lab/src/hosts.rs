@@ -183,6 +183,15 @@ impl Hosts {
         Ok(())
     }
 
+    /// Drops all packets between that machine and the processes that run on none, until [`heal`](Self::heal).
+    pub fn cut_from_outside(&mut self, machine: usize) -> Result<()> {
+        let host = &self.hosts[machine];
+        let rules = [format!("from {HUB} to {host} blackhole"), format!("from {host} to {HUB} blackhole")];
+        change_rules("add", &rules)?;
+        self.rules.extend(rules);
+        Ok(())
+    }
+
     /// The connections that `machine` has open to `far_port`, on any machine.
     pub fn connections(&self, machine: usize, far_port: u16) -> Result<Vec<Connection>> {
         let filter = format!("state established dport = :{far_port}");

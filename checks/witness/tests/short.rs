@@ -126,23 +126,36 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_c3() {
         return println!("there are no network namespaces here, so nothing can be split");
     }
     let scratch = tempfile::tempdir().unwrap().keep();
-    let split = || {
+    let split = |scene| {
         let mut command = Command::new(WITNESS);
-        command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", "split-one"]);
+        command.args(["local", "--books", "4", "--seconds-between-faults", "60", "--scenes", scene]);
         command
     };
-    let report = run_locally(split(), &scratch.join("with"));
-    for name in ["glances_answered", "glances_from_behind_a_cut"] {
-        assert!(number(&report["counts"], name) >= 50, "too few {name}: {report}");
-    }
+    let require_glances = |report: &Value| {
+        for name in ["glances_answered", "glances_from_behind_a_cut"] {
+            assert!(number(&report["counts"], name) >= 50, "too few {name}: {report}");
+        }
+    };
+    require_glances(&run_locally(split("split-one"), &scratch.join("with")));
 
     if cfg!(feature = "sabotage") {
-        let mut command = split();
-        command.env("FARLINE_WITHOUT", "C3").args(["--seed", "1", "--farline"]).arg(farline());
-        let output = command.arg("--directory").arg(scratch.join("without")).output().unwrap();
+        let run_without = |rules: &str| {
+            let mut command = split("isolate");
+            command.env("FARLINE_WITHOUT", rules).args(["--seed", "1", "--farline"]).arg(farline());
+            let output = command.arg("--directory").arg(scratch.join(rules)).output().unwrap();
+            let report: Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+            (number(&report["violations"]["stale"], "count"), report, output)
+        };
+        // If the failover takes over 2 s, R13 has stopped the far side's readers by then, and a ferry has it sealed.
+        // Either would hide the lack of C3.
+        let (stale, _, output) = run_without("C3,R13");
         assert_eq!(output.status.code(), Some(1), "is `farline-cli/sabotage` in this build? {output:?}");
-        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-        assert!(number(&report["violations"]["stale"], "count") > 0, "nothing was stale: {report}");
+        assert!(stale > 0, "nothing was stale: {output:?}");
+
+        let (stale, report, output) = run_without("R13");
+        require_glances(&report);
+        assert_eq!(stale, 0, "C3 does not suffice: {output:?}");
     }
     std::fs::remove_dir_all(scratch).unwrap();
 }

@@ -81,33 +81,36 @@ mod sabotage {
 
     // It shows that a checker notices the loss of a rule: without R3, 3,176 torn records got through in 2 s
     // (journal/promises.md). It is unset because answers are then wrong. Set it only to test a checker.
-    /// The rule that `FARLINE_WITHOUT` names, such as `R3`, is out for the whole process.
-    static FROM_ENVIRONMENT: LazyLock<Option<u8>> = LazyLock::new(|| {
+    /// The rules that `FARLINE_WITHOUT` names, such as `R3` or `C3,R13`, are out for the whole process. Each has a bit.
+    static FROM_ENVIRONMENT: LazyLock<u128> = LazyLock::new(|| {
         use Rule::*;
-        let name = std::env::var("FARLINE_WITHOUT").ok()?;
+        let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
             D4, D5, D6, D7, D8,
         ];
-        let rule = rules.into_iter().find(|rule| format!("{rule:?}") == name);
+        let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.
-        Some(rule.unwrap_or_else(|| panic!("FARLINE_WITHOUT is {name:?}, which is none of {rules:?}")) as u8)
+        let rule = |name| {
+            find(name).unwrap_or_else(|| panic!("FARLINE_WITHOUT has {name:?}, which is none of {rules:?}"))
+        };
+        names.split(',').fold(0, |bits, name| bits | 1 << rule(name) as u8)
     });
 
     thread_local! {
-        static REMOVED: Cell<Option<u8>> = Cell::new(*FROM_ENVIRONMENT);
+        static REMOVED: Cell<u128> = Cell::new(*FROM_ENVIRONMENT);
     }
 
     impl Rule {
         /// Whether the rule is in force.
         #[inline]
         pub fn holds(self) -> bool {
-            REMOVED.get() != Some(self as u8)
+            REMOVED.get() & 1 << self as u8 == 0
         }
 
         /// Runs `body` with this rule out on the calling thread.
         pub fn without<T>(self, body: impl FnOnce() -> T) -> T {
-            let before = REMOVED.replace(Some(self as u8));
+            let before = REMOVED.replace(1 << self as u8);
             let result = body();
             REMOVED.set(before);
             result

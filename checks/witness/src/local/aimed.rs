@@ -8,7 +8,7 @@ use farline::Client;
 use rustix::process::{Signal, kill_process};
 
 use super::cluster::Program::Node;
-use super::scenes::{LONG_MS, Stage, rest};
+use super::scenes::{LONG_MS, Scene, Stage, rest};
 use crate::beacons::{self, Onlooker};
 use crate::duels;
 use crate::recording::{Harm, Heading, MILLISECOND_NS, Recorder, Role, SECOND_NS};
@@ -38,10 +38,10 @@ impl Stage<'_> {
     }
 
     /// For C3. The sequencer is cut off too, so that its side has all that a read needs but the other witnesses.
-    pub(super) fn split(&mut self, machines: &[usize], sequencer: usize, cut_off: usize) -> Result<()> {
+    pub(super) fn split(&mut self, machines: &[usize], sequencer: usize, scene: Scene) -> Result<()> {
         let mut machines = machines.to_vec();
         machines.sort_by_key(|&machine| machine != sequencer);
-        let (victims, others) = machines.split_at(cut_off);
+        let (victims, others) = machines.split_at(if scene == Scene::SplitTwo { 2 } else { 1 });
         let across =
             victims.iter().flat_map(|&near| others.iter().flat_map(move |&far| [(near, far), (far, near)]));
 
@@ -63,6 +63,9 @@ impl Stage<'_> {
         light_until(clock.now() + MARGIN_NS)?;
 
         self.cluster.network.cut(&across.collect::<Vec<_>>())?;
+        if scene == Scene::Isolate {
+            self.cluster.network.cut_from_outside(sequencer)?;
+        }
         let from = clock.now();
         let lit = light_until(0)
             .and_then(|first| light_until((first + OUTDATED_NS).max(from + LONG_MS as i64 * MILLISECOND_NS)));

@@ -58,6 +58,8 @@ pub enum Scene {
     SplitOne,
     /// The same, and a second machine is on its side
     SplitTwo,
+    /// As `split-one`, but no client reaches both sides, so none can be a ferry
+    Isolate,
     /// A node is killed and at once started again, while another falls silent
     RestartPause,
     /// Writers finish their commits just as they are evicted, while a node keeps the cuts open
@@ -107,7 +109,7 @@ pub enum Scene {
 impl Scene {
     pub fn cuts_links(self) -> bool {
         matches!(self, Scene::Partition | Scene::OneWay | Scene::Partial | Scene::SplitOne | Scene::SplitTwo)
-            || self == Scene::TrailMuted
+            || matches!(self, Scene::Isolate | Scene::TrailMuted)
             || self >= Scene::StallWorker
     }
 
@@ -228,8 +230,7 @@ impl Stage<'_> {
                 let slow = self.random.usize(machines.len() / 2 + 1..=machines.len());
                 self.slow("most nodes slow", Harm::MostSlow, &machines[..slow])?;
             }
-            Scene::SplitOne => self.split(&machines, sequencer, 1)?,
-            Scene::SplitTwo => self.split(&machines, sequencer, 2)?,
+            Scene::SplitOne | Scene::SplitTwo | Scene::Isolate => self.split(&machines, sequencer, scene)?,
             Scene::RestartPause => self.restart_beside_pause(first, second)?,
             Scene::Duels => self.duel(&machines, sequencer)?,
             Scene::StopWriters => return self.drill(2000, |drill| drill.stop_writers()),
