@@ -199,7 +199,7 @@ fn layouts() -> Vec<String> {
         control::settled(writer_id),
         control::stages(writer_id),
     ];
-    let lock = Lock::held_by(writer, batch);
+    let lock = Lock::held_by(writer, crate::model::ids::WaveNumber(batch.0));
     let locks = [Lock::FREE, lock, lock.wanted(), Lock::combiner(Incarnation::combiner(map.epoch))];
     let slots = [1, 5, 6, 7, 12, 13].map(|record_words| {
         let mut slot = vec![0; slot::words(record_words)];

@@ -48,6 +48,8 @@ ids! {
     WriterId(u16);
     /// Numbers an incarnation's batches, from 1.
     BatchNumber(u64);
+    /// Numbers the times that a writer asks for locks, from 1.
+    WaveNumber(u64);
     /// A writer's number for an update that it has forwarded to the combiner.
     RequestId(u32);
     /// A piece of long work on a node, drawn at random by the client that starts it.

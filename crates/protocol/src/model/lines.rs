@@ -1,4 +1,4 @@
-//! The lines of a slot that a batch has a copy of. A record may have 86, and an update seldom needs more than one.
+//! The lines of a slot that a writer has a copy of. A record may have 86, and an update seldom needs more than one.
 
 use crate::model::schema::RECORD_BYTES_MAX;
 use crate::model::slot;
@@ -6,7 +6,7 @@ use crate::model::update::Span;
 use farline_verbs::{LINE_BYTES, LINE_WORDS};
 
 /// The size of the largest slot.
-pub const SLOT_WORDS_MAX: usize = slot::words(RECORD_BYTES_MAX / 8);
+const SLOT_WORDS_MAX: usize = slot::words(RECORD_BYTES_MAX / 8);
 const _: () = assert!(SLOT_WORDS_MAX / LINE_WORDS < u128::BITS as usize);
 
 /// A set of lines. Their copies lie side by side, in order.
@@ -48,10 +48,18 @@ impl Lines {
         self.offsets().next().filter(|_| ((self.0 >> self.0.trailing_zeros()) + 1).is_power_of_two())
     }
 
-    /// How many words before the line of `span` have no copy. So a whole slot with that line in its place would begin
-    /// this much before the copies do.
+    /// Whether it has every line of `other`.
     #[inline]
-    pub fn words_left_out_before(self, span: Span) -> usize {
-        Lines(!self.0 & ((1 << line_of(span)) - 1)).words()
+    pub fn has_all(self, other: Lines) -> bool {
+        other.0 & !self.0 == 0
+    }
+
+    /// Where `span`, whose line it has, is in the copies if those are taken for a slot.
+    #[inline]
+    pub fn locate(self, span: Span) -> Span {
+        match !self.0 & ((1 << line_of(span)) - 1) {
+            0 => span,
+            left_out => span.earlier_by(left_out.count_ones() as usize * slot::RECORD_WORDS_PER_LINE),
+        }
     }
 }

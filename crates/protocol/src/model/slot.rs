@@ -11,7 +11,7 @@
 //! R3: two different contents of a record never carry the same stamp, and a slot is accepted only
 //! when all its stamps agree. That holds in whatever order the lines were fetched or written.
 
-use crate::model::ids::{BatchNumber, CutNumber, Incarnation};
+use crate::model::ids::{CutNumber, Incarnation, WaveNumber};
 use farline_verbs::gather::{Chain, HOPS_MAX};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, LINE_WORDS, RegionId};
@@ -146,30 +146,31 @@ impl Ring {
     }
 }
 
-/// The value of a lock word: wanted by the combiner (1 bit), incarnation (39), batch (24).
+/// The value of a lock word: wanted by the combiner (1 bit), incarnation (39), wave (24).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Lock(pub u64);
 
 impl Lock {
     /// Nobody holds it.
     pub const FREE: Lock = Lock(0);
-    const BATCH_BITS: u32 = 24;
+    const WAVE_BITS: u32 = 24;
     const WANTED: u64 = 1 << 63;
 
-    /// The value that `batch` of `holder` locks with. It only has to differ from those of the holder's other
-    /// batches under way, so the batch's bits may wrap. They do so at the third, so that every run has it happen.
-    pub fn held_by(holder: Incarnation, batch: BatchNumber) -> Lock {
-        Lock(holder.0 << Self::BATCH_BITS | batch.0.wrapping_sub(3) & ((1 << Self::BATCH_BITS) - 1))
+    /// The value that `wave` of `holder` locks with. L2: it differs from those of the holder's other waves whose locks may
+    /// still stand, so the wave's bits may wrap. They do so at the third, so that every run has it happen.
+    pub fn held_by(holder: Incarnation, wave: WaveNumber) -> Lock {
+        let wave = if Rule::L2.holds() { wave.0 } else { 0 };
+        Lock(holder.0 << Self::WAVE_BITS | wave.wrapping_sub(3) & ((1 << Self::WAVE_BITS) - 1))
     }
 
     /// The value that a combiner locks with, for all its batches.
     pub fn combiner(combiner: Incarnation) -> Lock {
-        Lock::held_by(combiner, BatchNumber(0))
+        Lock::held_by(combiner, WaveNumber(0))
     }
 
     /// Who holds it.
     pub fn holder(self) -> Incarnation {
-        Incarnation((self.0 & !Self::WANTED) >> Self::BATCH_BITS)
+        Incarnation((self.0 & !Self::WANTED) >> Self::WAVE_BITS)
     }
 
     /// The same hold, with the combiner next in line.

@@ -123,6 +123,12 @@ impl Span {
         usize::from(self.0 >> 6)
     }
 
+    /// The same bytes of the word that comes so many `words` before.
+    #[inline]
+    pub(crate) fn earlier_by(self, words: usize) -> Span {
+        Span(self.0 - ((words as u16) << 6))
+    }
+
     #[inline]
     pub(crate) fn bytes(self) -> usize {
         usize::from(self.0 & 7) + 1
@@ -267,8 +273,8 @@ impl Step {
     }
 
     #[inline]
-    fn compare(&self, collation: Collation, slot: &[u64]) -> Option<Ordering> {
-        let (span, found) = (self.span, self.span.get(slot));
+    fn compare(&self, collation: Collation, found: u64) -> Option<Ordering> {
+        let span = self.span;
         match collation {
             Collation::Unsigned => Some(found.cmp(&self.operand)),
             Collation::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
@@ -285,19 +291,26 @@ pub fn failed_condition<'a>(
     steps: &[Step],
     mut slot_of: impl FnMut(usize) -> Option<&'a [u64]>,
 ) -> Option<usize> {
+    let tests = steps.iter().enumerate().filter(|(_, step)| step.change().is_none());
+    first_failed(tests.map(|(index, &step)| (step, slot_of(index).map(|slot| step.span.get(slot)))))
+}
+
+/// The same for the `tests` of an update, each with what its span holds if that is known.
+#[inline]
+pub(crate) fn first_failed(tests: impl Iterator<Item = (Step, Option<u64>)>) -> Option<usize> {
     let mut condition = 0;
     let mut decided = None;
-    for (index, step) in steps.iter().enumerate() {
+    for (step, found) in tests {
         match step.action {
             Action::TestPrefix if decided.is_none() => {
-                decided = slot_of(index)
-                    .and_then(|slot| step.compare(Collation::Bytes, slot))
+                decided = found
+                    .and_then(|found| step.compare(Collation::Bytes, found))
                     .filter(|command| command.is_ne());
             }
             Action::Test(comparison, collation) => {
                 let by_prefix = decided.take();
-                if slot_of(index).is_some_and(|slot| {
-                    !comparison.accepts(by_prefix.or_else(|| step.compare(collation, slot)))
+                if found.is_some_and(|found| {
+                    !comparison.accepts(by_prefix.or_else(|| step.compare(collation, found)))
                 }) {
                     return Some(condition);
                 }

@@ -121,7 +121,7 @@ impl Changes {
     }
 
     #[inline]
-    fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
+    pub fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
         let touched = &mut self.records[record as usize];
         if span.word() < touched.untouched_from.into() {
             let previous =

@@ -4,7 +4,7 @@ use crate::engine::{Client, FIRST_OF_EPOCH, TOKEN, WRITER_ID};
 use crate::{SHAPE, map};
 use farline_protocol::Time;
 use farline_protocol::client::Done;
-use farline_protocol::model::ids::{BatchNumber, Epoch, Incarnation};
+use farline_protocol::model::ids::{Epoch, Incarnation, WaveNumber};
 use farline_protocol::model::slot::Lock;
 use farline_protocol::model::update::{self, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::layout::control;
@@ -66,7 +66,7 @@ impl Story {
 
 /// A lock from before this epoch.
 fn void() -> Lock {
-    Lock::held_by(Incarnation(FIRST_OF_EPOCH.0 - 1), BatchNumber(9))
+    Lock::held_by(Incarnation(FIRST_OF_EPOCH.0 - 1), WaveNumber(9))
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_writer_frees_a_lock_of_an_earlier_epoch_and_takes_it_without_the_combiner()
 
 #[test]
 fn a_writer_leaves_a_lock_of_its_own_epoch_alone() {
-    let standing = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(9));
+    let standing = Lock::held_by(FIRST_OF_EPOCH, WaveNumber(9));
     let mut story = Story::begin(standing, 0);
     assert_eq!((story.finish(), story.word), (None, standing));
 }
@@ -86,7 +86,7 @@ fn a_writer_leaves_a_lock_of_its_own_epoch_alone() {
 #[test]
 fn a_void_lock_that_another_has_taken_over_meanwhile_is_not_freed() {
     let mut story = Story::begin(void(), 0);
-    let standing = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
+    let standing = Lock::held_by(FIRST_OF_EPOCH, WaveNumber(1));
     story.word = standing;
     assert_eq!((story.finish(), story.word), (None, standing));
 }
@@ -111,7 +111,7 @@ fn a_lock_that_no_update_needs_goes_to_the_combiner_if_that_wants_it() {
 
 #[test]
 fn giving_a_lock_back_again_does_not_take_it_from_its_next_holder() {
-    let next = Lock::held_by(FIRST_OF_EPOCH, BatchNumber(1));
+    let next = Lock::held_by(FIRST_OF_EPOCH, WaveNumber(1));
     for word in [next, next.wanted()] {
         let mut story = Story::begin(Lock::FREE, 1);
         // The request landed, and only its response was lost.

@@ -2,31 +2,67 @@
 
 use super::Writer;
 use super::acknowledgement::Work;
-use super::batch::{Batch, Stage};
+use super::batch::Batch;
 use crate::client::context::{Shared, View};
 use crate::client::pauses::Pauses;
 use crate::wire::inbox::Session;
-use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+use farline_verbs::{Fault, Outbox};
 
 impl Writer {
-    /// Reports the batches whose cuts have closed, and sizes the window by how they fared.
+    /// Reports the batches whose cuts have closed and the refusals that need none, and sizes the window by how they fared.
     pub(super) fn take_acknowledgements(&mut self, shared: &mut Shared) {
         while let Some(mut batch) =
             self.batches.pop_front_if(|batch| batch.number <= self.acknowledgements.closed)
         {
             self.acknowledgements.statistics.commit_microseconds =
                 (shared.now - batch.started).as_micros() as u64;
+            self.usual_commit.note(shared.now - batch.started);
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
             batch.report(shared, &mut self.queues);
             self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
+        let mut vouched = None;
+        for batch in self.batches.iter_mut().rev() {
+            vouched = vouched.max(batch.take_vouched());
+            vouched.inspect(|&closed| batch.report_refusals(shared, &mut self.queues, closed));
+        }
         let settled = self.acknowledgements.occupancy.settled();
         while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }
+    }
+
+    /// R4: a batch is ready only when it, and all before it, are in memory on every replica.
+    pub(super) fn declare_ready(&mut self) {
+        let posted = self.batches.iter_mut().take_while(|batch| batch.is_answered() || !Rule::R4.holds());
+        for batch in posted.filter(|batch| !batch.is_ready) {
+            assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
+            (batch.is_ready, self.acknowledgements.ready) = (true, batch.number);
+            batch.add_statistics(&mut self.acknowledgements.statistics);
+        }
+    }
+
+    /// Returns whether the session can go on.
+    pub(super) fn take_sequencers_response(
+        &mut self,
+        shared: &mut Shared,
+        part: usize,
+        result: Result<&[u64], Fault>,
+    ) -> bool {
+        self.acknowledgements.on_end(shared.now, part);
+        match result {
+            Ok(words) => {
+                self.acknowledgements.on_response(shared, part, words, &mut self.queues);
+                self.hidden_pauses.note_reading(self.acknowledgements.pulse.reading);
+            }
+            Err(Fault::Broken(_)) => self.acknowledgements.ask_again(shared, part),
+            Err(_) => return false,
+        }
+        true
     }
 
     pub(super) fn talk_to_sequencer(
@@ -37,7 +73,7 @@ impl Writer {
         session: Session,
         pauses: &Pauses,
     ) {
-        let ready = self.batches.iter().filter(|batch| batch.stage == Stage::Ready);
+        let ready = self.batches.iter().filter(|batch| batch.is_ready);
         self.acknowledgements.ready_bytes = ready.clone().map(|batch| batch.load_bytes).sum();
         let (now, forwarded) = (shared.now, &self.queues.forwarded);
         let handovers =

@@ -2,7 +2,7 @@
 
 use super::Writer;
 use super::batch::Batch;
-use super::queues::Queues;
+use super::pending::Pending;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Failure, Token};
@@ -11,18 +11,21 @@ use crate::timing::VIEW_STALE_AFTER;
 impl Writer {
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed) = (shared.now, shared.passed);
-        shared.is_view_stale |=
-            self.batches.front().is_some_and(|batch| now > batch.started + VIEW_STALE_AFTER);
+        let sent =
+            self.batches.front().map(|batch| batch.started).into_iter().chain(self.locking.oldest_sent());
+        shared.is_view_stale |= sent.min().is_some_and(|sent| now > sent + VIEW_STALE_AFTER);
         shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
         let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
         shared.is_view_stale |= awaits_news && self.acknowledgements.is_stalled(now);
-        self.queues.retain_unsent(|pending| {
+        let mut is_in_time = |pending: &Pending| {
             let late = pending.deadline <= passed;
             if late {
                 pending.fail(shared, Failure::TimedOut);
             }
             !late
-        });
+        };
+        self.queues.retain_unsent(&mut is_in_time);
+        self.locking.retain(|pending| is_in_time(pending));
         self.batches.iter_mut().for_each(|batch| batch.expire(shared));
         self.queues
             .forwarded
@@ -33,10 +36,8 @@ impl Writer {
 
     /// Ends the `chosen` updates as though their deadlines had passed.
     pub fn interrupt(&mut self, shared: &mut Shared, chosen: impl Fn(Token) -> bool) {
-        let Queues { waiting, overflow, parked, forwarded, .. } = &mut self.queues;
-        let unsent = waiting.iter_mut().chain(overflow).chain(parked);
-        let all =
-            unsent.chain(forwarded.values_mut()).chain(self.batches.iter_mut().flat_map(Batch::pending));
+        let batched = self.batches.iter_mut().flat_map(Batch::pending);
+        let all = self.queues.all().chain(&mut self.locking.updates).chain(batched);
         all.filter(|pending| chosen(pending.token)).for_each(|pending| pending.deadline = Time::ZERO);
         shared.passed = Time::ZERO;
         self.expire(shared);
@@ -52,7 +53,7 @@ impl Writer {
             !has_lapsed
         });
         let mut is_under_way = false;
-        let batched = self.batches.iter_mut().flat_map(Batch::pending);
+        let batched = self.batches.iter_mut().flat_map(Batch::pending).chain(&mut self.locking.updates);
         for pending in batched.chain(self.queues.forwarded.values_mut()) {
             is_under_way |= pending.lapse_if_before(moment);
         }

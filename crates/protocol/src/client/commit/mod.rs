@@ -1,23 +1,33 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
-//! This file forms batches and outlives evictions. `batch` takes the locks and decides on its copies of `lines`,
-//! `request` tells its responses apart, `hot` says which locks are not worth trying, and `window` how much may be
-//! under way. `acknowledgement` is the exchange with the sequencer, and `pulse` the heartbeats in it. `hidden` finds
-//! the pauses that only the nodes' clocks show.
+//! A `pending` update waits in the `queues` until `flow` admits it to `locking`, where it has `holds`, which `waves` ask for
+//! and `releases` give back. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
+//! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it.
+//!
+//! `hot` says which locks are not worth trying, and `window` how much may be under way. `session` outlives evictions,
+//! `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
 
 mod acknowledgement;
 mod batch;
 mod closing;
 mod deadlines;
+mod decision;
+mod flow;
+mod forming;
 mod hidden;
+mod holds;
 mod hot;
+mod locking;
 mod pending;
 mod policy;
 mod pulse;
 mod queues;
+mod releases;
 mod request;
 mod session;
 mod step;
+mod usual;
+mod waves;
 mod window;
 
 pub use hidden::Finding;
@@ -26,29 +36,28 @@ pub use step::CommitStep;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::lateness::Lateness;
-use crate::client::operation::{PREFETCH_AHEAD, Token};
+use crate::client::operation::Token;
 use crate::client::pauses::Pauses;
 use crate::model::form::Filled;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
-use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
-use crate::model::stages::{self, Census};
+use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
-use crate::model::update::BatchRoom;
 use crate::timing::{HEARTBEAT_INTERVAL, PATIENCE};
-use crate::wire::inbox::Session;
+use crate::wire::inbox::{Changes, Session};
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
 use crate::wire::tags::Label;
 use acknowledgement::Acknowledgements;
-use batch::{Batch, Stage};
-use farline_verbs::rules::Rule;
+use batch::Batch;
+use decision::Decider;
 use farline_verbs::{Fault, Outbox};
 use hidden::HiddenPauses;
+use locking::Locking;
 use pending::Boxed;
-use policy::{SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX};
 use queues::Queues;
-use request::BatchPart;
+use request::{Kind, Repeats, Sender};
 use std::collections::VecDeque;
 use std::ops::Range;
+use usual::Usual;
 use window::Window;
 
 #[derive(Debug, Default)]
@@ -68,11 +77,23 @@ pub struct Writer {
     just_joined: bool,
     last_batch: BatchNumber,
     queues: Queues,
+    locking: Locking,
+    /// When updates last began to take their locks, and when some were last decided.
+    last_admitted: Time,
+    last_decided: Time,
+    decider: Decider,
+    /// Those of the batch that is being formed.
+    changes: Changes,
+    /// Empty, and kept for its capacity.
+    spare_list: Vec<Boxed>,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
     /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
     unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
+    /// From a batch's post to its report.
+    usual_commit: Usual,
+    repeats: Repeats,
     acknowledgements: Acknowledgements,
     pub hidden_pauses: HiddenPauses,
     window: Window,
@@ -86,24 +107,23 @@ impl Writer {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.queues.updates() == 0 && self.batches.is_empty()
+        self.queues.updates() == 0 && self.batches.is_empty() && self.locking.is_idle()
     }
 
     /// How many updates have been submitted and not reported.
     pub fn updates(&self) -> usize {
-        self.queues.updates() + self.batches.iter().map(Batch::updates).sum::<usize>()
+        self.queues.updates()
+            + self.locking.updates.len()
+            + self.batches.iter().map(Batch::updates).sum::<usize>()
     }
 
     pub fn count_stages(&self, census: &mut Census) {
         let forwarded = self.queues.forwarded.len();
-        census[stages::Stage::UpdateQueue as usize] = self.queues.updates() - forwarded;
-        census[stages::Stage::Combiner as usize] = forwarded;
+        census[Stage::UpdateQueue as usize] = self.queues.updates() - forwarded;
+        census[Stage::Combiner as usize] = forwarded;
+        census[Stage::Lock as usize] = self.locking.updates.len();
         for batch in &self.batches {
-            let stage = match batch.stage {
-                Stage::Locking => stages::Stage::Lock,
-                Stage::Posting => stages::Stage::Post,
-                Stage::Ready => stages::Stage::Commit,
-            };
+            let stage = if batch.is_ready { Stage::Commit } else { Stage::Post };
             census[stage as usize] += batch.updates();
         }
     }
@@ -124,36 +144,38 @@ impl Writer {
         })
     }
 
-    fn under_way_bytes(&self) -> usize {
-        self.batches.iter().map(|batch| batch.load_bytes).sum()
-    }
-
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         shared.counters.late_writes_rejected += u64::from(result == Err(Fault::KeyRejected));
-        let is_for = |purpose, serial| (label.purpose, label.serial) == (purpose, serial);
-        let batch = self.batches.iter_mut().find(|batch| is_for(purpose::BATCH, batch.serial));
-        let is_for_acknowledgements = is_for(purpose::ACKNOWLEDGEMENT, self.acknowledgements.serial);
-        if is_for_acknowledgements {
-            self.acknowledgements.on_end(shared.now, label.part);
+        let goes_on = match label.purpose {
+            purpose::BATCH => self.take_response(label.serial, Kind::of(label.part), result),
+            purpose::ACKNOWLEDGEMENT if label.serial == self.acknowledgements.serial => {
+                self.take_sequencers_response(shared, label.part, result)
+            }
+            _ => true,
+        };
+        // Whatever has gone wrong, being evicted settles it: nothing that this writer posted can land
+        // afterwards, and it is told which batches happened.
+        self.session = self.session.filter(|_| goes_on);
+    }
+
+    /// Returns whether the session can go on.
+    fn take_response(&mut self, serial: u32, kind: Kind, result: Result<&[u64], Fault>) -> bool {
+        let Locking { holds, waves, releases, news, .. } = &mut self.locking;
+        let mut batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
+        match (result, kind) {
+            (Ok(words), Kind::Lock(_) | Kind::Closed) => {
+                *news += waves.on_response(holds, serial, kind, words)
+            }
+            (Ok(words), Kind::Post(member)) => batches.for_each(|batch| batch.on_response(member, words)),
+            (Ok(_), Kind::Release) => releases.on_response(serial),
+            (Err(fault), _) => {
+                let is_awaited = batches.next().is_some() || waves.has(serial) || releases.has(serial);
+                return !is_awaited
+                    || (matches!(fault, Fault::Broken(_)) && self.repeats.note_broken(serial, kind));
+            }
         }
-        match (result, batch) {
-            (Ok(words), Some(batch)) => batch.on_response(BatchPart::of(label.part), words),
-            (Ok(words), None) if is_for_acknowledgements => {
-                self.acknowledgements.on_response(shared, label.part, words, &mut self.queues);
-                self.hidden_pauses.note_reading(self.acknowledgements.pulse.reading);
-            }
-            (Err(Fault::Broken(_)), Some(batch)) => {
-                let survives = batch.survives_broken(BatchPart::of(label.part));
-                self.session = self.session.filter(|_| survives);
-            }
-            (Err(Fault::Broken(_)), None) if is_for_acknowledgements => {
-                self.acknowledgements.ask_again(shared, label.part)
-            }
-            // Whatever else went wrong, being evicted settles it: nothing that this writer posted can land
-            // afterwards, and it is told which batches happened.
-            (Err(_), batch) if batch.is_some() || is_for_acknowledgements => self.session = None,
-            _ => {}
-        }
+        self.repeats.note_answered(serial, kind);
+        true
     }
 
     pub fn drive(
@@ -181,128 +203,53 @@ impl Writer {
             lateness.forget_if_outrun(shared.now);
         }
         self.take_acknowledgements(shared);
-        if view.has_closed_shards && self.may_start_batch() {
-            self.queues.park(view.map());
+        let sender = &mut Sender { view, outbox, session };
+        self.repeat_broken(sender);
+        self.locking.waves.note_progress(shared.now);
+        if !self.hidden_pauses.is_in_doubt() {
+            self.advance_updates(shared, sender, lateness);
         }
+        self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
         if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
             shared.trouble = SHARDS_ARE_CLOSED.into();
         }
-        if self.may_start_batch() && !self.hidden_pauses.is_in_doubt() {
-            // Until it has heard how many writers there are, it knows that all lower ids were taken.
-            let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
-            let writers = writers.unwrap_or(session.writer_id.index());
-            self.window.set_share(share_bytes(view.map().active().count(), writers));
-            self.start_batch(shared, view, outbox, session, writers, lateness.until);
-        }
-        let mut all_posted = true;
-        for batch in &mut self.batches {
-            batch.repeat_broken(view, outbox, session);
-            if batch.stage == Stage::Locking && batch.is_answered() {
-                let conflicts = shared.counters.lock_conflicts;
-                batch.decide_and_post(shared, view, outbox, session, &mut self.queues);
-                self.acknowledgements.occupancy.note(batch.number, &batch.posts);
-                if batch.lacked_assurance {
-                    lateness.compare_clocks(shared, view, outbox);
-                }
-                batch.free_needless_locks(view, outbox, session);
-                batch.free_stale_locks(view, outbox, session, self.first_of_epoch);
-                self.acknowledgements.statistics.lock_conflicts += shared.counters.lock_conflicts - conflicts;
-                self.steps_begun.push(CommitStep::Post);
-                shared.wake = if self.queues.waiting.is_empty() { shared.wake } else { shared.now };
-            }
-            // R4: a batch is ready only when it, and all before it, are in memory on every replica.
-            all_posted &= batch.stage != Stage::Locking && (batch.is_answered() || !Rule::R4.holds());
-            if all_posted && batch.stage == Stage::Posting {
-                assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
-                batch.stage = Stage::Ready;
-                self.acknowledgements.ready = batch.number;
-                batch.add_statistics(&mut self.acknowledgements.statistics);
-                batch.release_losers(shared, &mut self.queues);
-            }
-        }
+        self.declare_ready();
         self.talk_to_sequencer(shared, view, outbox, session, pauses);
     }
 
-    /// Only one batch takes locks at a time. Updates gather meanwhile, so batches grow with the load.
-    fn may_start_batch(&self) -> bool {
-        (!self.queues.waiting.is_empty() || (!self.queues.overflow.is_empty() && self.queues.may_forward()))
-            && self.is_worth_a_batch()
-            && self.batches.len() < BATCHES_IN_FLIGHT
-            && self.has_room()
-            && self.batches.back().is_none_or(|batch| batch.stage != Stage::Locking)
-    }
-
-    /// D5: a batch keeps its place in the inboxes, and its part of the window, until it has settled.
-    fn has_room(&self) -> bool {
-        let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
-        self.under_way_bytes() + unsettled_bytes < self.window.bytes()
-            && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
-    }
-
-    /// With a batch under way, it hears of that anyway.
-    fn awaits_settling(&self) -> bool {
-        self.batches.is_empty() && self.queues.updates() > 0 && !self.has_room()
-    }
-
-    /// A batch costs the same messages however small it is, so a few updates wait for company while
-    /// many are under way.
-    fn is_worth_a_batch(&self) -> bool {
-        let under_way: usize = self.batches.iter().map(Batch::updates).sum();
-        (self.queues.waiting.len() + self.queues.overflow.len()) * UNDER_WAY_PER_WAITING_MAX >= under_way
-    }
-
-    fn start_batch(
-        &mut self,
-        shared: &mut Shared,
-        view: &View,
-        outbox: &mut Outbox,
-        session: Session,
-        writers: usize,
-        assured_until: Time,
-    ) {
-        assert!(
-            self.batches.len() < BATCHES_IN_FLIGHT,
-            "a batch would overwrite an earlier one in the inbox"
-        );
-        assert!(
-            self.batches.back().is_none_or(|batch| batch.number == self.last_batch),
-            "batches are numbered without gaps"
-        );
-        self.last_batch = self.last_batch.next();
-        let mut batch = self.spare_batches.pop().unwrap_or_default();
-        batch.begin(shared, self.last_batch, assured_until);
-        let (queues, mut room, mut bytes) = (&mut self.queues, BatchRoom::default(), 0);
-        let bytes_max = self.window.batch_bytes();
-        let mut take = |next: &mut Boxed| {
-            let with_next = bytes + next.form.load_bytes();
-            let fits = (bytes == 0 || with_next <= bytes_max) && room.take(next.operands.len());
-            bytes = if fits { with_next } else { bytes };
-            fits
-        };
-        while queues.may_forward()
-            && let Some(pending) = queues.overflow.pop_front_if(&mut take)
-        {
-            queues.pack(shared, &mut batch.forwarding, pending);
+    fn advance_updates(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
+        // The updates that have their answers go first, or they would wait for the next wave too.
+        if self.locking.news > 0 && self.is_batch_due(shared) {
+            self.form_batch(shared, sender, lateness);
         }
-        queues.hot.expire(shared.now);
-        let all_are_hot =
-            queues.hot.are_all(shared.now, queues.updates()) || queues.is_late_backlog(shared.now, writers);
-        while let Some(pending) = queues.waiting.pop_front_if(&mut take) {
-            pending::prefetch(queues.waiting.get(PREFETCH_AHEAD));
-            let is_for_combiner = if all_are_hot && pending.operands.len() <= SMALL_BATCH_MAX {
-                !pending.form.locked().is_empty()
-            } else {
-                !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))
-            };
-            if is_for_combiner {
-                queues.forward(shared, &mut batch.forwarding, pending)
-            } else {
-                batch.admit(pending)
+        self.queues.end_rests(shared);
+        if self.is_admission_due(shared) {
+            self.admit(shared.now, sender);
+            // What is given back goes before the CASes that may want it.
+            self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
+            self.locking.send_wave(shared, sender, lateness.until);
+        }
+        if self.is_batch_due(shared) {
+            self.form_batch(shared, sender, lateness);
+        }
+        if self.is_admission_due(shared) || self.is_batch_due(shared) {
+            shared.wake = shared.now;
+        }
+        self.queues.ask_to_be_woken(shared);
+    }
+
+    fn repeat_broken(&mut self, sender: &mut Sender) {
+        for (serial, kind) in self.repeats.due.drain(..) {
+            match kind {
+                Kind::Lock(_) | Kind::Closed => {
+                    self.locking.waves.repeat(sender, &self.locking.holds, serial, kind)
+                }
+                Kind::Post(member) => {
+                    let batches = self.batches.iter().filter(|batch| batch.serial == serial);
+                    batches.for_each(|batch| batch.request(sender, member));
+                }
+                Kind::Release => self.locking.releases.repeat(sender, serial),
             }
         }
-        batch.load_bytes = bytes;
-        batch.lock(view, outbox, session);
-        self.steps_begun.push(CommitStep::Lock);
-        self.batches.push_back(batch);
     }
 }

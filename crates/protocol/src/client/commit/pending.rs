@@ -1,9 +1,11 @@
 //! An update from its hand-over to its report. It stays in one box, which the queues pass on.
 
+use super::holds::HoldIndex;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Done, Failure, PREFETCH_AHEAD, Token};
 use crate::model::form::{Filled, Form};
+use crate::model::ids::WaveNumber;
 use crate::model::table::Place;
 use crate::model::update::Outcome;
 use farline_verbs::prefetch_all;
@@ -29,8 +31,14 @@ pub struct Pending {
     pub operands: SmallVec<[u64; 12]>,
     /// A record that it depends on without touching it. It is never sent once that table has been dropped (R14).
     pub guard: Option<Place>,
-    /// How often it has found a lock taken.
+    /// While it takes its locks: a hold for each that its form names.
+    pub holds: SmallVec<[HoldIndex; 4]>,
+    /// When it last began to do that, and the first wave to leave since.
+    pub tried: Time,
+    pub wave: WaveNumber,
+    /// How often it has found a lock taken, and when it first did.
     pub losses: u8,
+    pub first_missed: Time,
     /// The caller has been told that the outcome is unknown, so it must never be tried again.
     pub overdue: bool,
     /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
@@ -47,7 +55,11 @@ impl Pending {
             places: SmallVec::new(),
             operands: SmallVec::new(),
             guard: None,
+            holds: SmallVec::new(),
+            tried: Time::ZERO,
+            wave: WaveNumber(0),
             losses: 0,
+            first_missed: Time::ZERO,
             overdue: false,
             lapsed: false,
         })

@@ -2,8 +2,21 @@
 
 use std::time::Duration;
 
-/// No batch starts while the updates under way outnumber the waiting ones by more than this.
+/// Updates wait for company while those in batches outnumber them by more than this.
 pub const UNDER_WAY_PER_WAITING_MAX: usize = 4;
+/// But they go on at least so often in the time of a commit, unless that would be more often than this.
+pub const GATHERINGS_PER_COMMIT: u32 = 6;
+pub const GATHERING_MIN: Duration = Duration::from_millis(2);
+
+/// The next wave waits for the last, unless it would be over this many times as large.
+pub const WAITING_PER_LOCKING_MAX: usize = 4;
+/// A wave's requests straggle when no more than one in so many is unanswered, or after so many usual trips.
+pub const STRAGGLERS_ONE_IN: usize = 4;
+pub const USUAL_TRIPS_AWAITED: u32 = 2;
+/// They are waited for this much longer. Where machines are calm, a wave's updates then stay together.
+pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
+/// The most waves with a request unanswered.
+pub const WAVES_MAX: usize = 64;
 
 /// The load that a writer may have under way at first, and at most.
 pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
@@ -21,6 +34,14 @@ pub const BATCHES_PER_WINDOW: usize = 4;
 pub const LOSSES_BEFORE_FORWARDING: u8 = 2;
 /// The loser of a race is nearly always refused on its next try, which costs the combiner nothing.
 pub const RACE_LOSSES_BEFORE_FORWARDING: u8 = 4;
+/// If that is its only lock, it also goes on trying for so many usual commits, but no longer than this.
+pub const RACE_COMMITS_AWAITED: u32 = 4;
+pub const RACE_PATIENCE_MAX: Duration = Duration::from_millis(700);
+/// How often a loser tries in the time of a commit: such a one, and any other.
+pub const RACE_TRIES_PER_COMMIT: u32 = 8;
+pub const TRIES_PER_COMMIT: u32 = 2;
+/// The longest time between the starts of two tries, unless the first takes longer.
+pub const REST_MAX: Duration = Duration::from_millis(75);
 /// Repeating a request costs far less than joining again, unless its node is gone.
 pub const REPEATS_MAX: u8 = 4;
 

@@ -1,4 +1,4 @@
-//! Where updates wait while they are in no batch.
+//! Where updates wait while they have no hold and are in no batch.
 
 use super::hot::HotRecords;
 use super::pending::{Boxed, Pending, SpareBoxes};
@@ -9,14 +9,18 @@ use crate::map::Map;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
 use crate::model::session_outcome::RequestOutcome;
+use crate::model::update::Outcome;
 use crate::wire::forwarding;
 use crate::{HashMap, Time};
 use std::collections::VecDeque;
 
-/// Where updates are while they are in no batch.
 #[derive(Debug, Default)]
 pub struct Queues {
     pub waiting: VecDeque<Boxed>,
+    /// They have missed a lock, and wait again from these moments on.
+    resting: Vec<(Time, Boxed)>,
+    /// None of those moments is before this.
+    rests_until: Time,
     /// Bound for the combiner, in order, once this writer has fewer updates with it.
     pub overflow: VecDeque<Boxed>,
     /// Of a shard that is closed. They wait for another map, and hold no other update up.
@@ -30,7 +34,11 @@ pub struct Queues {
 
 impl Queues {
     pub fn updates(&self) -> usize {
-        self.waiting.len() + self.overflow.len() + self.parked.len() + self.forwarded.len()
+        self.waiting.len()
+            + self.resting.len()
+            + self.overflow.len()
+            + self.parked.len()
+            + self.forwarded.len()
     }
 
     /// Whether the waiting updates have no time left for contesting locks with the backlogs of the other `writers`.
@@ -51,8 +59,42 @@ impl Queues {
         }
     }
 
+    pub fn rest(&mut self, pending: Boxed, until: Time) {
+        self.rests_until = if self.resting.is_empty() { until } else { self.rests_until.min(until) };
+        self.resting.push((until, pending));
+    }
+
+    /// Puts those whose rest is over before the other waiting updates.
+    pub fn end_rests(&mut self, shared: &Shared) {
+        if !self.resting.is_empty() && shared.now >= self.rests_until {
+            let before = self.waiting.len();
+            self.waiting
+                .extend(self.resting.extract_if(.., |(until, _)| *until <= shared.now).map(|(_, it)| it));
+            self.waiting.rotate_left(before);
+            self.rests_until = self.resting.iter().map(|(until, _)| *until).min().unwrap_or_default();
+        }
+    }
+
+    pub fn ask_to_be_woken(&self, shared: &mut Shared) {
+        if !self.resting.is_empty() {
+            shared.wake = shared.wake.min(self.rests_until.max(shared.now));
+        }
+    }
+
+    pub fn all(&mut self) -> impl Iterator<Item = &mut Boxed> {
+        let unsent = self.waiting.iter_mut().chain(&mut self.overflow).chain(&mut self.parked);
+        unsent.chain(self.resting.iter_mut().map(|(_, pending)| pending)).chain(self.forwarded.values_mut())
+    }
+
+    #[inline]
+    pub fn report(&mut self, shared: &mut Shared, pending: Boxed, outcome: Outcome) {
+        pending.report(shared, outcome);
+        self.spare.keep(pending);
+    }
+
     pub fn retain_unsent(&mut self, mut keep: impl FnMut(&Pending) -> bool) {
         self.waiting.retain(|pending| keep(pending));
+        self.resting.retain(|(_, pending)| keep(pending));
         self.overflow.retain(|pending| keep(pending));
         self.parked.retain(|pending| keep(pending));
     }
@@ -99,8 +141,7 @@ impl Queues {
     pub fn take_outcome(&mut self, shared: &mut Shared, request_outcome: RequestOutcome) {
         if let Some(pending) = self.forwarded.remove(&request_outcome.request_id) {
             self.forwarded_steps -= pending.operands.len();
-            pending.report(shared, request_outcome.outcome);
-            self.spare.keep(pending);
+            self.report(shared, pending, request_outcome.outcome);
         }
     }
 }

@@ -1,52 +1,92 @@
-//! The kinds of request that a batch makes, and how each is told from its tag when the response comes.
+//! The kinds of request that a writer makes for its locks and batches, how each is told from its tag, and which are to be repeated.
 
-use crate::client::context::purpose;
+use super::policy::REPEATS_MAX;
+use crate::HashMap;
+use crate::client::context::{View, purpose};
 use crate::model::ids::MemberIndex;
+use crate::wire::inbox::Session;
 use crate::wire::tags::{self, PART_BITS};
-use farline_verbs::Tag;
+use farline_verbs::{Outbox, WorkRequest};
 
 /// The top two bits of a tag's part give the kind, and the rest its index.
 const INDEX_BITS: u32 = PART_BITS - 2;
 
+/// The serial in its tag is that of its wave, batch or release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum BatchPart {
-    /// Takes the locks in this part of the batch's fanout.
+pub enum Kind {
+    /// Takes the locks in this part of a wave.
     Lock(usize),
-    /// Writes the batch to this member's inbox.
-    Post(MemberIndex),
-    /// Gives back the needless locks in this part of the fanout.
-    GiveBack(usize),
-    /// Frees a lock of an earlier epoch.
-    FreeStale,
-    /// Asks the sequencer which cut has closed.
+    /// Asks the sequencer, for a wave, which cut has closed.
     Closed,
+    /// Writes a batch to this member's inbox.
+    Post(MemberIndex),
+    /// Frees locks.
+    Release,
 }
 
-impl BatchPart {
-    /// Its tag, in the batch with this serial.
+impl Kind {
     #[inline]
-    pub fn tag(self, serial: u32) -> Tag {
+    fn part(self) -> usize {
         let (kind, index) = match self {
-            BatchPart::Lock(index) => (0, index),
-            BatchPart::Post(member) => (1, member.index()),
-            BatchPart::GiveBack(index) => (2, index),
-            BatchPart::FreeStale => (3, 0),
-            BatchPart::Closed => (3, 1),
+            Kind::Lock(index) => (0, index),
+            Kind::Post(member) => (1, member.index()),
+            Kind::Release => (2, 0),
+            Kind::Closed => (3, 0),
         };
-        assert!(index < 1 << INDEX_BITS, "a batch has more requests than its tags can number");
-        tags::tag(purpose::BATCH, serial, kind << INDEX_BITS | index)
+        assert!(index < 1 << INDEX_BITS, "a wave has more requests than its tags can number");
+        kind << INDEX_BITS | index
     }
 
     /// The request whose tag has this part.
     #[inline]
-    pub fn of(part: usize) -> BatchPart {
+    pub fn of(part: usize) -> Kind {
         let index = part % (1 << INDEX_BITS);
         match part >> INDEX_BITS {
-            0 => BatchPart::Lock(index),
-            1 => BatchPart::Post(MemberIndex(index as u16)),
-            2 => BatchPart::GiveBack(index),
-            _ if index == 0 => BatchPart::FreeStale,
-            _ => BatchPart::Closed,
+            0 => Kind::Lock(index),
+            1 => Kind::Post(MemberIndex(index as u16)),
+            2 => Kind::Release,
+            _ => Kind::Closed,
+        }
+    }
+}
+
+/// What it takes to send a request in one turn of a session.
+pub struct Sender<'a> {
+    pub view: &'a View,
+    pub outbox: &'a mut Outbox,
+    pub session: Session,
+}
+
+impl Sender<'_> {
+    /// Starts a request under the writer's key.
+    #[inline]
+    pub fn request(&mut self, member: MemberIndex, serial: u32, kind: Kind) -> WorkRequest<'_> {
+        let key = self.view.map().writer_key(self.session.incarnation);
+        self.outbox.request(self.view.peer(member), key, tags::tag(purpose::BATCH, serial, kind.part()))
+    }
+}
+
+/// The unanswered requests whose links have broken. By R1, whatever lands of one does so before its repetition.
+#[derive(Debug, Default)]
+pub struct Repeats {
+    pub due: Vec<(u32, Kind)>,
+    /// How often that has happened to each. All of them break together if they share the link to a relay.
+    times: HashMap<(u32, Kind), u8>,
+}
+
+impl Repeats {
+    /// Returns whether the session can go on.
+    pub fn note_broken(&mut self, serial: u32, kind: Kind) -> bool {
+        self.due.push((serial, kind));
+        let times = self.times.entry((serial, kind)).or_default();
+        *times = times.saturating_add(1);
+        *times <= REPEATS_MAX
+    }
+
+    #[inline]
+    pub fn note_answered(&mut self, serial: u32, kind: Kind) {
+        if !self.times.is_empty() {
+            self.times.remove(&(serial, kind));
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Joins, and after an eviction sorts out which updates happened.
 
 use super::Writer;
-use super::batch::Stage;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Done, Failure};
@@ -95,15 +94,18 @@ impl Writer {
     /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
     /// update happens twice. `session_outcome` is `None` if the cluster has forgotten.
     fn settle(&mut self, shared: &mut Shared, session_outcome: Option<SessionOutcome>) {
-        let was_under_way = !self.batches.is_empty() || !self.queues.forwarded.is_empty();
+        let was_under_way =
+            !self.locking.updates.is_empty() || !self.batches.is_empty() || !self.queues.forwarded.is_empty();
         shared.counters.evictions += u64::from(was_under_way);
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
+        self.repeats = Default::default();
+        self.locking.abandon().into_iter().rev().for_each(|pending| self.queues.try_again(shared, pending));
         for mut batch in self.batches.drain(..).rev() {
             match session_outcome.as_ref().map(|session_outcome| batch.number <= session_outcome.last_batch) {
                 Some(true) => batch.report(shared, &mut self.queues),
-                None if batch.stage == Stage::Ready => batch.give_up(shared, &mut self.queues),
+                None if batch.is_ready => batch.give_up(shared, &mut self.queues),
                 _ => batch.undo(shared, &mut self.queues),
             }
         }

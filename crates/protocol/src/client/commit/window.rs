@@ -10,6 +10,8 @@ use super::policy::{
     BATCHES_PER_WINDOW, FIRST_WINDOW_BYTES, LEAST_WINDOW_BYTES, MODEST_WINDOW_BYTES, WINDOW_BYTES_MAX,
 };
 use crate::Time;
+use crate::model::form::Form;
+use crate::model::update::BatchRoom;
 
 #[derive(Debug)]
 pub struct Window {
@@ -32,7 +34,7 @@ impl Window {
     }
 
     /// A batch takes no more than this, unless it has a single update.
-    pub fn batch_bytes(&self) -> usize {
+    fn batch_bytes(&self) -> usize {
         (self.bytes() / BATCHES_PER_WINDOW).max(self.bytes().min(MODEST_WINDOW_BYTES))
     }
 
@@ -70,6 +72,33 @@ impl Window {
     fn halve(&mut self, now: Time, used_bytes: usize, least_bytes: usize) {
         self.bytes = (self.bytes().min(used_bytes) / 2).max(least_bytes);
         self.shrunk = now;
+    }
+}
+
+/// Counts updates up to what one batch may have.
+#[derive(Debug)]
+pub struct Portion {
+    room: BatchRoom,
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl Portion {
+    pub fn of(window: &Window) -> Portion {
+        Portion { room: BatchRoom::default(), bytes: 0, bytes_max: window.batch_bytes() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Takes room for an update of this form, if there is any.
+    #[inline]
+    pub fn take(&mut self, form: &Form) -> bool {
+        let with_it = self.bytes + form.load_bytes();
+        let fits = (self.bytes == 0 || with_it <= self.bytes_max) && self.room.take(form.steps().len());
+        self.bytes = if fits { with_it } else { self.bytes };
+        fits
     }
 }
 

@@ -13,17 +13,17 @@ use farline_protocol::wire::message::Command;
 const TOKEN: Token = Token { serial: 0, tag: 0 };
 const RECORDS: u64 = 256;
 
-struct Story {
-    rig: Rig,
-    table: Shape,
+pub struct Story {
+    pub rig: Rig,
+    pub table: Shape,
     /// The members that are no witnesses. The first is the one to lag.
-    others: Vec<u16>,
+    pub others: Vec<u16>,
     /// A record of which that one is the primary.
-    id: u64,
+    pub id: u64,
 }
 
 /// Every record has had one update, and no map can change.
-fn story_of(nodes: u16, records: u64) -> Story {
+pub fn story_of(nodes: u16, records: u64) -> Story {
     let mut rig = Rig::with_many_shards(nodes);
     let table = rig.create(records);
     rig.add(table);
@@ -35,13 +35,13 @@ fn story_of(nodes: u16, records: u64) -> Story {
 }
 
 /// The laggard's thread stands still, while its agent serves.
-fn one_lags() -> Story {
+pub fn one_lags() -> Story {
     let mut story = story_of(5, RECORDS);
     story.rig.host(story.others[0]).is_stuck = true;
     story
 }
 
-fn holders(rig: &Rig, table: Shape, id: u64) -> Vec<u16> {
+pub fn holders(rig: &Rig, table: Shape, id: u64) -> Vec<u16> {
     let holders = &rig.map().placement(table.place(id).shard()).holders;
     holders.iter().map(|member| rig.map().members[member.index()].address.port()).collect()
 }
@@ -55,12 +55,12 @@ fn is_done_within(rig: &mut Rig, milliseconds: u64) -> bool {
 
 impl Story {
     /// Submits an update of a plain word of the record.
-    fn begin(&mut self, action: Action, operand: u64) {
+    pub fn begin(&mut self, action: Action, operand: u64) {
         let step = Step { place: self.table.place(self.id), operand, span: Span::new(8, 8), action };
         self.rig.client.update(TOKEN, self.rig.client_now()..Time::MAX, &[step]);
     }
 
-    fn plain_word(&mut self) -> u64 {
+    pub fn plain_word(&mut self) -> u64 {
         self.rig.client.read(TOKEN, Time::MAX, &[self.table.place(self.id)], None);
         self.rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
         let Some(Done::Read(_, Ok(read))) = self.rig.client.next_done() else {
@@ -69,7 +69,7 @@ impl Story {
         read.words(0)[1]
     }
 
-    fn wake(&mut self) {
+    pub fn wake(&mut self) {
         self.rig.host(self.others[0]).is_stuck = false;
     }
 
@@ -302,27 +302,6 @@ fn no_log_goes_that_a_member_which_lags_could_need() {
         _ => None,
     };
     assert_eq!(rig.delivered.iter().filter_map(floor).max(), applied);
-}
-
-/// Each story must pass, and with the `sabotage` feature it must fail without its rule.
-macro_rules! stories {
-    ($($rule:ident: $story:ident,)*) => {
-        mod with_its_rule {$(
-            #[test]
-            fn $story() {
-                super::$story();
-            }
-        )*}
-
-        #[cfg(feature = "sabotage")]
-        mod fails_without_its_rule {$(
-            #[test]
-            #[should_panic]
-            fn $story() {
-                farline_verbs::rules::Rule::$rule.without(super::$story);
-            }
-        )*}
-    };
 }
 
 stories! {

@@ -37,16 +37,21 @@ impl Story {
         let mut rig = Rig::new(3);
         let table = rig.create(1);
         let mut story = Story { rig, table, asker: None };
-        story.begin(REQUIRE_DONE);
-        assert_eq!(story.outcome(), REFUSED);
+        story.join();
         // So it has compared its clock with the sequencer's.
         story.read(DONE);
         story.asker = Some(std::mem::replace(&mut story.rig.client, ClientEngine::new(2)));
         replace_the_client(&mut story.rig);
-        story.begin(REQUIRE_DONE);
-        assert_eq!(story.outcome(), REFUSED);
+        story.join();
         story.rig.cut_off_from_store = vec![1, 2, 3];
         story
+    }
+
+    /// A refusal is reported before its batch's cut has closed, and the stories must not meet that cut.
+    fn join(&mut self) {
+        self.begin(REQUIRE_DONE);
+        assert_eq!(self.outcome(), REFUSED);
+        self.rig.run_until(100, |rig| rig.client.idle_until().is_some());
     }
 
     fn begin(&mut self, deeds: &[Deed]) {

@@ -1,0 +1,102 @@
+//! Decides one update on the copies behind its holds, and puts its changes in a batch.
+//!
+//! An update that has missed a lock is refused all the same if its condition is false in a state that a read could be given.
+
+use super::holds::{Hold, HoldIndex, Holds};
+use super::pending::Pending;
+use crate::model::ids::{BatchNumber, CutNumber};
+use crate::model::update::{Action, Change, first_failed};
+use crate::wire::inbox::Changes;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Verdict {
+    Commits,
+    /// L5: `ground` is the last cut that this rests on. It is [`CutNumber::END`] if it may rest on the batch's own changes.
+    Refused {
+        condition: usize,
+        ground: CutNumber,
+    },
+    /// It lacks a lock. With `lacks_assurance`, only R13 has kept it from being refused.
+    Missed {
+        lacks_assurance: bool,
+    },
+}
+
+/// Its buffers are kept from one update to the next.
+#[derive(Debug, Default)]
+pub struct Decider {
+    /// For each locked record of the update in hand, its hold.
+    holds: Vec<HoldIndex>,
+    /// For each of its records, the number by which the batch's changes know that.
+    numbers: Vec<u32>,
+}
+
+impl Decider {
+    /// All its holds must have been answered.
+    #[inline]
+    pub fn decide(&mut self, pending: &Pending, holds: &Holds, batch: BatchNumber) -> Verdict {
+        let update = pending.filled();
+        self.holds.resize(self.holds.len().max(update.places.len()), HoldIndex(0));
+        for (locked, &index) in update.form.locked().iter().zip(&pending.holds) {
+            self.holds[locked.record as usize] = index;
+        }
+        // One false condition on one committed version is reason enough. But without the lock that is a read, which must have begun after the
+        // hand-over. It may lack the update of a holder that stopped long ago (R13), and a primary that lags is not believed (D4).
+        let is_believed = |hold: &Hold, is_assured: bool| {
+            hold.is_held_for(batch)
+                || (hold.is_current && hold.wave >= pending.wave && (hold.is_assured || is_assured))
+        };
+        let failed = |is_assured: bool| {
+            first_failed(update.form.tests().iter().map(|&number| {
+                let step = update.step(number as usize);
+                let hold = &holds[self.holds[update.form.steps()[number as usize].record as usize]];
+                (step, is_believed(hold, is_assured).then(|| hold.lines.locate(step.span).get(&hold.copy)))
+            }))
+        };
+        let mut own = pending.holds.iter().map(|&index| &holds[index]);
+        if let Some(condition) = failed(false) {
+            let ground = |hold: &Hold| if hold.spent_by == batch { CutNumber::END } else { hold.stamp() };
+            let ground = own.filter(|hold| is_believed(hold, false)).map(ground).max();
+            Verdict::Refused { condition, ground: ground.unwrap_or(CutNumber::END) }
+        } else if own.all(|hold| hold.is_held_for(batch)) {
+            Verdict::Commits
+        } else {
+            Verdict::Missed { lacks_assurance: failed(true).is_some() }
+        }
+    }
+
+    /// Takes the changes of the update that has just been found to commit.
+    #[inline]
+    pub fn commit(
+        &mut self,
+        pending: &Pending,
+        holds: &mut Holds,
+        batch: BatchNumber,
+        changes: &mut Changes,
+    ) {
+        self.numbers.clear();
+        self.numbers.extend(pending.places.iter().map(|&place| changes.record(place)));
+        // Such a lock must last until the changes are in, so it is the applier that frees it.
+        for (locked, &index) in pending.form.locked().iter().zip(&pending.holds) {
+            assert!(
+                holds[index].is_held_for(batch),
+                "an update committed under a lock that its writer does not hold"
+            );
+            holds[index].spent_by = batch;
+            changes.free_lock(self.numbers[locked.record as usize]);
+        }
+        for (step, &operand) in pending.form.steps().iter().zip(&pending.operands) {
+            let (change, operand) = match step.action {
+                Action::Counter(change) => (change, operand),
+                Action::Plain(change) => {
+                    let hold = &mut holds[self.holds[step.record as usize]];
+                    let span = hold.lines.locate(step.span);
+                    change.apply(span, operand, &mut hold.copy);
+                    (Change::Set, span.get(&hold.copy))
+                }
+                Action::Test(..) | Action::TestPrefix => continue,
+            };
+            changes.edit(self.numbers[step.record as usize], step.span, change, operand);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! When updates go on: from waiting to locking, and from there into a batch.
+//!
+//! A wave or a batch costs the same messages however small it is. So updates gather while a wave is on its usual trip, and a
+//! few wait for company while many are under way. Both make batches grow with the load, and neither waits for a straggler.
+
+use super::Writer;
+use super::batch::Batch;
+use super::pending;
+use super::policy::{
+    GATHERING_MIN, GATHERINGS_PER_COMMIT, SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
+};
+use super::request::Sender;
+use super::step::CommitStep;
+use super::window::Portion;
+use crate::Time;
+use crate::client::context::Shared;
+use crate::client::operation::PREFETCH_AHEAD;
+use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
+
+impl Writer {
+    pub(super) fn under_way_bytes(&self) -> usize {
+        self.locking.load_bytes + self.batches.iter().map(|batch| batch.load_bytes).sum::<usize>()
+    }
+
+    /// D5: a batch keeps its part of the window until it has settled.
+    fn is_window_open(&self) -> bool {
+        let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
+        self.under_way_bytes() + unsettled_bytes < self.window.bytes()
+    }
+
+    /// And its place in the inboxes.
+    fn has_place_for_a_batch(&self) -> bool {
+        self.batches.len() < BATCHES_IN_FLIGHT
+            && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
+    }
+
+    /// No lock is taken while there is no room for a batch that would free it.
+    pub(super) fn may_take_locks(&self) -> bool {
+        self.has_place_for_a_batch() && self.locking.waves.has_room() && self.is_window_open()
+    }
+
+    /// With anything else under way, it hears of that anyway.
+    pub(super) fn awaits_settling(&self) -> bool {
+        self.batches.is_empty()
+            && self.updates() > 0
+            && !(self.has_place_for_a_batch() && (self.is_window_open() || !self.locking.updates.is_empty()))
+    }
+
+    /// Whether so many updates have gathered for long enough, `since` the last of their kind went on. They wait for the
+    /// last wave, unless they outnumber its updates so many `times`.
+    fn have_gathered(&self, shared: &mut Shared, updates: usize, since: Time, times: usize) -> bool {
+        let awaited = self.locking.waves.awaited.filter(|awaited| updates <= times * awaited.users);
+        let in_batches: usize = self.batches.iter().map(Batch::updates).sum();
+        let are_few = updates * UNDER_WAY_PER_WAITING_MAX < in_batches;
+        let for_company =
+            are_few.then(|| since + (self.usual_commit.get() / GATHERINGS_PER_COMMIT).max(GATHERING_MIN));
+        awaited.map(|awaited| awaited.late_at).max(for_company).is_none_or(|moment| shared.is_due(moment))
+    }
+
+    pub(super) fn is_batch_due(&self, shared: &mut Shared) -> bool {
+        let may_forward =
+            !self.queues.overflow.is_empty() && self.queues.may_forward() && self.is_window_open();
+        let updates = self.locking.news + if may_forward { self.queues.overflow.len() } else { 0 };
+        updates > 0
+            && self.has_place_for_a_batch()
+            && self.have_gathered(shared, updates, self.last_decided, 1)
+    }
+
+    pub(super) fn is_admission_due(&self, shared: &mut Shared) -> bool {
+        !self.queues.waiting.is_empty()
+            && self.may_take_locks()
+            && self.have_gathered(
+                shared,
+                self.queues.waiting.len(),
+                self.last_admitted,
+                WAITING_PER_LOCKING_MAX,
+            )
+    }
+
+    /// Has a batch's worth of the waiting updates take their locks, or sets them aside for the combiner.
+    pub(super) fn admit(&mut self, now: Time, sender: &Sender) {
+        let (queues, map) = (&mut self.queues, sender.view.map());
+        if sender.view.has_closed_shards {
+            queues.park(map);
+        }
+        // Until it has heard how many writers there are, it knows that all lower ids were taken.
+        let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
+        let writers = writers.unwrap_or(sender.session.writer_id.index());
+        self.window.set_share(share_bytes(map.active().count(), writers));
+        self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
+        self.last_admitted = now;
+        queues.hot.expire(now);
+        let all_are_hot = queues.hot.are_all(now, queues.updates()) || queues.is_late_backlog(now, writers);
+        let mut portion = Portion::of(&self.window);
+        while let Some(pending) = queues.waiting.pop_front_if(|next| portion.take(&next.form)) {
+            pending::prefetch(queues.waiting.get(PREFETCH_AHEAD));
+            let is_for_combiner = if all_are_hot && pending.operands.len() <= SMALL_BATCH_MAX {
+                !pending.form.locked().is_empty()
+            } else {
+                !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))
+            };
+            if is_for_combiner {
+                queues.overflow.push_back(pending)
+            } else {
+                self.locking.admit(now, pending)
+            }
+        }
+    }
+}

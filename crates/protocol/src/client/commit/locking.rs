@@ -1,0 +1,102 @@
+//! The updates that wait for their locks, and all that the writer has under way for them.
+
+use super::holds::{Ending, Holds, State};
+use super::hot::HotRecords;
+use super::pending::Boxed;
+use super::releases::Releases;
+use super::request::Sender;
+use super::waves::Waves;
+use crate::Time;
+use crate::client::context::Shared;
+use crate::model::ids::Incarnation;
+use crate::model::slot::Lock;
+
+#[derive(Debug, Default)]
+pub struct Locking {
+    /// In the order in which they were admitted.
+    pub updates: Vec<Boxed>,
+    pub load_bytes: usize,
+    /// About how many of them have come to have all their answers since they were last looked at. It is zero only if none has.
+    pub news: usize,
+    pub holds: Holds,
+    pub waves: Waves,
+    pub releases: Releases,
+    /// Whether the next wave is for some update that has missed a lock.
+    has_losers: bool,
+}
+
+impl Locking {
+    pub fn is_idle(&self) -> bool {
+        self.updates.is_empty()
+            && self.holds.count() == 0
+            && self.holds.endings.is_empty()
+            && self.releases.is_idle()
+    }
+
+    /// When its oldest unanswered request was sent.
+    pub fn oldest_sent(&self) -> Option<Time> {
+        self.waves.oldest_sent().into_iter().chain(self.releases.oldest_sent()).min()
+    }
+
+    /// Gives the update a hold for each lock that it needs. [`send_wave`](Self::send_wave) must follow in the same turn.
+    #[inline]
+    pub fn admit(&mut self, now: Time, mut boxed: Boxed) {
+        let (pending, mut is_answered) = (&mut *boxed, true);
+        pending.holds.clear();
+        for locked in pending.form.locked() {
+            let index = self.holds.join(pending.places[locked.record as usize], locked.lines, locked.is_read);
+            is_answered &= self.holds[index].state == State::Won;
+            pending.holds.push(index);
+        }
+        (pending.tried, pending.wave) = (now, self.waves.next_number());
+        self.has_losers |= pending.losses > 0;
+        self.news += usize::from(is_answered);
+        self.load_bytes += pending.form.load_bytes();
+        self.updates.push(boxed);
+    }
+
+    pub fn send_wave(&mut self, shared: &mut Shared, sender: &mut Sender, assured_until: Time) {
+        self.waves.send(shared, sender, &mut self.holds, assured_until, std::mem::take(&mut self.has_losers));
+    }
+
+    /// Drops the updates that are not to be kept. They have sent nothing but CASes.
+    pub fn retain(&mut self, mut keep: impl FnMut(&Boxed) -> bool) {
+        for pending in self.updates.extract_if(.., |pending| !keep(pending)) {
+            self.load_bytes -= pending.form.load_bytes();
+            pending.holds.iter().for_each(|&index| self.holds.leave(index));
+        }
+    }
+
+    /// Does what is left to do for the holds that have ended.
+    pub fn tidy_up(
+        &mut self,
+        shared: &mut Shared,
+        sender: &mut Sender,
+        first_of_epoch: Incarnation,
+        hot: &mut HotRecords,
+    ) {
+        for (place, ending) in self.holds.endings.drain(..) {
+            match ending {
+                Ending::Needless(wave) => {
+                    self.releases.add(place, Lock::held_by(sender.session.incarnation, wave))
+                }
+                Ending::Lost(found) => {
+                    if found.holder() < first_of_epoch {
+                        self.releases.add(place, found);
+                    }
+                    if found.involves_combiner() {
+                        hot.note(place);
+                    }
+                }
+            }
+        }
+        self.releases.send(shared, sender);
+    }
+
+    /// L3: no hold outlives its session. Returns the updates.
+    pub fn abandon(&mut self) -> Vec<Boxed> {
+        self.waves.abandon();
+        let waves = std::mem::take(&mut self.waves);
+        std::mem::replace(self, Locking { waves, ..Locking::default() }).updates
+    }
+}

@@ -1,0 +1,92 @@
+//! Frees locks by CAS: those that no update turned out to need, and those that were taken in earlier epochs.
+//!
+//! Most who lock a hot record are refused, and if each kept it for a whole commit, the one that can go on would seldom find it
+//! free. A failover leaves hundreds of thousands of locks behind, which the combiner alone would take seconds to clear.
+
+use super::request::{Kind, Sender};
+use crate::Time;
+use crate::client::context::{Shared, purpose};
+use crate::model::ids::{Incarnation, MemberIndex, TableId};
+use crate::model::slot::{LOCK_OFFSET, Lock};
+use crate::model::table::Place;
+use crate::wire::layout;
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// Keeps one request short enough that others can pass between two of them.
+const LOCKS_PER_REQUEST_MAX: usize = 4096;
+
+/// One request.
+#[derive(Debug)]
+struct Release {
+    sent: Time,
+    member: MemberIndex,
+    table: TableId,
+    /// What each lock word holds, and where it is.
+    locks: SmallVec<[(Lock, u64); 4]>,
+}
+
+#[derive(Debug, Default)]
+pub struct Releases {
+    unsent: Vec<(Place, Lock)>,
+    /// By their serials.
+    unanswered: BTreeMap<u32, Release>,
+}
+
+impl Releases {
+    /// Has the record's lock freed if it still holds `lock`.
+    pub fn add(&mut self, place: Place, lock: Lock) {
+        self.unsent.push((place, lock));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    pub fn oldest_sent(&self) -> Option<Time> {
+        self.unanswered.values().map(|release| release.sent).min()
+    }
+
+    pub fn has(&self, serial: u32) -> bool {
+        self.unanswered.contains_key(&serial)
+    }
+
+    pub fn send(&mut self, shared: &mut Shared, sender: &mut Sender) {
+        let map = sender.view.map();
+        let target = |&(place, _): &(Place, Lock)| (map.primary(place.shard), place.table);
+        self.unsent.sort_by_key(|it| (target(it), it.1.0));
+        let runs = self.unsent.chunk_by(|one, next| target(one) == target(next));
+        for run in runs.flat_map(|run| run.chunks(LOCKS_PER_REQUEST_MAX)) {
+            let ((member, table), serial) = (target(&run[0]), shared.serials.take(purpose::BATCH));
+            let locks = run.iter().map(|&(place, lock)| (lock, place.offset + LOCK_OFFSET)).collect();
+            let release = Release { sent: shared.now, member, table, locks };
+            release.request(sender, serial);
+            self.unanswered.insert(serial, release);
+        }
+        self.unsent.clear();
+    }
+
+    pub fn repeat(&self, sender: &mut Sender, serial: u32) {
+        self.unanswered.get(&serial).inspect(|release| release.request(sender, serial));
+    }
+
+    pub fn on_response(&mut self, serial: u32) {
+        self.unanswered.remove(&serial);
+    }
+}
+
+impl Release {
+    fn request(&self, sender: &mut Sender, serial: u32) {
+        let (me, combiner) = (sender.session.incarnation, Incarnation::combiner(sender.view.map().epoch));
+        let (region, mut request) =
+            (layout::table_region(self.table), sender.request(self.member, serial, Kind::Release));
+        for run in self.locks.chunk_by(|one, next| one.0 == next.0) {
+            let (lock, offsets) = (run[0].0, run.iter().map(|&(_, offset)| offset));
+            request.compare_and_swap(region, lock.0, Lock::FREE.0, offsets.clone());
+            // The combiner's mark is never taken off again, so one of the two succeeds.
+            if lock.holder() == me {
+                request.compare_and_swap(region, lock.wanted().0, Lock::combiner(combiner).0, offsets);
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The requests for locks. Those that leave together are a *wave*, and several waves may be under way.
+//!
+//! A request CASes some lock words at their primary, and READs the lines that are needed of each record behind that (L1).
+//! It never waits for a lock.
+
+use super::holds::{HoldIndex, Holds, State};
+use super::policy::{STRAGGLERS_ONE_IN, STRAGGLING_MARGIN, USUAL_TRIPS_AWAITED, WAVES_MAX};
+use super::request::{Kind, Sender};
+use super::usual::Usual;
+use crate::Time;
+use crate::client::closed_bound::ClosedBound;
+use crate::client::context::{Shared, purpose};
+use crate::model::ids::{CutNumber, MemberIndex, WaveNumber};
+use crate::model::slot::{self, LOCK_OFFSET, Lock};
+use crate::wire::fanout::Fanout;
+use crate::wire::layout::{self, CONTROL, control};
+use farline_verbs::LINE_WORDS;
+use farline_verbs::rules::Rule;
+
+#[derive(Debug, Default)]
+struct Wave {
+    number: WaveNumber,
+    serial: u32,
+    sent: Time,
+    /// What it puts in a lock word.
+    lock: Lock,
+    is_assured: bool,
+    /// D4: where members may lag, the sequencer, and a cut with all that was acknowledged before the wave left.
+    lagging: Option<(MemberIndex, ClosedBound)>,
+    /// The untorn copies of lost holds that are not yet known to have that cut, and what their primaries had applied.
+    doubted: Vec<(HoldIndex, CutNumber)>,
+    fanout: Fanout,
+    unanswered: usize,
+    /// Whether its trip has been timed.
+    is_timed: bool,
+}
+
+/// The last wave that left for updates, while it has requests out.
+#[derive(Clone, Copy, Debug)]
+pub struct Awaited {
+    number: WaveNumber,
+    /// How many updates its holds had, counting each once for every hold.
+    pub users: usize,
+    /// From then on, only those wait for it.
+    pub late_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Waves {
+    last: WaveNumber,
+    /// Oldest first.
+    under_way: Vec<Wave>,
+    spare: Vec<Wave>,
+    pub awaited: Option<Awaited>,
+    /// How long all but the stragglers of a wave take.
+    usual_trip: Usual,
+}
+
+impl Waves {
+    pub fn next_number(&self) -> WaveNumber {
+        self.last.next()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.under_way.len() < WAVES_MAX
+    }
+
+    pub fn oldest_sent(&self) -> Option<Time> {
+        self.under_way.first().map(|wave| wave.sent)
+    }
+
+    pub fn has(&self, serial: u32) -> bool {
+        self.under_way.iter().any(|wave| wave.serial == serial)
+    }
+
+    /// Asks for the unsent holds. `has_losers` says whether some are for updates that have missed a lock before.
+    pub fn send(
+        &mut self,
+        shared: &mut Shared,
+        sender: &mut Sender,
+        holds: &mut Holds,
+        assured_until: Time,
+        has_losers: bool,
+    ) {
+        if holds.unsent.is_empty() {
+            return;
+        }
+        self.last = self.last.next();
+        let (mut wave, view, mut users) = (self.spare.pop().unwrap_or_default(), sender.view, 0);
+        (wave.number, wave.serial, wave.sent) = (self.last, shared.serials.take(purpose::BATCH), shared.now);
+        (wave.is_assured, wave.is_timed) = (shared.now < assured_until, false);
+        wave.lock = Lock::held_by(sender.session.incarnation, wave.number);
+        let may_lag = view.lagging_max > 0 && Rule::D4.holds();
+        wave.lagging = may_lag.then(|| (view.map().sequencer(), ClosedBound::new(view.lagging_max)));
+        wave.doubted.clear();
+        wave.fanout.clear();
+        let mut unsent = std::mem::take(&mut holds.unsent);
+        for index in unsent.drain(..) {
+            let hold = &mut holds[index];
+            (hold.state, hold.wave) = (State::Asked, wave.number);
+            users += hold.users as usize;
+            wave.fanout.push(view.map().primary(hold.place.shard), hold.place, hold.place.offset, index.0);
+        }
+        holds.unsent = unsent;
+        wave.unanswered = wave.fanout.parts().len();
+        (0..wave.unanswered).for_each(|index| wave.request(sender, holds, Kind::Lock(index)));
+        // The primaries may be too few to show how far they should be. That matters only once a lock has been missed.
+        if may_lag && has_losers && wave.unanswered <= view.lagging_max {
+            wave.request(sender, holds, Kind::Closed);
+            wave.unanswered += 1;
+        }
+        if users > 0 {
+            let late_at = shared.now + USUAL_TRIPS_AWAITED * self.usual_trip.get() + STRAGGLING_MARGIN;
+            self.awaited = Some(Awaited { number: wave.number, users, late_at });
+        }
+        self.under_way.push(wave);
+    }
+
+    pub fn repeat(&self, sender: &mut Sender, holds: &Holds, serial: u32, kind: Kind) {
+        self.under_way
+            .iter()
+            .filter(|wave| wave.serial == serial)
+            .for_each(|wave| wave.request(sender, holds, kind));
+    }
+
+    /// Returns how many users the holds have that this answers.
+    pub fn on_response(&mut self, holds: &mut Holds, serial: u32, kind: Kind, words: &[u64]) -> usize {
+        let Some(wave) = self.under_way.iter_mut().rfind(|wave| wave.serial == serial) else { return 0 };
+        assert!(wave.unanswered > 0, "a wave got more responses than it made requests");
+        wave.unanswered -= 1;
+        let mut users = 0;
+        match (kind, &mut wave.lagging) {
+            (Kind::Lock(index), _) => users = wave.take_answers(holds, index, words),
+            (_, Some((_, bound))) => bound.note_closed(CutNumber(words[0])),
+            _ => {}
+        }
+        let closed = wave.lagging.as_ref().map_or(CutNumber(0), |(_, bound)| bound.get());
+        for (index, _) in wave.doubted.extract_if(.., |&mut (_, applied)| applied >= closed) {
+            // The hold may have ended, and its place have gone to another.
+            holds[index].is_current |= holds[index].wave == wave.number;
+        }
+        users
+    }
+
+    /// To be called in each turn, since a response is taken before the clock is read.
+    pub fn note_progress(&mut self, now: Time) {
+        for wave in &mut self.under_way {
+            let has_only_stragglers = wave.unanswered * STRAGGLERS_ONE_IN <= wave.fanout.parts().len();
+            if has_only_stragglers && !std::mem::replace(&mut wave.is_timed, true) {
+                self.usual_trip.note(now - wave.sent);
+                if let Some(awaited) = self.awaited.as_mut().filter(|awaited| awaited.number == wave.number) {
+                    awaited.late_at = awaited.late_at.min(now + STRAGGLING_MARGIN);
+                }
+            }
+        }
+        for wave in self.under_way.extract_if(.., |wave| wave.unanswered == 0) {
+            self.awaited.take_if(|awaited| awaited.number == wave.number);
+            self.spare.push(wave);
+        }
+    }
+
+    /// The session has ended, so no response to these is of use.
+    pub fn abandon(&mut self) {
+        self.spare.append(&mut self.under_way);
+        self.awaited = None;
+    }
+}
+
+impl Wave {
+    #[inline]
+    fn request(&self, sender: &mut Sender, holds: &Holds, kind: Kind) {
+        let Kind::Lock(index) = kind else {
+            sender.request(sender.view.map().sequencer(), self.serial, kind).read(
+                CONTROL,
+                1,
+                [control::CLOSED],
+            );
+            return;
+        };
+        let part = &self.fanout.parts()[index];
+        let (region, mut request) =
+            (layout::table_region(part.place.table), sender.request(part.member, self.serial, kind));
+        let offsets = part.offsets.iter().map(|offset| offset + LOCK_OFFSET);
+        request.compare_and_swap(region, Lock::FREE.0, self.lock.0, offsets);
+        if self.lagging.is_some() {
+            request.read(CONTROL, 2, [control::APPLIED]).fence();
+        }
+        let read = || part.items.iter().map(|&item| &holds[HoldIndex(item)]).filter(|hold| hold.is_read);
+        let Some(lines) = read().next().map(|hold| hold.lines) else { return };
+        // The response is the same either way, but usually one offset for each record will do.
+        if let Some(first) = lines.unbroken_from().filter(|_| read().all(|hold| hold.lines == lines)) {
+            request.read(region, lines.words(), read().map(|hold| hold.place.offset + first));
+        } else {
+            let offsets = read().flat_map(|it| it.lines.offsets().map(|offset| it.place.offset + offset));
+            request.read(region, LINE_WORDS, offsets);
+        }
+    }
+
+    fn take_answers(&mut self, holds: &mut Holds, index: usize, words: &[u64]) -> usize {
+        let part = &self.fanout.parts()[index];
+        let (found, mut rest) = words.split_at(part.items.len());
+        let (mut applied, mut users) = (CutNumber::END, 0);
+        if let Some((sequencer, bound)) = &mut self.lagging {
+            applied = CutNumber(rest[0]);
+            bound.note_applied(part.member, applied);
+            if part.member == *sequencer {
+                bound.note_closed(CutNumber(rest[1]));
+            }
+            rest = &rest[2..];
+        }
+        for (index, &found) in part.items.iter().copied().map(HoldIndex).zip(found) {
+            let hold = &mut holds[index];
+            assert_eq!(
+                (hold.state, hold.wave),
+                (State::Asked, self.number),
+                "a hold lasts until it is answered"
+            );
+            hold.copy.clear();
+            if hold.is_read {
+                hold.copy.extend_from_slice(
+                    rest.split_off(..hold.lines.words()).expect("a response has what was asked for"),
+                );
+            } else {
+                hold.copy.resize(hold.lines.words(), 0);
+            }
+            // A CAS that is repeated may find that the first one had landed. By L2, no other puts that word there.
+            if Lock(found) == Lock::FREE || Lock(found).wanted() == self.lock.wanted() {
+                hold.state = State::Won;
+            } else {
+                (hold.state, hold.is_assured) = (State::Lost(Lock(found)), self.is_assured);
+                self.doubted
+                    .extend((hold.is_read && slot::stamp(&hold.copy).is_some()).then_some((index, applied)));
+            }
+            users += hold.users as usize;
+            holds.end_if_unused(index);
+        }
+        users
+    }
+}

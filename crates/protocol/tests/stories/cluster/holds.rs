@@ -1,0 +1,205 @@
+//! Locks that are taken apart from batches. An update waits only for its own, and no answer may show that.
+
+use super::lagging::{Story, holders, one_lags, story_of};
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::model::slot::{LOCK_OFFSET, Lock};
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::layout;
+
+const TOKEN: Token = Token { serial: 0, tag: 0 };
+const RECORDS: u64 = 256;
+const ADD: Action = Action::Plain(Change::AddInteger);
+const SET: Action = Action::Plain(Change::Set);
+const EQUALS: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
+const REFUSED: Outcome = Outcome::Refused { condition: 0 };
+
+impl Story {
+    /// Submits an update of a plain word of some records.
+    fn submit(&mut self, steps: &[(u64, Action, u64)]) {
+        let step = |&(id, action, operand)| Step {
+            place: self.table.place(id),
+            operand,
+            span: Span::new(8, 8),
+            action,
+        };
+        self.rig.client.update(
+            TOKEN,
+            self.rig.client_now()..Time::MAX,
+            &Vec::from_iter(steps.iter().map(step)),
+        );
+    }
+
+    fn outcome_within(&mut self, milliseconds: u64) -> Option<Outcome> {
+        (0..milliseconds).find_map(|_| {
+            self.rig.run(1);
+            match self.rig.client.next_done()? {
+                Done::Update(_, Ok(outcome)) => Some(outcome),
+                other => panic!("it ended as {other:?}"),
+            }
+        })
+    }
+
+    fn lock_word(&self, id: u64) -> Lock {
+        let registry = self.rig.hosts[&holders(&self.rig, self.table, id)[0]].memory.registry();
+        let region = registry.region(layout::table_region(self.table.table)).expect("it has the table");
+        Lock(region.load(self.table.place(id).offset() + LOCK_OFFSET))
+    }
+
+    /// A record that the member which is to lag does not hold.
+    fn elsewhere(&self) -> u64 {
+        let is_elsewhere = |&id: &u64| !holders(&self.rig, self.table, id).contains(&self.others[0]);
+        (0..RECORDS).find(is_elsewhere).expect("it lacks some shard")
+    }
+
+    /// Another client adds one to the record, while the first stands still with nothing on its way.
+    fn a_rival_adds_one(&mut self) {
+        self.rig.run_until(50, |rig| rig.wire.iter().all(|it| ![it.from, it.to].contains(&rig::CLIENT)));
+        let first = std::mem::replace(&mut self.rig.client, ClientEngine::new(1));
+        self.rig.client.introduce(self.rig.configuration.addresses());
+        self.rig.describe();
+        self.begin(ADD, 1);
+        self.rig.await_commit();
+        self.rig.run(10);
+        self.rig.client = first;
+    }
+}
+
+#[test]
+fn an_update_does_not_wait_for_the_lock_of_another() {
+    for gap_ms in [0, 1, 20] {
+        let mut story = story_of(5, RECORDS);
+        story.rig.freeze(story.others[0]);
+        story.begin(ADD, 1);
+        story.rig.run(gap_ms);
+        story.submit(&[(story.elsewhere(), ADD, 1)]);
+        assert_eq!(story.outcome_within(40), Some(Outcome::Committed), "{gap_ms} ms later");
+        assert_eq!(story.outcome_within(40), None);
+        story.rig.thaw(story.others[0]);
+        story.rig.await_commit();
+    }
+}
+
+#[test]
+fn an_update_whose_lock_has_gone_with_anothers_batch_takes_it_again() {
+    let mut story = story_of(5, RECORDS);
+    let shared = story.elsewhere();
+    story.rig.freeze(story.others[0]);
+    story.submit(&[(story.id, ADD, 1), (shared, ADD, 1)]);
+    story.submit(&[(shared, ADD, 1)]);
+    story.rig.await_commit();
+    story.id = shared;
+    story.begin(ADD, 1);
+    story.rig.await_commit();
+    story.rig.thaw(story.others[0]);
+    story.rig.await_commit();
+    assert_eq!(story.plain_word(), 3);
+}
+
+#[test]
+fn a_refusal_waits_for_no_post_and_no_cut() {
+    let mut story = story_of(5, RECORDS);
+    story.rig.freeze(story.others[0]);
+    story.rig.begin_adding(story.table, 0..RECORDS);
+    story.submit(&[(story.elsewhere(), EQUALS, 7)]);
+    assert_eq!(story.outcome_within(20), Some(REFUSED));
+}
+
+#[test]
+fn the_loser_of_a_race_ends_soon_after_the_winner_and_without_the_combiner() {
+    let mut story = story_of(5, RECORDS);
+    let witness = story.rig.witnesses()[1];
+    let race = [(story.id, EQUALS, 0), (story.id, SET, 1)];
+    let hold_cuts = |story: &mut Story| story.rig.hold(move |it| it.to == witness && it.from != rig::CLIENT);
+    for _ in 0..20 {
+        hold_cuts(&mut story);
+        story.rig.begin_adding(story.table, [0]);
+        story.rig.run(80);
+        story.rig.release();
+        story.rig.await_commit();
+    }
+    hold_cuts(&mut story);
+    story.submit(&race);
+    story.rig.run(10);
+    story.submit(&race);
+    story.rig.run(70);
+    story.rig.release();
+    let outcomes = [story.outcome_within(20), story.outcome_within(25)];
+    assert!(
+        outcomes.contains(&Some(Outcome::Committed)) && outcomes.contains(&Some(REFUSED)),
+        "{outcomes:?}"
+    );
+    assert_eq!(story.rig.client.counters().forwarded, 0);
+}
+
+/// The second update finds the first one's lock, and the value from before it.
+fn two_additions_at_a_primary_that_lags_both_count() {
+    let mut story = one_lags();
+    story.begin(ADD, 1);
+    story.rig.await_commit();
+    story.begin(ADD, 1);
+    story.rig.run(40);
+    story.wake();
+    story.rig.await_commit();
+    assert_eq!(story.plain_word(), 2);
+}
+
+fn nothing_commits_on_the_copy_behind_a_cas_that_lost() {
+    two_additions_at_a_primary_that_lags_both_count();
+}
+
+fn a_cas_does_not_take_an_earlier_hold_for_its_own() {
+    two_additions_at_a_primary_that_lags_both_count();
+}
+
+fn a_lock_that_has_been_let_go_is_not_used_again() {
+    for (first, sum) in [(EQUALS, 2), (ADD, 3)] {
+        let mut story = story_of(5, RECORDS);
+        story.begin(first, 1);
+        assert!(story.outcome_within(50).is_some());
+        story.a_rival_adds_one();
+        story.begin(ADD, 1);
+        story.rig.await_commit();
+        assert_eq!(story.plain_word(), sum);
+    }
+}
+
+fn an_update_that_has_missed_one_lock_keeps_no_other() {
+    let mut story = one_lags();
+    let other = story.elsewhere();
+    story.begin(ADD, 1);
+    story.rig.await_commit();
+    story.submit(&[(story.id, ADD, 1), (other, ADD, 1)]);
+    story.rig.run(100);
+    assert!(story.lock_word(other).holder().is_combiner());
+    story.wake();
+    assert_eq!(story.outcome_within(100), Some(Outcome::Committed));
+}
+
+/// The primary has applied a cut that a read would not show yet.
+fn no_refusal_tells_of_a_cut_that_has_yet_to_close() {
+    let mut story = story_of(4, RECORDS);
+    let witness = story.rig.witnesses()[1];
+    story.rig.hold(move |it| it.to == witness && matches!(it.request(), Some(Request::Apply(_))));
+    story.begin(SET, 7);
+    story.rig.run(20);
+    assert_eq!(story.lock_word(story.id), Lock::FREE);
+    story.begin(EQUALS, 0);
+    if story.outcome_within(30).is_some() {
+        assert_eq!(story.plain_word(), 7);
+    }
+    story.rig.release();
+    assert_eq!(
+        [story.outcome_within(30), story.outcome_within(30)],
+        [Some(Outcome::Committed), Some(REFUSED)]
+    );
+}
+
+stories! {
+    L1: nothing_commits_on_the_copy_behind_a_cas_that_lost,
+    L2: a_cas_does_not_take_an_earlier_hold_for_its_own,
+    L3: a_lock_that_has_been_let_go_is_not_used_again,
+    L4: an_update_that_has_missed_one_lock_keeps_no_other,
+    L5: no_refusal_tells_of_a_cut_that_has_yet_to_close,
+}
