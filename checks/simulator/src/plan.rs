@@ -33,7 +33,7 @@ pub const CRASHING_SEEDS: Range<u64> = 8_000_000_000..9_000_000_000;
 /// The seeds in which the configuration store comes back with an earlier value, or with none, beside other faults.
 pub const FORGETFUL_SEEDS: Range<u64> = 9_000_000_000..9_100_000_000;
 /// The seeds whose clusters have 5 to 12 members that keep stalling, and in which half the faults are crashes during
-/// such stalls. So does every odd seed above this range.
+/// such stalls. So does every odd seed above this range, and in half of all those above it reads reserve locks.
 pub const HICCUPING_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
 
 pub fn has_hiccups(seed: u64) -> bool {
@@ -147,6 +147,7 @@ impl Plan {
             // The ordinary load must be one that such machines can carry.
             (plan.costs, plan.spree) = (Costs::high(dice), 8);
         }
+        plan.mix.reserves = seed >= HICCUPING_SEEDS.end && seed % 4 >= 2;
         plan.workers = (0..workers).map(|_| Habits::draw(dice, &plan.nodes)).collect();
         plan
     }

@@ -281,6 +281,10 @@ impl Worker {
                 None
             }
         };
+        for (place, lines) in workload.reservations(&mut stage.dice, &task) {
+            stage.diary.count("read: reserves a lock");
+            self.engine.reserve(place, lines);
+        }
         let id = request.map(|request| history.begin(self.id.0, stage.now, request));
         stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {task:?}", self.id));
         self.open.insert(

@@ -4,8 +4,10 @@ use super::dice::Dice;
 use super::tables::{Record, Tables};
 use super::worker::fence::Fence;
 use farline_history::{Cell, Condition, OperationId};
+use farline_protocol::model::lines::Lines;
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::model::table::Place;
+use farline_protocol::model::update::Span;
 use farline_protocol::wire::snapshot::Snapshot;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,9 @@ pub struct Mix {
     /// Whether updates name the table of [`Task::Churn`] as their guard. Only scripts have it, so that seeds keep their runs.
     #[serde(default)]
     is_guarded: bool,
+    /// Whether reads reserve locks: those that an update follows, and some others.
+    #[serde(default)]
+    pub reserves: bool,
 }
 
 impl Mix {
@@ -69,6 +74,7 @@ impl Mix {
             wide_one_in: dice.pick(&[0, 20, 100]),
             churn_one_in: dice.pick(&[0, 0, 0, 200]),
             is_guarded: false,
+            reserves: false,
         }
     }
 }
@@ -124,6 +130,20 @@ impl Workload {
         let record =
             (0..40).map(|_| self.pick_record(dice)).find(|&record| near(self.tables.place(record)))?;
         Some(Task::Read(vec![record], None))
+    }
+
+    /// What a worker reserves beside this task. Not all of it will be used, nor will it all be enough.
+    pub fn reservations(&self, dice: &mut Dice, task: &Task) -> Vec<(Place, Lines)> {
+        let records = match task {
+            _ if !self.mix.reserves => return Vec::new(),
+            Task::Transact(records, _) => records,
+            Task::Read(records, _) if dice.one_in(8) => records,
+            _ => return Vec::new(),
+        };
+        let mut first_line = Lines::default();
+        first_line.add(Span::new(0, 1));
+        let places = records.iter().take(4).map(|&record| self.tables.place(record));
+        places.map(|place| (place, if dice.one_in(6) { first_line } else { Lines::all(place) })).collect()
     }
 
     /// An update that depends on some of the cells that were read, and changes those or others.

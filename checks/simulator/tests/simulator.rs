@@ -359,6 +359,14 @@ fn overload_has_no_member_replaced_however_small_the_log_is() {
 }
 
 #[test]
+fn locks_that_reads_reserve_break_no_promise() {
+    let ranges = [FIXED_SEEDS, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, HICCUPING_SEEDS];
+    let seeds = ranges.into_iter().flat_map(|range| range.take(40));
+    let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).reserving(), Detail::Quiet));
+    require_all_happened(&summary, ["read: reserves a lock"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports: Vec<_> = (0..20).map(quietly).collect();
     let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();

@@ -44,6 +44,13 @@ impl Script {
         }
         Script { seed, steps: author.steps, plan }
     }
+
+    /// The same, where reads reserve locks.
+    #[must_use]
+    pub fn reserving(mut self) -> Script {
+        self.plan.mix.reserves = true;
+        self
+    }
 }
 
 struct Author<'a> {

@@ -6,6 +6,7 @@ use crate::Violation;
 use crate::stage::{Input, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Failure, Fetched, Token};
+use farline_protocol::model::lines::Lines;
 use farline_protocol::model::update::Outcome;
 use farline_verbs::{BackOff, Outbox};
 use hdrhistogram::Histogram;
@@ -71,6 +72,8 @@ pub struct Mover {
     pub window: usize,
     pub interval: Duration,
     pub next_visit: Time,
+    /// Whether a read reserves the lock for its move.
+    pub reserves: bool,
     pub errand: Option<Errand>,
     /// Whether its waits count, and whether it is waiting for the configuration store.
     pub is_timed: bool,
@@ -96,6 +99,7 @@ impl Mover {
             window: 0,
             interval: Duration::ZERO,
             next_visit: Time::ZERO,
+            reserves: true,
             errand: None,
             is_timed: true,
             is_looking_up: false,
@@ -202,6 +206,10 @@ impl Mover {
             sent: None,
         };
         self.engine.read(token, now + TIMEOUT, &ids.map(|id| ledger.shape.place(id.into()))[..size], None);
+        if self.reserves {
+            let vertex = ledger.shape.place(ids[0].into());
+            self.engine.reserve(vertex, Lines::all(vertex));
+        }
     }
 
     /// Checks what a visit has read, and returns whether a move follows.

@@ -40,6 +40,10 @@ pub struct MovesSetup {
     /// No machine is ever late.
     #[arg(long)]
     pub calm: bool,
+    // It shows what reserving gains, and what a program gets that does not reserve. It is off because the benchmark does (journal/locks.md).
+    /// A move's lock is not reserved beside its read.
+    #[arg(long)]
+    pub unreserved: bool,
 }
 
 /// What one draw of machines has measured, or several together.
@@ -71,6 +75,7 @@ impl MovesSetup {
         fleet.found()?;
         fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
         fleet.add_movers(usize::from(self.workers) * machines.count);
+        fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
         fleet.set_window(window as usize, Duration::ZERO);
         Ok(fleet)

@@ -28,7 +28,8 @@ pub use selection::Selection;
 use crate::Time;
 use crate::model::form::Filled;
 use crate::model::forms::Forms;
-use crate::model::stages::{Census, StageTimes};
+use crate::model::lines::Lines;
+use crate::model::stages::{Census, Stage, StageTimes};
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
@@ -207,6 +208,15 @@ impl ClientEngine {
         }
     }
 
+    /// Says that an update is likely to follow the reads so far, and to test or change plain fields in these `lines` of a record,
+    /// which must be in range. Its lock is then asked for as those reads leave. No outcome depends on it.
+    #[inline]
+    pub fn reserve(&mut self, place: Place, lines: Lines) {
+        if lines != Lines::default() && Lines::all(place).has_all(lines) {
+            self.writer.reservations.add(self.shared.stage_times.reads() as u64, place, lines);
+        }
+    }
+
     /// Notes that the client ran at this moment, though the engine was not driven. A pause is a gap between such moments.
     #[inline]
     pub fn attend(&mut self, moment: Time) {
@@ -365,6 +375,13 @@ impl ClientEngine {
         let shared = &mut self.shared;
         if let Some(view) = &self.view {
             self.reader.drive(shared, view, outbox, self.writer.updates());
+        }
+        self.census = Census::default();
+        self.reader.count_stages(&mut self.census);
+        let reads_waiting = self.census[Stage::ReadQueue as usize] as u64;
+        self.writer.reservations.reads_begun =
+            (shared.stage_times.reads() as u64).saturating_sub(reads_waiting);
+        if let Some(view) = &self.view {
             self.writer.drive(shared, view, outbox, &self.pauses, &mut self.reader.lateness);
         }
         self.rpcs.drive(shared, self.view.as_ref(), outbox);
@@ -372,8 +389,7 @@ impl ClientEngine {
         if has_work {
             shared.is_due(self.next_expiry);
         }
-        self.census = Census::default();
-        self.reader.count_stages(&mut self.census);
+        self.writer.reservations.drop_due();
         self.writer.count_stages(&mut self.census);
         let is_waiting = has_work && shared.done.is_empty();
         self.rpcs.crowd.as_mut().map_or(shared.wake, |crowd| crowd.put_off(shared.wake, is_waiting, now))

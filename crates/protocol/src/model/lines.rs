@@ -2,6 +2,7 @@
 
 use crate::model::schema::RECORD_BYTES_MAX;
 use crate::model::slot;
+use crate::model::table::Place;
 use crate::model::update::Span;
 use farline_verbs::{LINE_BYTES, LINE_WORDS};
 
@@ -19,6 +20,12 @@ fn line_of(span: Span) -> usize {
 }
 
 impl Lines {
+    /// All the lines of the record at `place`.
+    #[inline]
+    pub fn all(place: Place) -> Lines {
+        Lines((1 << (place.slot_words() / LINE_WORDS)) - 1)
+    }
+
     /// Adds the line that `span` is in.
     #[inline]
     pub fn add(&mut self, span: Span) {

@@ -7,7 +7,8 @@ use super::Writer;
 use super::batch::Batch;
 use super::pending;
 use super::policy::{
-    GATHERING_MIN, GATHERINGS_PER_COMMIT, SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
+    GATHERING_MIN, GATHERINGS_PER_COMMIT, RESERVED_FOR_COMMITS, RESERVED_FOR_MAX, RESERVED_FOR_MIN,
+    SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
 };
 use super::request::Sender;
 use super::step::CommitStep;
@@ -16,6 +17,7 @@ use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
+use crate::model::table::Place;
 
 impl Writer {
     pub(super) fn under_way_bytes(&self) -> usize {
@@ -77,6 +79,20 @@ impl Writer {
             )
     }
 
+    /// Makes the holds for the reservations that are due, and returns whether there were any.
+    pub(super) fn reserve(&mut self, now: Time, sender: &Sender) -> bool {
+        let (view, wave) = (sender.view, self.locking.waves.next_number());
+        let lifetime =
+            (RESERVED_FOR_COMMITS * self.usual_commit.get()).clamp(RESERVED_FOR_MIN, RESERVED_FOR_MAX);
+        self.queues.hot.expire(now);
+        let suits = |place: Place| {
+            let is_closed = view.has_closed_shards && view.map().is_closed(place.shard());
+            !is_closed && !self.queues.hot.has(place) && view.unusable(std::iter::once(place)).is_none()
+        };
+        self.may_take_locks()
+            && self.reservations.take_due(&mut self.locking.holds, wave, (now, lifetime), suits)
+    }
+
     /// Has a batch's worth of the waiting updates take their locks, or sets them aside for the combiner.
     pub(super) fn admit(&mut self, now: Time, sender: &Sender) {
         let (queues, map) = (&mut self.queues, sender.view.map());
@@ -89,7 +105,6 @@ impl Writer {
         self.window.set_share(share_bytes(map.active().count(), writers));
         self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
         self.last_admitted = now;
-        queues.hot.expire(now);
         let all_are_hot = queues.hot.are_all(now, queues.updates()) || queues.is_late_backlog(now, writers);
         let mut portion = Portion::of(&self.window);
         while let Some(pending) = queues.waiting.pop_front_if(|next| portion.take(&next.form)) {

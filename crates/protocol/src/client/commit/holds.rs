@@ -37,6 +37,7 @@ pub enum State {
 pub struct Hold {
     pub place: Place,
     pub state: State,
+    /// The wave that has asked for it. Before that it is zero.
     pub wave: WaveNumber,
     /// The batch that has committed under it, and so frees it. Before that it is zero.
     pub spent_by: BatchNumber,
@@ -133,12 +134,14 @@ impl Holds {
         })
     }
 
-    /// Stops waiting for an update to use what `wave` has asked for, unless one has.
+    /// Stops waiting for an update to use what `wave` has asked for, and returns whether it still was.
     #[inline]
-    pub fn end_reservation(&mut self, index: HoldIndex, wave: WaveNumber) {
-        if self[index].wave == wave && std::mem::take(&mut self[index].is_reserved) {
+    pub fn end_reservation(&mut self, index: HoldIndex, wave: WaveNumber) -> bool {
+        let was_reserved = self[index].wave == wave && std::mem::take(&mut self[index].is_reserved);
+        if was_reserved {
             self.end_if_unused(index);
         }
+        was_reserved
     }
 
     #[inline]
@@ -163,7 +166,7 @@ impl Holds {
         let hold = &mut self[new];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
         (hold.place, hold.state, hold.lines, hold.is_read) = (place, State::Unsent, lines, is_read);
-        (hold.spent_by, hold.is_current) = (BatchNumber(0), false);
+        (hold.wave, hold.spent_by, hold.is_current) = (WaveNumber(0), BatchNumber(0), false);
         self.unsent.push(new);
         if let Some(earlier) = earlier {
             self.end_reservation(earlier, self[earlier].wave);

@@ -1,7 +1,7 @@
 //! A writer: it locks, posts, says that it is ready, and waits for its cut to close.
 //!
 //! A `pending` update waits in the `queues` until `flow` admits it to `locking`, where it has `holds`, which `waves` ask for
-//! and `releases` give back. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
+//! and `releases` give back. `reservations` makes some ahead. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
 //! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it.
 //!
 //! `hot` says which locks are not worth trying, and `window` how much may be under way. `session` outlives evictions,
@@ -24,6 +24,7 @@ mod pulse;
 mod queues;
 mod releases;
 mod request;
+mod reservations;
 mod session;
 mod step;
 mod usual;
@@ -55,6 +56,7 @@ use locking::Locking;
 use pending::Boxed;
 use queues::Queues;
 use request::{Kind, Repeats, Sender};
+use reservations::Reservations;
 use std::collections::VecDeque;
 use std::ops::Range;
 use usual::Usual;
@@ -78,6 +80,7 @@ pub struct Writer {
     last_batch: BatchNumber,
     queues: Queues,
     locking: Locking,
+    pub reservations: Reservations,
     /// When updates last began to take their locks, and when some were last decided.
     last_admitted: Time,
     last_decided: Time,
@@ -206,6 +209,7 @@ impl Writer {
         let sender = &mut Sender { view, outbox, session };
         self.repeat_broken(sender);
         self.locking.waves.note_progress(shared.now);
+        self.reservations.expire(shared, &mut self.locking.holds);
         if !self.hidden_pauses.is_in_doubt() {
             self.advance_updates(shared, sender, lateness);
         }
@@ -223,7 +227,8 @@ impl Writer {
             self.form_batch(shared, sender, lateness);
         }
         self.queues.end_rests(shared);
-        if self.is_admission_due(shared) {
+        // Where a wave leaves in any case, the waiting updates go with it.
+        if self.reserve(shared.now, sender) || self.is_admission_due(shared) {
             self.admit(shared.now, sender);
             // What is given back goes before the CASes that may want it.
             self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);

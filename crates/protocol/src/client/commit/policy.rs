@@ -18,6 +18,17 @@ pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 /// The most waves with a request unanswered.
 pub const WAVES_MAX: usize = 64;
 
+/// A reserved lock is kept for so many usual commits, within these bounds. Its read and its caller have that long.
+pub const RESERVED_FOR_COMMITS: u32 = 2;
+pub const RESERVED_FOR_MIN: Duration = Duration::from_millis(20);
+pub const RESERVED_FOR_MAX: Duration = Duration::from_millis(250);
+/// The most reservations that wait for their reads, and the most that the copies of those under way come to.
+pub const RESERVATIONS_MAX: usize = 1 << 16;
+pub const RESERVED_WORDS_MAX: usize = 1 << 20;
+/// When so many more of them have gone unused than not, none is taken for so many of their lifetimes.
+pub const WASTE_MAX: usize = 8;
+pub const RESTS_AFTER_WASTE: u32 = 16;
+
 /// The load that a writer may have under way at first, and at most.
 pub const FIRST_WINDOW_BYTES: usize = 4 << 20;
 pub const WINDOW_BYTES_MAX: usize = 64 << 20;

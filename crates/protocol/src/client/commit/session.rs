@@ -100,6 +100,7 @@ impl Writer {
         if session_outcome.is_none() && was_under_way {
             shared.trouble = "this client was away for so long that the cluster has forgotten it".into();
         }
+        self.reservations.forget_sent();
         self.repeats = Default::default();
         self.locking.abandon().into_iter().rev().for_each(|pending| self.queues.try_again(shared, pending));
         for mut batch in self.batches.drain(..).rev() {

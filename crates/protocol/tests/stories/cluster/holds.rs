@@ -4,6 +4,7 @@ use super::lagging::{Story, holders, one_lags, story_of};
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::model::lines::Lines;
 use farline_protocol::model::slot::{LOCK_OFFSET, Lock};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use farline_protocol::wire::layout;
@@ -131,6 +132,71 @@ fn the_loser_of_a_race_ends_soon_after_the_winner_and_without_the_combiner() {
         "{outcomes:?}"
     );
     assert_eq!(story.rig.client.counters().forwarded, 0);
+}
+
+impl Story {
+    /// Reads the record, and reserves its lock.
+    fn read_to_update(&mut self) -> u64 {
+        self.rig.client.reserve(self.table.place(self.id), Lines::all(self.table.place(self.id)));
+        self.plain_word()
+    }
+
+    fn time_an_addition(&mut self) -> u64 {
+        let began_ms = self.rig.now_ms;
+        self.begin(ADD, 1);
+        self.rig.await_commit();
+        self.rig.now_ms - began_ms
+    }
+}
+
+#[test]
+fn an_update_whose_lock_was_reserved_saves_a_trip() {
+    let [reserved_ms, plain_ms] = [true, false].map(|reserves| {
+        let mut story = story_of(5, RECORDS);
+        story.rig.client_lag_ms = 10;
+        assert_eq!(if reserves { story.read_to_update() } else { story.plain_word() }, 0);
+        story.time_an_addition()
+    });
+    assert!(reserved_ms + 10 < plain_ms, "{reserved_ms} ms against {plain_ms}");
+}
+
+#[test]
+fn a_reserved_lock_that_no_update_uses_is_given_back() {
+    let mut story = story_of(5, RECORDS);
+    story.read_to_update();
+    assert_ne!(story.lock_word(story.id), Lock::FREE);
+    assert_eq!(story.rig.client.idle_until(), None, "its host must go on driving it");
+    story.rig.run_until(50, |rig| rig.client.idle_until().is_some());
+    assert_eq!(story.lock_word(story.id), Lock::FREE);
+}
+
+#[test]
+fn a_client_that_leaves_its_reservations_unused_seldom_holds_the_lock() {
+    let mut story = story_of(5, RECORDS);
+    let is_locked_after_a_read = |_: &u32| {
+        story.read_to_update();
+        story.lock_word(story.id) != Lock::FREE
+    };
+    let times = (0..1000).filter(is_locked_after_a_read).count();
+    assert!((1..250).contains(&times), "{times}");
+}
+
+/// It is evicted while it stands still, and has no way to know.
+#[test]
+fn a_reserved_lock_that_has_been_taken_over_decides_nothing() {
+    for (action, sum) in [(ADD, 2), (EQUALS, 1)] {
+        let mut story = story_of(5, RECORDS);
+        story.rig.client =
+            std::mem::replace(&mut story.rig.client, ClientEngine::new(0)).resending_after_pause(true);
+        assert_eq!(story.read_to_update(), 0);
+        story.rig.run(3);
+        let stopped_ms = story.rig.now_ms;
+        story.a_rival_adds_one();
+        story.rig.client_behind_ms = story.rig.now_ms - stopped_ms - 3;
+        story.begin(action, 1);
+        story.rig.await_commit();
+        assert_eq!((story.plain_word(), story.rig.client.counters().evictions), (sum, 1));
+    }
 }
 
 /// The second update finds the first one's lock, and the value from before it.

@@ -1,0 +1,110 @@
+//! Locks that are taken beside a read, for the update that its caller means to make. That update then needs no trip for them.
+//!
+//! A *reservation* is only a hint. It is dropped whenever it does not suit, and the update then takes its lock as usual.
+
+use super::holds::{HoldIndex, Holds};
+use super::policy::{RESERVATIONS_MAX, RESERVED_WORDS_MAX, RESTS_AFTER_WASTE, WASTE_MAX};
+use crate::Time;
+use crate::client::context::Shared;
+use crate::model::ids::WaveNumber;
+use crate::model::lines::Lines;
+use crate::model::table::Place;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+struct Unsent {
+    /// It leaves when so many of the client's reads have.
+    reads: u64,
+    place: Place,
+    lines: Lines,
+}
+
+/// Those that one wave has taken.
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    wave: WaveNumber,
+    count: usize,
+    /// The size of their copies.
+    words: usize,
+    lifetime: Duration,
+    expiry: Time,
+}
+
+#[derive(Debug, Default)]
+pub struct Reservations {
+    unsent: VecDeque<Unsent>,
+    /// How many of the client's reads have left.
+    pub reads_begun: u64,
+    /// Oldest first, and the holds of them all.
+    sent: VecDeque<Sent>,
+    holds: VecDeque<HoldIndex>,
+    /// By how many the unused ones have lately outnumbered the others.
+    waste: usize,
+    /// None is taken before this.
+    resting_until: Time,
+}
+
+impl Reservations {
+    /// Adds one, to leave with the last of so many `reads`.
+    #[inline]
+    pub fn add(&mut self, reads: u64, place: Place, lines: Lines) {
+        if self.unsent.len() < RESERVATIONS_MAX {
+            self.unsent.push_back(Unsent { reads, place, lines });
+        }
+    }
+
+    /// Makes holds for `wave` of those whose reads have left, and that `suit`. Returns whether there were any.
+    pub fn take_due(
+        &mut self,
+        holds: &mut Holds,
+        wave: WaveNumber,
+        (now, lifetime): (Time, Duration),
+        suits: impl Fn(Place) -> bool,
+    ) -> bool {
+        let reads = self.reads_begun;
+        if self.unsent.front().is_none_or(|first| first.reads > reads) || now < self.resting_until {
+            return false;
+        }
+        let mut sent = Sent { wave, count: 0, words: 0, lifetime, expiry: now + lifetime };
+        let room_words = RESERVED_WORDS_MAX.saturating_sub(self.sent.iter().map(|sent| sent.words).sum());
+        while let Some(Unsent { place, lines, .. }) =
+            self.unsent.pop_front_if(|it| it.reads <= reads && sent.words < room_words)
+        {
+            if let Some(index) = suits(place).then(|| holds.reserve(place, lines)).flatten() {
+                self.holds.push_back(index);
+                (sent.count, sent.words) = (sent.count + 1, sent.words + lines.words());
+            }
+        }
+        self.sent.extend((sent.count > 0).then_some(sent));
+        sent.count > 0
+    }
+
+    /// Drops those that could not leave with their reads.
+    pub fn drop_due(&mut self) {
+        while self.unsent.pop_front_if(|it| it.reads <= self.reads_begun).is_some() {}
+    }
+
+    /// L3: a lock that no update has used after a moment is given back. Meanwhile it has held up others, so a caller that leaves
+    /// most of them unused gets none for a while.
+    pub fn expire(&mut self, shared: &mut Shared, holds: &mut Holds) {
+        while let Some(sent) = self.sent.pop_front_if(|sent| holds.count() == 0 || shared.is_due(sent.expiry))
+        {
+            let unused = self
+                .holds
+                .drain(..sent.count)
+                .filter(|&index| holds.end_reservation(index, sent.wave))
+                .count();
+            self.waste = (self.waste + unused).saturating_sub(sent.count - unused).min(WASTE_MAX);
+            if self.waste == WASTE_MAX {
+                self.resting_until = shared.now + RESTS_AFTER_WASTE * sent.lifetime;
+            }
+        }
+    }
+
+    /// Their holds have gone with the session.
+    pub fn forget_sent(&mut self) {
+        self.sent.clear();
+        self.holds.clear();
+    }
+}
