@@ -95,6 +95,7 @@ impl Fleet {
             (Dice::for_purpose(seed, "traffic"), site::costs(machines.scale, machines.budget_percent));
         let mut stage = Stage::new(dice, Diary::new(detail), weather, costs);
         stage.site = Some(Site::draw(&mut Dice::for_purpose(seed, "site"), machines.count, machines.is_calm));
+        stage.site.iter_mut().for_each(|site| site.scale = machines.scale);
         stage.busy_until.resize(site::machine(machines.count).0.into(), Time::ZERO);
         let (network, hosts, movers, tally) = Default::default();
         let table = || Arc::new(Region::sparse(BackOff::TABLE_BYTES).expect("a table is small"));

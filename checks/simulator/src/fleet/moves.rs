@@ -30,7 +30,7 @@ pub struct MovesSetup {
     /// How many vertices there are.
     #[arg(long, default_value_t = 128_000_000)]
     pub records: u64,
-    /// Each simulated move stands for so many. The window and the records are divided by it, and bytes cost that much more.
+    /// Each simulated move stands for so many. The window and the records are divided by it, and a record's bytes cost that much more.
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..=256))]
     pub scale: u32,
     /// For how many simulated seconds a draw is measured.
@@ -168,7 +168,7 @@ impl fmt::Display for Figures {
             self.move_ms(0.99),
             self.move_ms(1.0),
             100.0 * ended.saturating_sub(committed + failed) as f64 / ended.max(1) as f64,
-            self.bytes / committed.max(1),
+            self.bytes / self.moves.max(1),
             self.changes_of_map,
             self.seconds,
         )

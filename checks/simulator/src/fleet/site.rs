@@ -40,9 +40,9 @@ pub fn index_of(machine: Machine) -> usize {
     usize::from(machine.0 - FIRST_MACHINE)
 }
 
-/// What work costs, where each simulated byte and record stands for `scale` of them.
+/// What work costs, where each simulated record stands for `scale` of them.
 pub fn costs(scale: u32, budget_percent: u32) -> Costs {
-    let [message, kilobyte] = [MESSAGE, KILOBYTE * scale].map(|cost| Span(cost * 100 / budget_percent));
+    let [message, kilobyte] = [MESSAGE, KILOBYTE].map(|cost| Span(cost * 100 / budget_percent));
     Costs { message, kilobyte, record: Span(RECORD * scale) }
 }
 
@@ -52,6 +52,8 @@ pub struct Site {
     traces: Vec<(usize, usize)>,
     /// Whether every machine is prompt for now.
     pub is_calm: bool,
+    /// How many records each simulated one stands for.
+    pub scale: u32,
 }
 
 impl Site {
@@ -63,7 +65,7 @@ impl Site {
             dice.shuffle(&mut rows);
             traces.extend(rows.into_iter().map(|row| (row, start)));
         }
-        Site { traces, is_calm }
+        Site { traces, is_calm, scale: 1 }
     }
 
     /// How long a frame that leaves `now` takes until the other machine has it in hand.

@@ -22,9 +22,12 @@ const TARGETS: [&str; 8] =
 
 /// What a frame with this body takes on the wire. The transport leaves out each word's leading zero bytes.
 pub fn packed_bytes(body: &[u64]) -> usize {
-    HEADER_BYTES
-        + body.len() / 2
-        + body.iter().map(|word| (71 - word.leading_zeros() as usize) / 8).sum::<usize>()
+    HEADER_BYTES + packed_words_bytes(body)
+}
+
+/// The same for some words of a body.
+pub fn packed_words_bytes(words: &[u64]) -> usize {
+    words.len() / 2 + words.iter().map(|word| (71 - word.leading_zeros() as usize) / 8).sum::<usize>()
 }
 
 /// What a machine has sent and received.

@@ -2,12 +2,63 @@
 
 use super::Network;
 use super::link::{HEADER_WORDS, Homeward, LinkId, Outward, Purpose};
-use super::meter::{Load, packed_bytes};
+use super::meter::{Load, packed_bytes, packed_words_bytes};
 use crate::stage::{Machine, Stage};
 use farline_protocol::Time;
+use farline_protocol::wire::layout::CONTROL;
+use farline_verbs::outbox::{self, Action};
 
 /// A new link connects, and then shakes hands. Each trip of that is a ping here.
 const HANDSHAKE_TRIPS: u32 = 2;
+
+/// The words of a post that any batch has: its offset and its heading. And those of an answer that say how far its node is.
+const POST_HEADING_WORDS: usize = 5;
+const PROGRESS_WORDS: usize = 3;
+
+/// On a site each simulated record stands for several. Headers, verbs, cuts and ready lines stand only for themselves.
+pub trait Weighed {
+    fn contents(&self) -> &[u64];
+
+    /// How much of it, once packed, grows with the number of records.
+    fn record_bytes(&self) -> usize;
+
+    /// The size of the frame that it stands for.
+    fn real_bytes(&self, stage: &Stage) -> usize {
+        let scale = stage.site.as_ref().map_or(1, |site| site.scale as usize);
+        packed_bytes(self.contents()) + (scale - 1) * self.record_bytes()
+    }
+}
+
+impl Weighed for Outward {
+    fn contents(&self) -> &[u64] {
+        self.body()
+    }
+
+    fn record_bytes(&self) -> usize {
+        let Outward::Request(request) = self else { return 0 };
+        let verbs = outbox::parse(&request.body).flatten().filter(|verb| verb.region != CONTROL);
+        let of_action = |action| match action {
+            Action::Read { offsets, .. } | Action::CompareAndSwap { offsets, .. } => {
+                packed_words_bytes(offsets)
+            }
+            Action::Write { items, .. } => {
+                packed_words_bytes(items.get(POST_HEADING_WORDS..).unwrap_or_default())
+            }
+            Action::Gather(gather) => size_of::<u32>() * gather.count(),
+        };
+        verbs.map(|verb| of_action(verb.action)).sum()
+    }
+}
+
+impl Weighed for Homeward {
+    fn contents(&self) -> &[u64] {
+        self.body()
+    }
+
+    fn record_bytes(&self) -> usize {
+        packed_words_bytes(self.body().get(PROGRESS_WORDS..).unwrap_or_default())
+    }
+}
 
 /// Has a machine send or receive a frame, and returns when it will have. It is a part of the last message if
 /// that was at this very moment. On a site, only what passes between two machines comes out of their budgets.
@@ -15,13 +66,13 @@ pub fn charge(
     stage: &mut Stage,
     [machine, other]: [Machine; 2],
     last_message: &mut Time,
-    body: &[u64],
+    frame: &impl Weighed,
 ) -> Time {
     let is_new = std::mem::replace(last_message, stage.now) != stage.now;
     let bytes = match stage.site {
         Some(_) if machine == other => return stage.now,
-        Some(_) => packed_bytes(body),
-        None => 8 * (HEADER_WORDS + body.len()),
+        Some(_) => frame.real_bytes(stage),
+        None => 8 * (HEADER_WORDS + frame.contents().len()),
     };
     stage.work(machine, stage.costs.of_traffic(is_new.into(), bytes))
 }
@@ -83,7 +134,7 @@ impl Network {
             Outward::Ping => self.meter.named("transport", "handshake or ping"),
         };
         let begins_message = link.caller_wrote != stage.now;
-        self.meter.count(kind, ends, Load::of_frame(begins_message, packed_bytes(frame.body())));
+        self.meter.count(kind, ends, Load::of_frame(begins_message, frame.real_bytes(stage)));
     }
 
     /// To be called as a frame comes back.
@@ -96,7 +147,7 @@ impl Network {
         };
         let (kind, sent) =
             request.unwrap_or_else(|| (self.meter.named("transport", "handshake or ping"), stage.now));
-        self.meter.count(kind, ends, Load::of_frame(begins_message, packed_bytes(frame.body())));
+        self.meter.count(kind, ends, Load::of_frame(begins_message, frame.real_bytes(stage)));
         self.meter.time(kind, stage.now - sent);
     }
 }

@@ -105,7 +105,7 @@ impl Network {
         let is_gathered =
             (link.purpose == Purpose::Uplink || stage.site.is_some()) && link.caller_wrote == stage.now;
         let ends = link.ends(stage);
-        let left = charge(stage, ends, &mut link.caller_wrote, frame.body());
+        let left = charge(stage, ends, &mut link.caller_wrote, &frame);
         // What a relay has gathered travels together.
         let arrival = match link.outward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
@@ -125,7 +125,7 @@ impl Network {
         let link = &mut self.links[id];
         let is_gathered = stage.site.is_some() && link.callee_wrote == stage.now;
         let [near, far] = link.ends(stage);
-        let left = charge(stage, [far, near], &mut link.callee_wrote, frame.body());
+        let left = charge(stage, [far, near], &mut link.callee_wrote, &frame);
         let arrival = match link.homeward.back().filter(|_| is_gathered) {
             Some(&(arrival, _)) => arrival.max(left),
             None => left + crossing(stage, link.purpose, [far, near]) + detour(stage, link),
@@ -174,7 +174,7 @@ impl Network {
         let (mut accepted, mut read, [near, far]) = (Vec::new(), Time::MAX, self.links[id].ends(stage));
         while let Some((_, frame)) = self.links[id].outward.pop_front_if(|(arrival, _)| *arrival <= stage.now)
         {
-            charge(stage, [far, near], &mut read, frame.body());
+            charge(stage, [far, near], &mut read, &frame);
             match frame {
                 Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
@@ -249,7 +249,7 @@ impl Network {
         {
             stage.tell(Detail::Frames, format_args!("{caller:?} from {address}: {frame:x?}"));
             self.meter_answer(stage, id, &frame, read != stage.now);
-            charge(stage, ends, &mut read, frame.body());
+            charge(stage, ends, &mut read, &frame);
             self.deliver(stage, id, frame);
         }
         if let Some(&(arrival, _)) = self.links[id].homeward.front() {
