@@ -138,6 +138,12 @@ impl<'run> Driver<'run> {
         self.take_off(tag, Flight { kind, due_ns, ticket: Ticket::default() });
     }
 
+    /// Has the record's lock taken beside the last read.
+    #[inline]
+    pub fn reserve(&mut self, id: u64) {
+        self.held.reserved.push(id);
+    }
+
     #[inline]
     pub fn update(&mut self, tag: usize, kind: Kind, due_ns: u64, change: Change) -> Result<()> {
         let ticket = self.log.enter(self.dataset.keys.effect(change))?;

@@ -25,6 +25,8 @@ pub struct Held {
     /// Each one's tag, and where it is in `ids`.
     reads: Vec<(u64, Range<usize>)>,
     ids: Vec<u64>,
+    /// The records whose locks are to be taken beside those.
+    pub reserved: Vec<u64>,
     changes: Vec<Change>,
     updates: Vec<HeldUpdate>,
 }
@@ -48,6 +50,7 @@ impl Held {
             let set = |ids: Range<usize>| self.ids[ids].iter().map(|&id| records.table.record(id));
             client.submit_read_each(self.reads.drain(..).map(|(tag, ids)| (tag, set(ids))))?;
             self.ids.clear();
+            client.reserve(self.reserved.drain(..).map(|id| records.table.record(id)))?;
         }
         let form = |row: usize| (self.changes[row].form(), self.updates[row].copies);
         let (mut start, count) = (0, self.changes.len());

@@ -43,6 +43,7 @@ impl Arrivals {
 
 pub struct Moves {
     workload: Workload,
+    reserves: bool,
     random: Rng,
     /// By tag.
     visits: Vec<Visit>,
@@ -69,6 +70,7 @@ impl Moves {
         });
         Self {
             workload: settings.workload,
+            reserves: !settings.unreserved,
             random,
             visits: vec![Visit::default(); settings.window],
             targets: vec![None; if settings.workload == Workload::Bounded { settings.window } else { 0 }],
@@ -122,7 +124,10 @@ impl Moves {
                 visit.ids[1] = dataset.draw_community(random);
             }
         }
-        driver.read(tag, Kind::Read, due_ns, visit.ids[..visit.size].iter().copied())
+        driver.read(tag, Kind::Read, due_ns, visit.ids[..visit.size].iter().copied());
+        if self.reserves {
+            driver.reserve(visit.ids[0]);
+        }
     }
 
     fn start_transfer(&mut self, driver: &mut Driver, tag: usize, due_ns: u64) -> Result<()> {

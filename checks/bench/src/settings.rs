@@ -73,6 +73,8 @@ pub struct Settings {
     pub parts: usize,
     /// How many visits or transfers each worker may have in flight.
     pub window: usize,
+    /// Whether a move takes its lock only after its read.
+    pub unreserved: bool,
     /// How long the load runs before it is measured.
     pub warm_up: Duration,
     /// How long it is measured.

@@ -39,6 +39,11 @@ pub struct Arguments {
     /// How many moves, with their reads, each worker may have in flight [default: up to 2800]
     #[arg(long)]
     window: Option<usize>,
+    // It shows what a program gets that does not call `reserve`: a move then takes a round trip longer. It is off because
+    // a program that reads in order to update should reserve (journal/locks.md).
+    /// Take a move's lock only after its read, and not beside it.
+    #[arg(long)]
+    unreserved: bool,
     /// The source of the data and of every draw [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
@@ -86,6 +91,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         records: arguments.records,
         workers,
         parts,
+        unreserved: arguments.unreserved,
         window: arguments.window.unwrap_or(workload.default_window(records_per_worker)),
         warm_up: arguments.warm_up,
         duration: arguments.seconds,

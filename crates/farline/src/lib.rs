@@ -51,6 +51,7 @@ mod pieces;
 mod process;
 mod random;
 mod records;
+mod reserving;
 mod results;
 mod route;
 #[doc(hidden)]

@@ -1,0 +1,22 @@
+//! Taking a lock beside a read, for the update that is to follow.
+
+use crate::{Client, RecordId, Result};
+use farline_protocol::model::lines::Lines;
+
+impl Client {
+    /// Says that an update of these records' plain fields is likely to follow a read. Their locks are then taken while that
+    /// read is under way, which saves the update a round trip. Call it just before a blocking read, or just after submitting reads.
+    ///
+    /// It is only a hint. An update still needs its conditions, and no outcome depends on it. Readers never wait for a lock,
+    /// but other updates do, so one that goes unused is given back after a moment: two usual commits, from 20 to 250 ms.
+    /// If most go unused, the client passes over such hints for a while.
+    ///
+    /// It fails only as a read of these records would before sending anything: for an id out of range, or a table that has gone.
+    pub fn reserve(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
+        let places = Vec::from_iter(records.into_iter().map(|record| record.0));
+        self.check_places(places.iter().copied())?;
+        let mut driver = self.connection.driver_at(self.lifetime(false).start);
+        places.into_iter().for_each(|place| driver.engine.reserve(place, Lines::all(place)));
+        Ok(())
+    }
+}
