@@ -8,6 +8,7 @@ use farline::{FieldSpec, Type};
 use serde_json::{Map, Value, json};
 
 use crate::cluster::ClusterArguments;
+use crate::selection::{FieldNames, parse_ids};
 use crate::value;
 
 const RECORDS_MAX: u64 = 1 << 20;
@@ -21,20 +22,22 @@ pub struct Arguments {
     /// Ids such as 7, or ranges such as 10..20, which ends with 19
     #[arg(required = true, value_parser = parse_ids)]
     ids: Vec<Range<u64>>,
+    #[command(flatten)]
+    fields: FieldNames,
     /// Print one JSON array
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Arguments { cluster, table, ids, json }: Arguments) -> Result<()> {
+pub fn run(Arguments { cluster, table, ids, fields, json }: Arguments) -> Result<()> {
     let ids: Vec<u64> = ids.into_iter().flatten().take(RECORDS_MAX as usize + 1).collect();
     ensure!(ids.len() as u64 <= RECORDS_MAX, "for more than {RECORDS_MAX} records, use `farline export`");
     let mut client = cluster.connect()?;
-    let table = client.open_table(&table)?;
-    let records = client.read(&table, &ids)?;
-    let texts = |index| {
-        let record = records.bytes(index);
-        table.schema().fields().map(move |(field, offset)| {
+    let (fields, mut rows) = (fields.of(&client.open_table(&table)?)?, Vec::new());
+    fields.append_rows(&client.read_fields(&fields, None, ids.iter().copied())?, 0..ids.len(), &mut rows)?;
+    let texts = |index: usize| {
+        let record = &rows[index * fields.row_bytes()..];
+        fields.schema().fields().map(move |(field, offset)| {
             let mut text = String::new();
             value::write(field.kind, &record[offset..][..field.kind.bytes()], &mut text);
             (field, text)
@@ -59,13 +62,4 @@ pub fn run(Arguments { cluster, table, ids, json }: Arguments) -> Result<()> {
 fn to_json((field, text): (&FieldSpec, String)) -> (String, Value) {
     let number = text.parse().ok().filter(|_| !matches!(field.kind, Type::Bytes(_)));
     (field.name.clone(), number.map_or(Value::String(text), Value::Number))
-}
-
-fn parse_ids(text: &str) -> Result<Range<u64>> {
-    let ids = match text.split_once("..") {
-        Some((first, end)) => first.parse()?..end.parse()?,
-        None => text.parse()?..text.parse::<u64>()?.saturating_add(1),
-    };
-    ensure!(!ids.is_empty(), "the range is empty: its end must be above its start");
-    Ok(ids)
 }

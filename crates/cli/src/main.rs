@@ -22,6 +22,7 @@ mod repair;
 mod restore;
 mod salvage;
 mod secret;
+mod selection;
 mod status;
 mod stop;
 mod table;

@@ -2,10 +2,11 @@
 
 use crate::process::Process;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Handover, Result, Snapshot, Table, Update};
+use crate::{Client, Error, Fields, Handover, Result, Snapshot, Table, Update};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// About how much one update of a load carries.
@@ -126,14 +127,21 @@ impl Client {
     ///
     /// It fails with [`Error::SnapshotTooOld`] if, before it is done, the records that change on one
     /// node outgrow that node's room for pinned versions, and with [`Error::Lost`] if any record is.
-    pub fn export(
+    pub fn export(&mut self, table: &Table, sink: impl FnMut(u64, &[u8]) -> io::Result<()>) -> Result<()> {
+        self.export_fields(&table.all_fields(), 0..table.record_count(), sink)
+    }
+
+    /// As [`export`](Self::export), for a range of `ids`. `sink` is handed rows of these `fields`.
+    pub fn export_fields(
         &mut self,
-        table: &Table,
+        fields: &Fields,
+        ids: Range<u64>,
         mut sink: impl FnMut(u64, &[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let snapshot = self.pin(Some(table))?;
-        self.check_not_lost(table, 0..table.record_count())?;
-        self.export_ids(table, snapshot, 0..table.record_count(), |ids, records| sink(ids[0], records))
+        fields.table().check_range(&ids)?;
+        let snapshot = self.pin(Some(fields.table()))?;
+        self.check_not_lost(fields.table(), ids.clone())?;
+        self.export_ids(fields, snapshot, ids, |ids, rows| sink(ids[0], rows))
     }
 
     /// As [`export`](Self::export), but it leaves out the records that a salvage has given
@@ -143,26 +151,38 @@ impl Client {
         table: &Table,
         sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
     ) -> Result<()> {
+        self.export_surviving_fields(&table.all_fields(), 0..table.record_count(), sink)
+    }
+
+    /// The same, for some `fields` and a range of `ids`.
+    pub fn export_surviving_fields(
+        &mut self,
+        fields: &Fields,
+        ids: Range<u64>,
+        sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
+    ) -> Result<()> {
+        let table = fields.table();
+        table.check_range(&ids)?;
         let snapshot = self.pin(Some(table))?;
         let (description, shape) = (self.description().clone(), table.shape());
-        let ids = (0..table.record_count()).filter(|&id| !description.losses().is_lost(shape.place(id)));
-        self.export_ids(table, snapshot, ids, sink)
+        let ids = ids.filter(|&id| !description.losses().is_lost(shape.place(id)));
+        self.export_ids(fields, snapshot, ids, sink)
     }
 
     fn export_ids(
         &mut self,
-        table: &Table,
+        fields: &Fields,
         snapshot: Snapshot,
         ids: impl Iterator<Item = u64>,
         mut sink: impl FnMut(&[u64], &[u8]) -> io::Result<()>,
     ) -> Result<()> {
-        let (mut ids, step_records) = (ids.peekable(), EXPORT_STEP_BYTES / table.record_bytes().max(64));
+        let (mut ids, step_records) = (ids.peekable(), EXPORT_STEP_BYTES / fields.row_bytes().max(64));
         let (mut in_flight, mut piece, mut result) = (VecDeque::new(), Vec::new(), Ok(()));
         let process = Process::this();
         loop {
             while result.is_ok() && in_flight.len() < EXPORTS_IN_FLIGHT && ids.peek().is_some() {
                 let (token, step) = (self.awaited_token(), Vec::from_iter(ids.by_ref().take(step_records)));
-                result = self.start_read(token, Some(snapshot), step.iter().map(|&id| table.record(id)));
+                result = self.start_read_of_fields(token, fields, Some(snapshot), step.iter().copied());
                 in_flight.extend(result.is_ok().then_some((token, step)));
             }
             let Some((token, step)) = in_flight.pop_front() else { return result };
@@ -173,13 +193,13 @@ impl Client {
             {
                 records = self.in_time_left(awaited_since, Duration::ZERO, |client| {
                     let token = client.awaited_token();
-                    client.start_read(token, Some(snapshot), step.iter().map(|&id| table.record(id)))?;
+                    client.start_read_of_fields(token, fields, Some(snapshot), step.iter().copied())?;
                     client.await_read(token)
                 });
             }
             result = result.and(records).and_then(|records| {
                 piece.clear();
-                (0..records.len()).for_each(|index| piece.extend_from_slice(records.bytes(index)));
+                fields.append_rows(&records, 0..records.len(), &mut piece)?;
                 Ok(sink(&step, &piece)?)
             });
             if let Err(forked) = process.refuse_child() {

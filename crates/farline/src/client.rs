@@ -245,7 +245,7 @@ impl Client {
     }
 
     #[inline]
-    fn token(&mut self, tag: u64) -> Result<Token> {
+    pub(crate) fn token(&mut self, tag: u64) -> Result<Token> {
         self.take_serials(1).map(|serial| Token { serial, tag })
     }
 

@@ -6,7 +6,7 @@ use crate::results::is_awaited;
 use crate::update::Mistake;
 use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates};
 use farline_protocol::Time;
-use farline_protocol::client::{READ_WORDS_MAX, Token};
+use farline_protocol::client::{READ_WORDS_MAX, ReadOptions, Selection, Token};
 use farline_protocol::model::form::{Filled, Form};
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{STEPS_MAX, Step};
@@ -17,6 +17,7 @@ use std::sync::Arc;
 #[derive(Debug, Default)]
 pub(crate) struct Sets {
     places: Vec<Place>,
+    selection: Option<Selection>,
     /// Each one's tag, and where it is in `places`.
     pub rows: Vec<(u64, Range<usize>)>,
 }
@@ -74,7 +75,17 @@ impl Client {
         at: Option<Snapshot>,
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
-        let sets = self.check_sets([(token.tag, records)])?;
+        self.start_read_of(token, at, None, records)
+    }
+
+    pub(crate) fn start_read_of(
+        &mut self,
+        token: Token,
+        at: Option<Snapshot>,
+        selection: Option<&Selection>,
+        records: impl IntoIterator<Item = RecordId>,
+    ) -> Result<()> {
+        let sets = Sets { selection: selection.cloned(), ..self.check_sets([(token.tag, records)])? };
         self.start_reads(token.serial, at, &sets, 0..1);
         self.spare_sets = sets;
         Ok(())
@@ -89,13 +100,12 @@ impl Client {
         let mut sets = std::mem::take(&mut self.spare_sets);
         sets.places.clear();
         sets.rows.clear();
+        sets.selection = None;
         for (tag, records) in given {
             let start = sets.places.len();
             sets.places.extend(records.into_iter().map(|record| record.0));
             sets.rows.push((tag, start..sets.places.len()));
-            if sets.places[start..].iter().map(|place| place.record_words()).sum::<usize>() > READ_WORDS_MAX {
-                return Err(Error::Invalid(format!("one read returns at most {} GiB", READ_WORDS_MAX >> 27)));
-            }
+            check_read_words(sets.places[start..].iter().map(|place| place.record_words()).sum())?;
         }
         self.check_places(sets.places.iter().copied())?;
         Ok(sets)
@@ -113,9 +123,10 @@ impl Client {
         let is_awaited = is_awaited(Token { serial: first_serial, tag: 0 });
         let lifetime = self.lifetime(is_awaited);
         let mut driver = self.connection.driver_at(lifetime.start);
+        let options = ReadOptions { at: at.map(|at| at.0), selection: sets.selection.as_ref() };
         for (serial, (tag, set)) in (first_serial + rows.start as u64..).zip(&sets.rows[rows]) {
             let token = Token { serial, tag: *tag };
-            driver.engine.read(token, lifetime.end, &sets.places[set.clone()], at.map(|at| at.0));
+            driver.engine.read_with(token, lifetime.end, &sets.places[set.clone()], options);
         }
         // A blocking call polls next, and wakes no other thread for a read.
         if !is_awaited {
@@ -212,6 +223,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+#[inline]
+pub(crate) fn check_read_words(words: usize) -> Result<()> {
+    if words > READ_WORDS_MAX {
+        return Err(Error::Invalid(format!(
+            "one read returns at most {} GiB, counting whole records",
+            READ_WORDS_MAX >> 27
+        )));
+    }
+    Ok(())
 }
 
 #[inline]

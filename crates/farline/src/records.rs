@@ -29,26 +29,31 @@ impl Records {
         Snapshot(self.0.snapshot())
     }
 
-    /// Whether the record at `index` is in the table of `field`.
+    /// Whether the record at `index` is in the table of `field`, and was read with that field.
     #[inline]
     pub fn has_field<T>(&self, index: usize, field: Field<T>) -> bool {
-        self.0.table(index) == field.shape.table
+        self.0.table(index) == field.shape.table && self.0.field(index, field.range()).is_some()
     }
 
-    /// One field of the record at `index`. It panics if the field belongs to another table.
+    /// One field of the record at `index`. It panics if the field belongs to another table, or was not read.
     #[inline]
     pub fn get<T: FieldType>(&self, index: usize, field: Field<T>) -> T::Value<'_> {
-        assert!(self.has_field(index, field), "record {index} is not in the table of this field");
-        T::decode(&self.bytes(index)[field.range()])
+        assert!(self.0.table(index) == field.shape.table, "record {index} is not in the table of this field");
+        T::decode(self.0.field(index, field.range()).expect("this field is not among those that were read"))
     }
 
-    /// The whole record at `index`.
+    /// Whether all of the record at `index` was read, and not only [some fields](crate::Fields).
+    pub fn is_whole(&self, index: usize) -> bool {
+        self.0.is_whole(index)
+    }
+
+    /// The whole record at `index`. It panics if only some fields were read.
     #[inline]
     pub fn bytes(&self, index: usize) -> &[u8] {
         self.0.bytes(index)
     }
 
-    /// The whole record at `index`, padded with zeros to a multiple of 8 bytes.
+    /// The same, padded with zeros to a multiple of 8 bytes.
     #[inline]
     pub fn words(&self, index: usize) -> &[u64] {
         self.0.words(index)

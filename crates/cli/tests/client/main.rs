@@ -14,5 +14,6 @@ mod long_reads;
 mod own_process;
 mod pipelining;
 mod snapshots;
+mod some_fields;
 mod tables;
 mod transactions;

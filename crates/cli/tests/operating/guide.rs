@@ -33,6 +33,10 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     let (old, amount) = (records.get(0, label), records.get(0, weight));
     assert_eq!((old, amount, records.get(1, total)), (7, 5, 5));
 
+    let labels = graph.select(["label"])?;
+    let records = client.read_fields(&labels, None, 100..200)?;
+    assert_eq!(records.get(3, label), 103);
+
     let mut update = Update::new();
     update.require(7, label, Equal, old).require(7, weight, Equal, amount);
     update.set(7, label, 42).add(old, total, -amount).add(42, total, amount);

@@ -35,6 +35,8 @@ fn a_mistake_is_named_and_changes_nothing() {
         ("table create u --records 18446744073709551615 a:u8", "MiB free"),
         ("table drop u", "no table \"u\""),
         ("get t 2", "out of range"),
+        ("get t 0 --fields a,z", "no field \"z\""),
+        ("export t t.csv --ids 1..3", "out of range"),
         ("get t 0..18446744073709551615", "farline export"),
         ("update t 0.a=1 1.a=256", "\"256\" is not a number of type u8"),
         ("update t 0.a=1 2.a=1", "out of range"),

@@ -1,0 +1,151 @@
+//! Reading only some fields of a table's records, and ranges of ids.
+
+use crate::intake::check_read_words;
+use crate::{Client, Error, Field, RecordId, Records, Result, Schema, Snapshot, Table, Untyped};
+use farline_protocol::client::{Selection, Token};
+use std::ops::Range;
+
+/// Some fields of one table, for reads that fetch no others. Get it from [`Table::select`] or [`Table::all_fields`], and keep it.
+///
+/// Their values for one record make a *row*, which is laid out as a record with just these fields would be.
+#[derive(Clone, Debug)]
+pub struct Fields {
+    table: Table,
+    schema: Schema,
+    row_bytes: usize,
+    /// Each with its offset in a row. There are none if a row is the whole record.
+    parts: Vec<(Field<Untyped>, usize)>,
+    selection: Option<Selection>,
+}
+
+impl Table {
+    /// The fields with these names, in this order.
+    pub fn select(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Fields> {
+        let (mut schema, mut fields) = (Schema::new(), Vec::<Field<Untyped>>::new());
+        for name in names {
+            let (name, field) = (name.as_ref(), self.field::<Untyped>(name.as_ref())?);
+            if fields.iter().any(|earlier| earlier.offset == field.offset) {
+                return Err(Error::Invalid(format!(
+                    "{} is selected twice",
+                    self.describe_field(field.offset)
+                )));
+            }
+            schema =
+                schema.with(crate::FieldSpec { name: name.into(), kind: field.kind, counter: field.counter });
+            fields.push(field);
+        }
+        if schema == *self.schema() {
+            return Ok(self.all_fields());
+        }
+        let selection = Selection::of(self.shape(), fields.iter().map(|field| field.range()))
+            .ok_or_else(|| Error::Invalid(format!("no field of table {:?} is selected", self.name())))?;
+        let parts = fields.into_iter().zip(schema.fields().map(|(_, offset)| offset)).collect();
+        Ok(Fields {
+            table: self.clone(),
+            row_bytes: schema.record_bytes(),
+            schema,
+            parts,
+            selection: Some(selection),
+        })
+    }
+
+    /// All its fields, so that a row is the whole record.
+    pub fn all_fields(&self) -> Fields {
+        let (schema, row_bytes) = (self.schema().clone(), self.record_bytes());
+        Fields { table: self.clone(), schema, row_bytes, parts: Vec::new(), selection: None }
+    }
+
+    /// A range that is too long for one read is refused before its ids are listed.
+    fn records(&self, ids: impl Iterator<Item = u64>) -> Result<impl Iterator<Item = RecordId>> {
+        check_read_words(ids.size_hint().0.saturating_mul(self.record_bytes().div_ceil(8)))?;
+        Ok(ids.map(|id| self.record(id)))
+    }
+
+    /// Fails unless `ids` runs forwards, and the table has them all.
+    pub fn check_range(&self, ids: &Range<u64>) -> Result<()> {
+        if ids.start > ids.end {
+            return Err(Error::Invalid(format!("the range {ids:?} ends before it starts")));
+        }
+        if ids.end > self.record_count() { Err(self.out_of_range(ids.end - 1)) } else { Ok(()) }
+    }
+}
+
+impl Fields {
+    /// The table that they are of.
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// The layout of a row.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// The size of a row, padding included.
+    pub fn row_bytes(&self) -> usize {
+        self.row_bytes
+    }
+
+    /// Appends to `rows` those of the `records` at `indexes`. It fails if one is of another table, or was read without these fields.
+    pub fn append_rows(&self, records: &Records, indexes: Range<usize>, rows: &mut Vec<u8>) -> Result<()> {
+        rows.reserve(indexes.len() * self.row_bytes);
+        for index in indexes {
+            let lacking = || Error::Invalid(format!("record {index} was not read with these fields"));
+            if records.0.table(index) != self.table.shape().table {
+                return Err(lacking());
+            }
+            let start = rows.len();
+            if self.parts.is_empty() {
+                rows.extend_from_slice(records.0.field(index, 0..self.row_bytes).ok_or_else(lacking)?);
+            }
+            rows.resize(start + self.row_bytes, 0);
+            for (field, offset) in &self.parts {
+                let value = records.0.field(index, field.range()).ok_or_else(lacking)?;
+                rows[start + offset..][..value.len()].copy_from_slice(value);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Reads consecutive records of one table from one committed state.
+    pub fn read_range(&mut self, table: &Table, ids: Range<u64>) -> Result<Records> {
+        table.check_range(&ids)?;
+        self.read_set(table.records(ids)?)
+    }
+
+    /// Reads some `fields` of records, from the state of a snapshot or else from the latest. `ids` may be a range.
+    pub fn read_fields(
+        &mut self,
+        fields: &Fields,
+        at: Option<Snapshot>,
+        ids: impl IntoIterator<Item = u64>,
+    ) -> Result<Records> {
+        let token = self.awaited_token();
+        self.start_read_of_fields(token, fields, at, ids)?;
+        self.await_read(token)
+    }
+
+    /// Queues such a read. Unless this fails, one [`Completion`](crate::Completion) with `tag` will follow.
+    pub fn submit_read_fields(
+        &mut self,
+        tag: u64,
+        fields: &Fields,
+        at: Option<Snapshot>,
+        ids: impl IntoIterator<Item = u64>,
+    ) -> Result<()> {
+        let token = self.token(tag)?;
+        self.start_read_of_fields(token, fields, at, ids).map(|()| self.untaken += 1)
+    }
+
+    pub(crate) fn start_read_of_fields(
+        &mut self,
+        token: Token,
+        fields: &Fields,
+        at: Option<Snapshot>,
+        ids: impl IntoIterator<Item = u64>,
+    ) -> Result<()> {
+        self.start_read_of(token, at, fields.selection.as_ref(), fields.table.records(ids.into_iter())?)
+    }
+}
