@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
 use farline_graph::{self as louvain, Columns, Layout, Method, Options, Planted, Separator, Source, Summary};
 use farline_workers::output::Destination;
 use farline_workers::{Launcher, eprintln, interruption, println};
@@ -14,8 +15,8 @@ use crate::cluster::ClusterArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// An edge list, with lines of `vertex vertex [weight]`, or a Matrix Market file; plain or
-    /// gzipped, or a folder of parts. Without one, a graph with planted communities is generated
+    /// An edge list, with lines of `vertex vertex [weight]`, or a Matrix Market file, plain or gzipped; a Parquet or NumPy
+    /// file; or a folder of parts. Without one, a graph with planted communities is generated
     graph: Option<PathBuf>,
     /// Write "vertex community" lines to this file, which a run that fails leaves as it was
     #[arg(long, value_name = "FILE")]
@@ -75,20 +76,22 @@ struct Generated {
     /// How many edges [default: 15 for each vertex]
     #[arg(long, conflicts_with = "graph")]
     edges: Option<u64>,
-    /// Only write the graph to this file, for other tools; no cluster is used
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["graph", "out", "json", "parts"])]
+    /// Only write the graph to this file, for other tools; no cluster is used. With --parts, only one part's share
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["graph", "out", "json"])]
     write_graph: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Several machines")]
+#[command(group = ArgGroup::new("name").args(["run", "write_graph"]).multiple(true))]
+#[command(group = ArgGroup::new("store").args(["cluster", "write_graph"]).multiple(true))]
 struct Parts {
     // It spreads a run over several machines (journal/louvain.md). It is unset because every part must then be
     // started, each with its share. Give it when one machine cannot hold the graph.
     /// Run as one of this many parts. Each reads its own share of the graph's lines, split in any
     /// way, or generates its share; and each writes a share of the output's lines, to a file of its own.
     /// If parts are lost, the others take over
-    #[arg(long, requires_all = ["part", "run", "cluster"])]
+    #[arg(long, requires_all = ["part", "name", "store"])]
     parts: Option<NonZeroUsize>,
     /// Which part this is, from 0
     #[arg(long, requires = "parts")]
@@ -111,6 +114,7 @@ pub fn run(method: Method, arguments: Arguments) -> Result<()> {
     let layout = Layout { header: (header || no_header).then_some(header), separator, columns };
     let (vertices, edges) =
         (generated.vertices, generated.edges.unwrap_or(15 * u64::from(generated.vertices)));
+    let (part, part_count) = (parts.part.unwrap_or(0), parts.parts.map_or(1, NonZeroUsize::get));
     if let Some(path) = generated.write_graph {
         let planted = Planted { vertices, edges, seed: seed.unwrap_or_else(new_seed) };
         eprintln!("writing {planted}");
@@ -119,7 +123,7 @@ pub fn run(method: Method, arguments: Arguments) -> Result<()> {
         let interrupted = interruption::by_any_signal()?;
         let write = || {
             let draft = destination.draft()?;
-            planted.write(&mut BufWriter::new(draft.file()), &interrupted)?;
+            planted.write(part, part_count, &mut BufWriter::new(draft.file()), &interrupted)?;
             draft.publish()
         };
         return write().with_context(|| format!("cannot write {}", path.display()));
@@ -140,8 +144,8 @@ pub fn run(method: Method, arguments: Arguments) -> Result<()> {
         out,
         has_levels: levels,
         workers: workers.map_or(half_the_cores.max(2), NonZeroUsize::get),
-        part: parts.part.unwrap_or(0),
-        parts: parts.parts.map_or(1, NonZeroUsize::get),
+        part,
+        parts: part_count,
     };
     let interrupted = interruption::by_any_signal()?;
     let summary = louvain::run(&options, &Launcher::this_program(&["louvain-worker"])?, &interrupted)?;

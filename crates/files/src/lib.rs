@@ -6,17 +6,20 @@
 //! | `gzip`, `lines` | from a file's bytes to numbered lines |
 //! | `fields` | from a line to its fields |
 //! | `numbers` | the ways in which programs spell a number |
+//! | `npy` | the header of a NumPy file |
 //! | `row_names` | the column that pandas and R put before the others |
 
 mod fields;
 mod gzip;
 mod lines;
+mod npy;
 mod numbers;
 mod parts;
 mod row_names;
 
 pub use fields::{BadQuote, Row, Separator, Splitter};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
+pub use npy::{MAGIC as NPY_MAGIC, read_header as read_npy_header};
 pub use numbers::{DecimalMark, is_number, parse_word, whole_number};
 pub use parts::parts;
 pub use row_names::is_title_of_row_names;

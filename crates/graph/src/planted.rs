@@ -42,9 +42,16 @@ impl fmt::Display for Planted {
 }
 
 impl Planted {
-    /// Writes the graph as "vertex vertex" lines.
-    pub fn write(self, output: &mut impl Write, interrupted: &AtomicBool) -> Result<()> {
-        for edge in self.edges(0, 1)? {
+    /// Writes one of `shares` shares of the graph as "vertex vertex" lines.
+    pub fn write(
+        self,
+        share: usize,
+        shares: usize,
+        output: &mut impl Write,
+        interrupted: &AtomicBool,
+    ) -> Result<()> {
+        ensure!(share < shares, "there is no part {share} among {shares}; they are numbered from zero");
+        for edge in self.edges(share, shares)? {
             ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
             writeln!(output, "{} {}", edge.from, edge.to)?;
         }

@@ -6,6 +6,7 @@ machines as one atomic step, which is acknowledged once three machines hold it.
 
 from ._client import Client
 from ._command import restore
+from ._communities import Communities, communities
 from ._group import Applied, Group, Parcel, View
 from ._local import LocalCluster
 from ._native import UpdateId
@@ -38,11 +39,11 @@ from .errors import (
 )
 
 __all__ = [
-    "OUTCOME", "Applied", "BusyError", "Checkpoint", "Client", "Comparison", "ConnectError", "Counters",
-    "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError", "Group",
+    "OUTCOME", "Applied", "BusyError", "Checkpoint", "Client", "Communities", "Comparison", "ConnectError",
+    "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError", "Group",
     "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError", "NoSuchTableError",
     "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead", "PendingUpdates",
     "Restored", "Snapshot", "SnapshotTooOldError", "Status", "StoppingError", "Table", "TableExistsError",
     "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
-    "View", "restore",
+    "View", "communities", "restore",
 ]  # fmt: skip

@@ -2,15 +2,14 @@
 //! with one field.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, Write};
+use std::io::{BufReader, Read, Seek, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
-use npyz::{DType, Endianness, Field, NpyHeader, TypeChar};
+use farline_files::{NPY_MAGIC as MAGIC, read_npy_header as read_header};
+use npyz::{DType, Endianness, Field, TypeChar};
 
 use super::{Column, PIECE_BYTES, Sink};
-
-const MAGIC: &[u8] = b"\x93NUMPY";
 
 pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let (file_bytes, mut reader) = (file.metadata()?.len(), BufReader::new(file));
@@ -40,23 +39,6 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
         sink(&piece)?;
     }
     Ok(())
-}
-
-/// The first two versions are in Latin-1, which the library takes for UTF-8. So it is given them as the third.
-fn read_header(reader: &mut impl Read) -> io::Result<NpyHeader> {
-    let (mut start, mut length, mut text) = ([0; MAGIC.len() + 2], [0; 4], Vec::new());
-    reader.read_exact(&mut start)?;
-    let Some(&[version @ (1 | 2), 0]) = start.strip_prefix(MAGIC) else {
-        return NpyHeader::from_reader(start.chain(reader));
-    };
-    reader.read_exact(&mut length[..if version == 1 { 2 } else { 4 }])?;
-    let length = u32::from_le_bytes(length);
-    if reader.take(length.into()).read_to_end(&mut text)? < length as usize {
-        return Err(io::ErrorKind::UnexpectedEof.into());
-    }
-    let text = String::from_iter(text.into_iter().map(char::from));
-    let length = u32::try_from(text.len()).map_err(io::Error::other)?;
-    NpyHeader::from_reader(&[MAGIC, &[3, 0], &length.to_le_bytes(), text.as_bytes()].concat()[..])
 }
 
 /// Each column with its offset in a row, and the size of a row.

@@ -14,8 +14,10 @@ use super::{common, counters, counts, plan, table_names, together};
 #[test]
 fn collective_calls_agree_in_groups_of_every_shape() {
     let cluster = common::cluster(Disorder::Mild);
-    for (size, partitions) in [(1, 3), (3, 2), (20, 50), (100, 130)] {
-        let plan = Plan { silence: Duration::from_secs(60), ..plan(partitions, size) };
+    for (size, partitions) in [(1, 3), (3, 2), (20, 50), (100, 130), (132, 132)] {
+        let mut plan = Plan { silence: Duration::from_secs(60), ..plan(partitions, size) };
+        // With such a window parcels take one hop, and the bounds of a member's pieces fill more than a page.
+        plan.window_bytes = if size == 132 { 132 << 12 } else { plan.window_bytes };
         let contents = |sender: usize, to: u32, turn: usize| {
             vec![(sender + turn) as u8; (sender * 7 + to as usize * turn) % 50]
         };

@@ -58,6 +58,10 @@ pub fn is_header(first: &Row, body: &[&Row]) -> bool {
 
 /// `titles` has one for each column of `body`.
 pub fn columns(titles: &[&[u8]], body: &[&Row]) -> Result<Columns> {
+    columns_among(titles, |column| holds_numbers(body, column))
+}
+
+pub fn columns_among(titles: &[&[u8]], holds_numbers: impl Fn(usize) -> bool) -> Result<Columns> {
     let titled = Vec::from_iter((0..titles.len()).filter(|&column| !is_title_of_row_names(titles[column])));
     let only = |known: &str| {
         let mut found = titled.iter().copied().filter(|&column| is_among(titles[column], known));
@@ -83,7 +87,7 @@ pub fn columns(titles: &[&[u8]], body: &[&Row]) -> Result<Columns> {
         ),
     };
     let may_be_weight = |column: &usize| {
-        !ends.contains(column) && !is_among(titles[*column], SERIALS) && holds_numbers(body, *column)
+        !ends.contains(column) && !is_among(titles[*column], SERIALS) && holds_numbers(*column)
     };
     if let Some(column) = rest.into_iter().find(may_be_weight).filter(|_| sure_weight.is_none()) {
         let ([from, to], third) = (ends.map(|end| end + 1), column + 1);

@@ -13,10 +13,12 @@
 //! | `doubts`, `survey`, `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
 //! | `names`, `homes` | the vertices' numbers |
 //! | `matrix_market` | a matrix |
+//! | `parquet`, `npy`, `columnar` | files with typed columns |
 //! | `foreign` | the formats that are recognised only to be refused |
 //! | `aside` | reading on another thread |
 
 mod aside;
+mod columnar;
 mod comments;
 mod counts;
 mod dialect;
@@ -32,7 +34,9 @@ pub mod kept;
 mod list;
 mod matrix_market;
 mod names;
+mod npy;
 mod oddities;
+mod parquet;
 mod parser;
 mod remarks;
 mod row_names;
@@ -42,6 +46,7 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::str::FromStr;
@@ -105,8 +110,23 @@ fn read(files: &Files, turns: Turns, check: Check) -> Result<Rows> {
         false => rows.turns = turns,
     }
     for (name, path) in files {
-        let input = BufReader::with_capacity(1 << 16, ReadAside::start(&path, check)?);
-        parse(input, &name, layout, &mut rows)?;
+        let mut input = BufReader::with_capacity(1 << 16, ReadAside::start(&path, check)?);
+        let context = || format!("cannot read {}", name.display());
+        let read_columns = match input.fill_buf().with_context(context)? {
+            start if start.starts_with(parquet::MAGIC) => parquet::read,
+            start if start.starts_with(npy::MAGIC) => npy::read,
+            _ => {
+                parse(input, &name, layout, &mut rows)?;
+                continue;
+            }
+        };
+        ensure!(
+            layout.header.is_none() && layout.separator.is_none(),
+            "{} is not text, and takes no --header, --no-header or --separator",
+            name.display()
+        );
+        read_columns(File::open(&path).with_context(context)?, &name, layout, &mut rows, check)
+            .with_context(context)?;
     }
     rows.finish()
 }

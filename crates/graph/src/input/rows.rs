@@ -7,7 +7,7 @@ use super::edge_list::EdgeList;
 use super::oddities::WideRow;
 use super::parser::Edge;
 
-const TURN_ROWS: u64 = 4096;
+pub const TURN_ROWS: u64 = 4096;
 
 /// A worker's place among those that read a file.
 #[derive(Clone, Copy)]

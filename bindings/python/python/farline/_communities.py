@@ -1,0 +1,149 @@
+"""The communities of a graph that is in memory. The edges go to `farline leiden` in a temporary file."""
+
+import json
+import os
+import subprocess
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from ._command import PROGRAM
+from .errors import FailedError, InvalidError
+
+VERTICES_MAX = 2**32 - 1
+
+
+@dataclass(frozen=True, eq=False)
+class Communities:
+    """What `communities` has found."""
+
+    labels: NDArray[np.int64]
+    """Each vertex's community. They are numbered from 0, the largest first."""
+    levels: NDArray[np.int64]
+    """A row of such labels for each level of the hierarchy, from the finest. The last is `labels`."""
+    modularity: float
+    """At the resolution that was asked for. It is 0 if no edge has any weight."""
+
+
+def communities(
+    graph: Any,
+    *,
+    method: Literal["leiden", "louvain"] = "leiden",
+    resolution: float = 1.0,
+    seed: int | None = None,
+    weights: str | ArrayLike | None = None,
+    workers: int | None = None,
+    cluster: str | os.PathLike[str] | None = None,
+) -> Communities:
+    """Finds the communities of an igraph or NetworkX graph, a SciPy sparse matrix, or an array of edges.
+
+    `weights` is the name of an attribute of the edges, one weight for each edge, or False for none. By
+    default they are the attribute "weight", a matrix's entries or an array's third column. With one
+    worker, a seed always gives the same result. If neither `cluster` nor FARLINE_CLUSTER names a cluster,
+    a temporary one is started.
+    """
+    if method not in ("leiden", "louvain"):
+        raise InvalidError(f'the method must be "leiden" or "louvain", not {method!r}')
+    count, edges = _edges(graph, weights)
+    if not edges["weight"].any():
+        alone = np.arange(count, dtype=np.int64)
+        return Communities(alone, alone[np.newaxis], 0.0)
+    name = None if cluster is None else os.fspath(cluster)
+    options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
+    with tempfile.TemporaryDirectory(prefix="farline-") as folder:
+        source, printed = Path(folder, "edges.npy"), Path(folder, "printed")
+        np.save(source, edges)
+        # A path in that folder would make every call a run of its own, which the next could not resume.
+        command = [str(PROGRAM), method, str(source), "--out=/dev/stdout", "--levels", "--json"]
+        _run(command + [f"--{key}={value}" for key, value in options.items() if value is not None], printed)
+        rows = np.loadtxt(printed, np.int64, comments="{", ndmin=2)
+        with printed.open("rb") as file:
+            file.seek(max(0, printed.stat().st_size - 4096))
+            modularity = json.loads(file.read().splitlines()[-1])["modularity"]
+    # A vertex with no edge is in no line, and stays alone.
+    found = np.tile(np.arange(count, 2 * count), (rows.shape[1] - 1, 1))
+    found[:, rows[:, 0]] = rows[:, 1:].T
+    levels = np.array([_by_size(level) for level in found])
+    return Communities(levels[-1], levels, modularity)
+
+
+def _run(command: list[str], printed: Path) -> None:
+    with (
+        printed.open("wb") as output,
+        subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE) as run,
+    ):
+        try:
+            said = run.communicate()[1].decode(errors="replace")
+        except BaseException:
+            run.terminate()
+            run.communicate()
+            raise
+    if run.returncode != 0:
+        raise FailedError(said.strip())
+
+
+def _by_size(labels: NDArray[np.int64]) -> NDArray[np.int64]:
+    _, first, places, sizes = np.unique(labels, return_index=True, return_inverse=True, return_counts=True)
+    return np.argsort(np.lexsort((first, -sizes))).astype(np.int64)[places]
+
+
+def _edges(graph: Any, weights: str | ArrayLike | None) -> tuple[int, NDArray[Any]]:
+    """The number of vertices, and the edges as the command reads them."""
+    count, ends, own = _unpack(graph, weights if isinstance(weights, str) else None)
+    if isinstance(weights, str) and own is None and len(ends):
+        raise InvalidError(f"the graph's edges have no attribute {weights!r}")
+    chosen = own if weights is None or isinstance(weights, str) else None if weights is False else weights
+    values = np.ones(len(ends)) if chosen is None else np.asarray(chosen)
+    if values.shape != (len(ends),) or values.dtype.kind not in "biuf":
+        raise InvalidError(f"the weights must be {len(ends)} numbers, one for each edge")
+    if not (np.isfinite(values) & (values >= 0)).all():
+        raise InvalidError("every weight must be a finite number, zero or more")
+    if count > VERTICES_MAX:
+        raise InvalidError(f"a graph has at most {VERTICES_MAX} vertices, numbered from 0, not {count}")
+    edges = np.empty(len(ends), [("source", "u4"), ("target", "u4"), ("weight", "f8")])
+    edges["source"], edges["target"], edges["weight"] = ends[:, 0], ends[:, 1], values
+    return count, edges
+
+
+def _unpack(graph: Any, attribute: str | None) -> tuple[int, NDArray[Any], ArrayLike | None]:
+    """The number of vertices, the ends of the edges and their own weights. No library is imported for it."""
+    if hasattr(graph, "get_edgelist"):
+        count, pairs = graph.vcount(), graph.get_edgelist()
+        own = graph.es[attribute or "weight"] if (attribute or "weight") in graph.es.attributes() else []
+    elif hasattr(graph, "is_multigraph"):
+        places = {node: place for place, node in enumerate(graph)}
+        edges = list(graph.edges(data=attribute or "weight"))
+        count, pairs = len(places), [(places[source], places[target]) for source, target, _ in edges]
+        own = [weight for _, _, weight in edges]
+    elif hasattr(graph, "tocoo"):
+        matrix = graph.tocoo()
+        if matrix.shape != (matrix.shape[0],) * 2:
+            raise InvalidError(f"a graph's matrix must be square, not {matrix.shape}")
+        return matrix.shape[0], np.column_stack([matrix.row, matrix.col]), None if attribute else matrix.data
+    else:
+        array = _edge_array(graph)
+        third = array[:, 2] if array.shape[1] == 3 and not attribute else None
+        return int(array[:, :2].max()) + 1 if len(array) else 0, array[:, :2], third
+    has_weights = any(weight is not None for weight in own)
+    filled = [1 if weight is None else weight for weight in own] if has_weights else None
+    return count, np.array(pairs, np.int64).reshape(-1, 2), filled
+
+
+def _edge_array(graph: Any) -> NDArray[Any]:
+    if hasattr(graph, "columns"):
+        raise InvalidError("pick a frame's columns, as in frame[['source', 'target', 'weight']].to_numpy()")
+    array: NDArray[Any] = np.asarray(graph)
+    if array.ndim != 2 or array.shape[1] not in (2, 3) or array.dtype.kind not in "iuf":
+        raise InvalidError(
+            "expected a graph, a sparse matrix, or numbers with a row (from, to) or (from, to, weight) "
+            f"for each edge, but this has the shape {array.shape} and the type {array.dtype}"
+        )
+    ends = array[:, :2]
+    exact = 2 ** (np.finfo(array.dtype).nmant + 1) if array.dtype.kind == "f" else np.inf
+    if not ((ends >= 0) & (ends < exact)).all() or (ends % 1).any():
+        raise InvalidError("the vertices must be whole numbers from 0, which their type holds exactly")
+    return array

@@ -1,0 +1,111 @@
+//! What Parquet and NumPy files have in common: columns of typed cells, of which two or three are an edge's ends and weight.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use farline_files::quote;
+
+use super::rows::Rows;
+use super::{Columns, Layout, header};
+
+/// One value of a row.
+#[derive(Clone, Copy)]
+pub enum Cell<'a> {
+    Signed(i64),
+    Unsigned(u64),
+    Single(f32),
+    Double(f64),
+    Text(&'a [u8]),
+}
+
+/// Picks among columns with these titles. Those that `hold_numbers` may be weights.
+pub fn choose(titles: &[String], hold_numbers: impl Fn(usize) -> bool, layout: Layout) -> Result<Columns> {
+    match layout.columns {
+        Some(columns) => Ok(columns),
+        None => header::columns_among(&Vec::from_iter(titles.iter().map(String::as_bytes)), hold_numbers),
+    }
+}
+
+/// Takes a file's rows as edges.
+pub struct Intake<'a> {
+    pub rows: &'a mut Rows,
+    name: &'a Path,
+    ends: [Vec<u8>; 2],
+}
+
+impl<'a> Intake<'a> {
+    /// The file is in this `format`, and has `width` columns. It returns those to read too: the ends, and any weight.
+    pub fn new(
+        rows: &'a mut Rows,
+        name: &'a Path,
+        format: &str,
+        columns: Columns,
+        width: usize,
+    ) -> Result<(Self, Vec<usize>)> {
+        ensure!(columns.width() <= width, "it has only {width} columns");
+        let [from, to] = columns.ends.map(|column| column + 1);
+        rows.doubts
+            .files
+            .description
+            .get_or_insert(format!("as {format}, with vertices in columns {from} and {to}"));
+        rows.doubts.files.weight_column = columns.weight;
+        Ok((
+            Self { rows, name, ends: Default::default() },
+            columns.ends.into_iter().chain(columns.weight).collect(),
+        ))
+    }
+
+    /// Rows are counted from zero, as the programs that write them do.
+    pub fn add(&mut self, row: u64, ends: [Cell; 2], weight: Option<Cell>) -> Result<()> {
+        let spelt = ends.into_iter().zip(&mut self.ends).try_for_each(|(cell, name)| cell.spell(name));
+        let weight = spelt
+            .and_then(|()| weight.map(Cell::weight).transpose())
+            .with_context(|| format!("row {row}"))?;
+        self.rows.doubts.rows.count(weight, || format!("{}, row {row}", self.name.display()));
+        self.rows.list.push(self.ends.each_ref().map(Vec::as_slice), weight.unwrap_or(1.0))
+    }
+}
+
+impl Cell<'_> {
+    fn spell(self, name: &mut Vec<u8>) -> Result<()> {
+        name.clear();
+        match self {
+            Cell::Signed(id) => name.write_all(itoa::Buffer::new().format(id).as_bytes())?,
+            Cell::Unsigned(id) => name.write_all(itoa::Buffer::new().format(id).as_bytes())?,
+            Cell::Single(id) => exact(id.into(), f32::MANTISSA_DIGITS)?.spell(name)?,
+            Cell::Double(id) => exact(id, f64::MANTISSA_DIGITS)?.spell(name)?,
+            Cell::Text(text) => {
+                ensure!(!text.is_empty(), "a vertex's name is empty");
+                ensure!(
+                    memchr::memchr2(b'\n', b'\r', text).is_none(),
+                    "the name {} holds a line break, which the output cannot show",
+                    quote(text)
+                );
+                name.extend_from_slice(text);
+            }
+        }
+        Ok(())
+    }
+
+    fn weight(self) -> Result<f64> {
+        let weight = match self {
+            Cell::Signed(weight) => weight as f64,
+            Cell::Unsigned(weight) => weight as f64,
+            Cell::Single(weight) => weight.into(),
+            Cell::Double(weight) => weight,
+            Cell::Text(text) => return super::parse_weight(text),
+        };
+        ensure!(weight.is_finite() && weight >= 0.0, "expected a weight of zero or more, but found {weight}");
+        Ok(weight)
+    }
+}
+
+/// Ids become floats beside a weight or a missing value.
+fn exact(id: f64, digits: u32) -> Result<Cell<'static>> {
+    if id.abs() >= (1u64 << digits) as f64 {
+        bail!("the id {id} is a float, and so large that it may have been rounded; save the ids as integers");
+    }
+    ensure!(id.fract() == 0.0, "expected a vertex, but found {id}; remove such rows, or give --columns");
+    Ok(Cell::Signed(id as i64))
+}
