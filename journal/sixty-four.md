@@ -6,3 +6,27 @@ Each run below borrowed 64 virtual machines of 8 cores, and each begins with the
 
 The simulated fleet says that lagging gains 16%, that a cut still takes 28 ms, and that the commit is the longest stage. Its trips were recorded beside bare messages, and its budget of messages is a guess.
 Steps 1 and 5 are about to be fitted to it. So: do real machines give the same stages, how often does the map still change, and what does a relay gain by sweeping two or four times as often?
+
+The draw was bad. The median machine lost 9% of its time to its host, and the worst eight 35 to 55%. Which eight those were changed altogether from one minute to the next.
+These are single runs of `moves`, of 15 s on 128 million records, with 8 workers a machine. None had a wrong answer.
+
+| Commit | Window | M moves/s | Move p50 / p99, ms | Read | Queue, lock, post, commit, ms | Bytes a move |
+|---|--:|--:|---|---|---|--:|
+| b1e808a7 | 1,024 | 1.25 | 262 / 1,678 | 38 / 130 | | 1,066 |
+| 47490b07 | 1,024 | 1.63 | 201 / 1,208 | 35 / 112 | 27, 48, 47, 127 | 1,057 |
+| 47490b07 | 2,048 | 2.52 | 237 / 1,367 | 33 / 190 | 51, 55, 55, 161 | 1,090 |
+
+| Bare messages at 6.4 M moves/s, 4 s each, with cuts that close early | Read | Cut | Commit | Move |
+|---|---|---|---|---|
+| a trip for locks | 26 / 81 | 9 / 16 | 24 / 56 | 118 / 212 |
+| locks with the read; again at the end | 26 / 78 | 11 / 25 | 26 / 58 | 68 / 139; 89 / 181 |
+| and answers that ride in sweeps, every 9 ms | 28 / 98 | 21 / 60 | 48 / 113 | 109 / 206 |
+| and three planes | 15 / 57 | 17 / 72 | 42 / 131 | 105 / 203 |
+| and a tree for cuts | 26 / 94 | 14 / 37 | 36 / 84 | 87 / 169 |
+
+- **Nobody ever lagged.** A cut took 66 ms, against the simulated 28. The benchmark's group has a heartbeat on each machine, which updates once a second. So it was evicted as idle and joined again, 60 to 110 times a second in all.
+  Every cut had such an event, and D1 made it wait for every member. The simulated fleet had no occasional writers. Any real cluster has some, so the rule changed and not the heartbeat: joins and evictions now close early, and take effect when they settle (D8).
+- The map still changed every 3 to 4 s, and each change cost about 0.7 s of throughput.
+- The sequencer's machine sent 16,000 to 18,000 packets a second, and the others 8,000. A machine's tunnel is one thread, which saturated at about 30,000.
+- **The first four runs were spoilt by a trap.** The nodes were given names with `--machine`, so their workers did not find them, and silently went direct. That made 0.4 M moves a second with either commit, which is what the relay is worth.
+- The run with twice the sweeps was cut short by its time limit, so that question stayed open.

@@ -136,9 +136,11 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// D1: whether it has nothing but batches and the combiner's outcomes.
-    pub(crate) fn has_only_updates(&self) -> bool {
-        self.events.iter().all(|event| matches!(event, Event::Decided(..)))
+    /// D1: whether it has nothing but batches, the combiner's outcomes, and writers that come and go.
+    pub(crate) fn concerns_only_writers(&self) -> bool {
+        self.events.iter().all(|event| {
+            matches!(event, Event::Decided(..) | Event::Join(..) | Event::Evict(_) | Event::Forget(_))
+        })
     }
 
     /// A measure of the size of such a cut. An entry takes some six bytes.
@@ -234,7 +236,7 @@ impl Metadata {
         }
     }
 
-    /// D7: passes over any number of unknown cuts that have only updates. Nobody can say any more what became of a writer's.
+    /// D7: passes over any number of unknown cuts that concern only writers. Nobody can say any more what became of a writer's.
     pub(crate) fn leap(&mut self) {
         self.cut.0 += CUTS_LEAPT;
         self.sessions.clear();

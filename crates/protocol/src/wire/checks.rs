@@ -159,18 +159,29 @@ impl Metadata {
         self.can_take_after(&VecDeque::new(), cut, map)
     }
 
-    /// The same, if it had made the `earlier` cuts first. By D1 those change no table and no session.
+    /// The same, if it had made the `earlier` cuts first. By D1 those change no table.
     pub(crate) fn can_take_after(&self, earlier: &VecDeque<Cut>, cut: &Cut, map: &Map) -> bool {
         let advanced = earlier.iter().flat_map(|cut| &cut.advances).map(|it| (it.writer_id, it.batch));
         let advanced: HashMap<_, _> = advanced.collect();
+        // What the events before have changed.
+        let (mut holder, mut exists) = (BTreeMap::<WriterId, bool>::new(), BTreeMap::<TableId, bool>::new());
+        let (mut next_incarnation, mut next_table) = (self.next_incarnation, self.next_table);
+        for event in earlier.iter().flat_map(|cut| &cut.events) {
+            if let Event::Join(writer_id, _) | Event::Evict(writer_id) = *event {
+                holder.insert(writer_id, matches!(event, Event::Join(..)));
+            }
+            if let Event::Join(_, writer) = event {
+                next_incarnation = writer.next();
+            }
+        }
+        // A writer is told that it has joined only when that has settled.
         let advances_are_sound = cut.advances.iter().all(|advance| {
             let applied = self.sessions.get(&advance.writer_id).map(|(_, outcome)| &outcome.last_batch);
             let last = advanced.get(&advance.writer_id).or(applied).map(|batch| batch.0);
-            last.is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
+            !holder.contains_key(&advance.writer_id)
+                && last
+                    .is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
         });
-        // What the cut's earlier events have changed.
-        let (mut holder, mut exists) = (BTreeMap::<WriterId, bool>::new(), BTreeMap::<TableId, bool>::new());
-        let (mut next_incarnation, mut next_table) = (self.next_incarnation, self.next_table);
         let mut reassign = |writer_id: WriterId, is_taken: bool| {
             let was_taken =
                 holder.insert(writer_id, is_taken).unwrap_or_else(|| self.sessions.contains_key(&writer_id));
@@ -204,7 +215,7 @@ impl Metadata {
             | Event::Ordered(_) => true,
         };
         cut.number.0 == self.cut.0 + 1 + earlier.len() as u64
-            && earlier.iter().all(Cut::has_only_updates)
+            && earlier.iter().all(Cut::concerns_only_writers)
             && advances_are_sound
             && cut.events.iter().all(can_happen)
     }

@@ -41,10 +41,18 @@ impl Membership {
             {
                 tracing::info!(cut = %cut.number, "applying the last cut of an epoch that ended without this node");
                 let previewed = self.previewed.take_if(|previewed| previewed.number == cut.number);
+                // Its events follow from those of the cuts before it.
+                let previewed = previewed.filter(|_| without_events.is_none());
                 if ending.abridged.contains(&cut.number) && previewed.is_none() {
                     without_events.get_or_insert_with(|| self.applier.metadata.clone());
                 }
-                self.applier.store(&self.role, previewed.unwrap_or_else(|| cut.clone()));
+                self.applier.store(
+                    &self.role,
+                    previewed.unwrap_or_else(|| Cut {
+                        events: if without_events.is_some() { Vec::new() } else { cut.events.clone() },
+                        ..cut.clone()
+                    }),
+                );
             }
             self.applier.commit(cut.number);
             self.finish_cuts(shared)?;

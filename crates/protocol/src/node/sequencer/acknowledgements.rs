@@ -49,7 +49,7 @@ impl Acknowledgements {
             }
         }
         let mut told = Vec::with_capacity(concerned.len());
-        // The writer id's last holder can no longer read these: its key is revoked everywhere by now.
+        // The writer id's last holder can no longer read these: its key is revoked here by now.
         for writer_id in concerned {
             let Some(watched) = sessions.get_mut(writer_id) else { continue };
             let last_batch = metadata.sessions[&writer_id].1.last_batch;

@@ -21,6 +21,7 @@ use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::{IDLE_CUT_INTERVAL, SILENCE_LIMIT};
+use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use crate::wire::message::{Command, Fence, Response};
 use crate::wire::tags::Label;
@@ -32,6 +33,7 @@ use farline_verbs::{Memory, Outbox, Region};
 use policy::least_cut_interval;
 use sessions::Sessions;
 use spreading::Spreading;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -51,6 +53,8 @@ pub struct Sequencer {
     acknowledgements: Acknowledgements,
     spreading: Spreading,
     open: Option<OpenCut>,
+    /// R8: what writers that asked to join are to be told when these cuts have settled.
+    unsettled_joins: VecDeque<(CutNumber, RpcId, Response)>,
     /// The last cut that has settled, if that is of this epoch.
     settled: Option<CutNumber>,
     /// No cut is drafted before this.
@@ -77,6 +81,7 @@ impl Sequencer {
             acknowledgements,
             spreading: Spreading::new(role, opened),
             open: None,
+            unsettled_joins: VecDeque::new(),
             settled: None,
             next_draft: Time::ZERO,
         })
@@ -130,7 +135,10 @@ impl Sequencer {
     pub fn resign(self, shared: &mut Shared) {
         self.sessions.end();
         let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
-        for rpc in owed.chain(self.commands.into_callers()) {
+        for rpc in owed
+            .chain(self.unsettled_joins.into_iter().map(|(_, rpc, _)| rpc))
+            .chain(self.commands.into_callers())
+        {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
     }
@@ -220,19 +228,42 @@ impl Sequencer {
         self.control.store(control::CLOSED, cut.number.0);
         self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
-        self.sessions.cut_closed(shared.now, made, cut);
+        self.sessions.cut_closed(shared.now, made);
+        let number = cut.number;
         for (rpc, owed) in owed {
-            let response = owed.pay(shared.now, role, &self.metadata, &mut self.sessions);
+            match owed.pay(role, &self.metadata, &self.sessions) {
+                it @ (Response::Joined { .. } | Response::Stopping(_)) => {
+                    self.unsettled_joins.push_back((number, rpc, it))
+                }
+                response => shared.respond(rpc, &response),
+            }
+        }
+        if !Rule::D8.holds() {
+            self.change_sessions(shared, number);
+        }
+    }
+
+    /// D8: joins and evictions count only when every active member has granted and revoked their keys.
+    fn change_sessions(&mut self, shared: &mut Shared, settled: CutNumber) {
+        self.sessions.let_go(settled);
+        while let Some((_, rpc, mut response)) =
+            self.unsettled_joins.pop_front_if(|(cut, ..)| *cut <= settled)
+        {
+            if let Response::Joined { writer_id, incarnation, ref mut clock_ms, .. } = response {
+                self.sessions.welcome(shared.now, Session { writer_id, incarnation });
+                *clock_ms = shared.now.as_millis() as u64 + 1;
+            }
             shared.respond(rpc, &response);
         }
     }
 
     /// Lets go of what the cuts needed that every active member has now applied.
-    fn settle(&mut self, shared: &Shared, role: &Role) {
+    fn settle(&mut self, shared: &mut Shared, role: &Role) {
         while let Some(cut) = self.spreading.take_settled() {
             self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
             self.acknowledgements.settle(&mut self.sessions);
             self.sessions.cut_settled(shared.now);
+            self.change_sessions(shared, cut.number);
             let combiners = cut.advances.iter().filter(|advance| advance.writer_id == COMBINER_ID);
             combiners.for_each(|advance| self.combiner.cut_settled(advance.batch));
             self.combiner.look_at_locks();

@@ -3,8 +3,9 @@
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Token};
+use farline_protocol::model::ids::Incarnation;
 use farline_protocol::model::limits::{COMBINER_ID, LAGGING_CUTS_MAX};
-use farline_protocol::model::metadata::Pin;
+use farline_protocol::model::metadata::{Event, Pin};
 use farline_protocol::model::slot::Ring;
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step};
 use farline_protocol::wire::layout::{CONTROL, LARGE_PLACES, PLACES, control};
@@ -151,6 +152,39 @@ fn a_spare_that_lags_fetches_its_images_when_it_has_caught_up() {
     let asked = rig.delivered[before..].iter().filter(|(_, it)| matches!(it, Request::FetchImages(_)));
     assert_eq!(asked.count(), 5, "each of the spares is asked once");
     rig.assert_reads(table, 5);
+}
+
+/// Has a writer that never writes ask to join, while the client has a session.
+fn one_lags_and_another_writer_joins() -> Story {
+    let mut story = one_lags();
+    story.rig.add(story.table);
+    let join = Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None };
+    let sequencer = story.rig.map().members[story.rig.map().sequencer().index()].address.port();
+    story.rig.send_stray(sequencer, Request::Command(join));
+    story.rig.run(20);
+    story
+}
+
+#[test]
+fn a_writer_that_joins_has_no_other_wait_for_a_member_that_lags() {
+    let mut story = one_lags_and_another_writer_joins();
+    let has_join = |(_, request): &(_, Request)| matches!(request, Request::Apply(it) if matches!(it.cut.events[..], [Event::Join(_, Incarnation(2))]));
+    assert!(story.rig.delivered.iter().any(has_join));
+    (0..3).for_each(|_| story.rig.add(story.table));
+    story.wake();
+    story.rig.run(100);
+    let [laggard, other] = [0, 1].map(|it| story.rig.host(story.others[it]).node.latest_cut());
+    assert_eq!(laggard, other);
+    story.rig.assert_reads(story.table, 5);
+}
+
+fn a_writer_is_not_told_that_it_has_joined_before_every_member_has_its_key() {
+    let mut story = one_lags();
+    let join = Command::Join { cluster: story.rig.map().cluster, previous: None, forget: None };
+    story.rig.begin_asking(None, &Request::Command(join));
+    assert!(!is_done_within(&mut story.rig, 100));
+    story.wake();
+    assert!(matches!(story.rig.await_response(), Response::Joined { .. }));
 }
 
 fn a_pin_waits_for_every_member() {
@@ -313,5 +347,6 @@ stories! {
     D6: updates_that_a_member_never_heard_of_survive_the_crash_of_its_partners,
     D7: a_salvage_from_a_member_that_lagged_gives_up_only_the_records_that_it_has_yet_to_change,
     D8: the_combiner_does_not_take_back_a_lock_that_a_laggard_has_yet_to_free,
+    D8: a_writer_is_not_told_that_it_has_joined_before_every_member_has_its_key,
     D8: no_log_goes_that_a_member_which_lags_could_need,
 }

@@ -177,7 +177,7 @@ fn a_reader_compares_the_clocks_again_after_a_hidden_pause() {
     rig.cut_off_from_store = (1..=5).collect();
     rig.begin_adding(table, 0..4);
     rig.run_until(100, |rig| rig.wire.iter().any(stores_an_update));
-    rig.freeze(5);
+    [4, 5].into_iter().for_each(|node| rig.freeze(node));
     rig.run(2500);
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
     rig.run(1000);

@@ -58,7 +58,7 @@ pub enum Owed {
 
 impl Owed {
     /// `metadata` is that after the cut which has just closed.
-    pub fn pay(self, now: Time, role: &Role, metadata: &Metadata, sessions: &mut Sessions) -> Response {
+    pub fn pay(self, role: &Role, metadata: &Metadata, sessions: &Sessions) -> Response {
         match self {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
@@ -66,7 +66,6 @@ impl Owed {
                 Response::Stopping(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
             }
             Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
-                sessions.get_mut(writer_id).into_iter().for_each(|watched| watched.welcome(now));
                 Response::Joined {
                     description: ClientMetadata::new(&role.map, metadata),
                     writer_id,
@@ -74,7 +73,8 @@ impl Owed {
                     first_of_epoch: sessions.first_of_epoch(),
                     session_outcome: previous
                         .and_then(|previous| metadata.departed.session_outcome(previous)),
-                    clock_ms: now.as_millis() as u64 + 1,
+                    // It is read as the response leaves.
+                    clock_ms: 0,
                 }
             }
         }

@@ -11,9 +11,9 @@ mod watched;
 use super::draft::Draft;
 use crate::Time;
 use crate::model::activity::Eviction;
-use crate::model::ids::{Incarnation, WriterId};
+use crate::model::ids::{CutNumber, Incarnation, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
-use crate::model::metadata::{Advance, Cut, Event};
+use crate::model::metadata::{Advance, Event};
 use crate::model::update::Outcome;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
@@ -24,7 +24,7 @@ use farline_verbs::Region;
 use farline_verbs::rules::Rule;
 use room::Room;
 use settling::Settling;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use watched::Watched;
@@ -37,8 +37,11 @@ pub struct Sessions {
     room: Room,
     settling: Settling,
     evictions: Evictions,
-    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has closed.
+    /// R8: the writers whose locks stand. One leaves only when the cut that evicts it has settled, since a member
+    /// that lags may have yet to apply its last batches.
     standing: BTreeSet<Incarnation>,
+    /// The evicted ones among those, each after that cut.
+    leaving: VecDeque<(CutNumber, Incarnation)>,
     /// A clock that runs only while cuts settle.
     running: Duration,
     last_closed_at: Time,
@@ -58,6 +61,7 @@ impl Sessions {
             settling: Settling::default(),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
+            leaving: VecDeque::new(),
             running: Duration::ZERO,
             last_closed_at: now,
             last_settled_at: now,
@@ -167,11 +171,22 @@ impl Sessions {
         }
     }
 
-    pub fn cut_closed(&mut self, now: Time, made: Time, cut: &Cut) {
+    pub fn cut_closed(&mut self, now: Time, made: Time) {
         self.room.note_cut(now - made);
         self.last_closed_at = now;
-        if cut.events.iter().any(|event| matches!(event, Event::Join(..) | Event::Evict(_))) {
-            self.standing = self.writers.values().map(|watched| watched.incarnation).collect();
+    }
+
+    /// A writer is being told that it has joined, unless it has been evicted meanwhile.
+    pub fn welcome(&mut self, now: Time, Session { writer_id, incarnation }: Session) {
+        if let Some(watched) = self.writers.get_mut(&writer_id).filter(|it| it.incarnation == incarnation) {
+            watched.welcome(now, self.running);
+        }
+    }
+
+    /// R8: the locks of the writers that were evicted up to this cut are stale from now on.
+    pub fn let_go(&mut self, cut: CutNumber) {
+        while let Some((_, evicted)) = self.leaving.pop_front_if(|(evicted_in, _)| *evicted_in <= cut) {
+            self.standing.remove(&evicted);
         }
     }
 
@@ -198,6 +213,7 @@ impl Sessions {
         }
         forget.into_iter().for_each(|known| draft.record(Event::Forget(known)));
         draft.record(Event::Join(writer_id, incarnation));
+        self.standing.insert(incarnation);
         self.writers.insert(writer_id, Watched::new(now, self.running, incarnation, previous));
         Ok(Session { writer_id, incarnation })
     }
@@ -207,6 +223,7 @@ impl Sessions {
             self.evictions.note(shared, incarnation, draft.cut.number, reason);
             draft.combiner.abandon(incarnation);
             draft.record(Event::Evict(writer_id));
+            self.leaving.push_back((draft.cut.number, incarnation));
             if !Rule::R8.holds() {
                 self.standing.remove(&incarnation);
             }

@@ -27,6 +27,9 @@ impl Sessions {
         // R13: no lock keeps a change of a counter from overtaking the combiner's.
         let would_overtake = self.leaves_out_an_overdue_update(now, draft) && Rule::R13.holds();
         for (&writer_id, watched) in &mut self.writers {
+            if watched.awaits_welcome(now) {
+                continue;
+            }
             let line @ [incarnation, ready, outcomes_taken, heartbeat, ..] =
                 self.control.read_line(control::ready(writer_id));
             let told @ Heartbeat { ready_bytes, .. } = Heartbeat::from_line(line);

@@ -12,6 +12,8 @@ pub struct Watched {
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
     has_rejoined: bool,
+    /// Whether it has been told that it has joined.
+    is_welcomed: bool,
     pub(super) heartbeat: u64,
     /// When the heartbeat last changed, by `Sessions::running`.
     pub(super) heard: Duration,
@@ -38,6 +40,7 @@ impl Watched {
             incarnation,
             previous,
             has_rejoined: previous.is_some(),
+            is_welcomed: false,
             heartbeat: 0,
             heard: running,
             joined_at: now,
@@ -50,8 +53,14 @@ impl Watched {
     }
 
     /// It is being told that it has joined.
-    pub fn welcome(&mut self, now: Time) {
-        (self.joined_at, self.alive_at) = (now, now);
+    pub(super) fn welcome(&mut self, now: Time, running: Duration) {
+        (self.joined_at, self.alive_at, self.heard, self.is_welcomed) = (now, now, running, true);
+    }
+
+    /// Whether it has yet to be told that. It then has no update under way, however long it waits.
+    pub(super) fn awaits_welcome(&mut self, now: Time) -> bool {
+        self.alive_at = if self.is_welcomed { self.alive_at } else { now };
+        !self.is_welcomed
     }
 
     pub(super) fn waits_for_its_turn(&self) -> bool {

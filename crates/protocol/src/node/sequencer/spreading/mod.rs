@@ -53,9 +53,9 @@ impl Spreading {
     pub fn close(&mut self, role: &Role, applier: &Applier, is_first: bool) -> Option<&Cut> {
         let (cut, lagging) = self.applying.get(self.closed).filter(|_| self.storing.is_none())?;
         let entries = self.closed_entries + cut.entries();
-        // D1: whatever else a cut does, such as revoking a key, its callers take to have been done everywhere.
+        // D1: whatever else a cut does, such as making a table, its callers take to have been done everywhere.
         let may_leave_laggards = !is_first
-            && (cut.has_only_updates() || !Rule::D1.holds())
+            && (cut.concerns_only_writers() || !Rule::D1.holds())
             && self.closed < LAGGING_CUTS_MAX
             && entries <= self.closed_entries_max;
         // R5
