@@ -64,7 +64,8 @@ impl Watched {
     }
 
     pub(super) fn waits_for_its_turn(&self) -> bool {
-        self.has_rejoined && self.statistics.committed + self.statistics.refused + self.outcomes_issued == 0
+        self.has_rejoined
+            && [self.statistics.committed, self.statistics.refused, self.outcomes_issued] == [0; 3]
     }
 
     /// The moment from which the 2 s of its updates count.
