@@ -13,6 +13,7 @@ pub const COPIES: usize = 3;
 /// One active member in so many may lag, once they are on so many machines.
 const MEMBERS_PER_LAGGARD: usize = 8;
 const LAGGING_FROM_MACHINES: usize = 5;
+const SMALL_MACHINES_MAX: usize = 16;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,6 +242,11 @@ impl Map {
     pub fn lagging_max(&self) -> usize {
         let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
         if may_lag { self.active().count().div_ceil(MEMBERS_PER_LAGGARD) } else { 0 }
+    }
+
+    /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.
+    pub fn is_large(&self) -> bool {
+        self.machines_of(self.active()) > SMALL_MACHINES_MAX
     }
 
     /// D7: whether one of the members that are left is sure to have every cut that has closed. With no witness among

@@ -22,13 +22,19 @@ impl Map {
     }
 
     /// The witnesses keep their order. Reads and locks take several trips to a primary, so the `late` lead only where they
-    /// must, and so do the least steady.
+    /// must, and so do the least steady, and the sequencer of a large cluster.
     pub(super) fn choose_primaries(&mut self, late: &[NodeId]) {
         let mut led = vec![0; self.members.len()];
+        let relieved = self.is_large().then(|| self.sequencer().index());
         for (shard, Placement { holders, since, .. }) in self.shard_ids().zip(&mut self.shards) {
             let burden = |&rank: &usize| {
                 let member = holders[rank].index();
-                (late.contains(&self.members[member].id), self.standings[member].lateness_ms, led[member])
+                (
+                    late.contains(&self.members[member].id),
+                    self.standings[member].lateness_ms,
+                    relieved == Some(member),
+                    led[member],
+                )
             };
             let rank =
                 (0..since.len()).min_by_key(burden).filter(|_| shard != self.witness_shard).unwrap_or(0);

@@ -220,6 +220,7 @@ pub struct Role {
     pub me: MemberIndex,
     pub is_active: bool,
     pub takes_updates: bool,
+    pub is_large: bool,
     /// How many members may lag.
     pub lagging_max: usize,
     /// Of how many shards it has a replica.
@@ -246,6 +247,7 @@ impl Role {
             me,
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
+            is_large: map.is_large(),
             lagging_max,
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
