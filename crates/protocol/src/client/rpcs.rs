@@ -10,7 +10,9 @@ use crate::Time;
 use crate::map::Map;
 use crate::model::ids::{MemberIndex, OrderId};
 use crate::model::metadata::Pin;
-use crate::timing::{CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retry_interval};
+use crate::timing::{
+    CHANGE_ALLOWANCE, CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retry_interval,
+};
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
@@ -87,6 +89,8 @@ pub struct Rpcs {
     broken: BTreeSet<usize>,
     /// Which of them was last asked.
     last_asked: Option<usize>,
+    /// Whether a node has been found between two maps, since it last asked one.
+    is_map_changing: bool,
     next_describe: Time,
     /// Since when it has kept asking for the view.
     asking_since: Time,
@@ -261,6 +265,7 @@ impl Rpcs {
                 Err("a node of another cluster answers at a member's address".into())
             };
         }
+        self.is_map_changing |= matches!(response, Ok(Response::NotNow(_)));
         let is_turned_away = matches!(response, Ok(Response::Busy(_) | Response::Ticket(_)));
         let response = heed(shared, response).map(|response| match held {
             Some(held) => response.in_full(held),
@@ -391,7 +396,8 @@ impl Rpcs {
         is_new || self.crowd.as_mut().is_none_or(|it| it.may_ask(view.map(|view| &view.metadata), shared.now))
     }
 
-    /// Asks one node whether there is newer metadata. It begins at random, and goes round them all.
+    /// Asks one node whether there is newer metadata. It begins at random, and goes round them all. But for as long as a change of
+    /// map should take, it waits for that at the node on its own machine, which needs no new link.
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
             self.silences.forget_failures();
@@ -407,9 +413,13 @@ impl Rpcs {
         self.asked_in_vain += pause;
         self.heard_nobody += pause;
         self.last_pause = pause;
+        let local = view.and_then(|view| view.local_node).map(|peer| outbox.address(peer));
+        let waits =
+            std::mem::take(&mut self.is_map_changing) && shared.now < self.asking_since + CHANGE_ALLOWANCE;
+        let local = self.addresses.iter().position(|&it| waits && !waited.is_zero() && Some(it) == local);
         let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
-        let Some(index) = next.checked_rem(self.addresses.len()) else { return };
-        self.last_asked = Some(index);
+        let Some(index) = local.or(next.checked_rem(self.addresses.len())) else { return };
+        self.last_asked = if local.is_some() { self.last_asked } else { Some(index) };
         view.inspect(|view| self.await_news(shared.now, view, index));
         // A member must not be complained of for a reset or two, only because its turn comes round so seldom.
         let mut asked = std::mem::take(&mut self.broken);

@@ -286,6 +286,12 @@ impl Node {
             {
                 Response::NotNow(BOOTSTRAPPED_ANEW.into())
             }
+            // It would ask again once it had the map, and leave this session to be evicted. Its own node can give it that.
+            Request::CommandHolding(Command::Join { .. }, (_, (epoch, _)))
+                if replica.map().is_some_and(|map| map.epoch > epoch && map.is_large()) =>
+            {
+                Response::NotNow("the map has changed".into())
+            }
             Request::CommandHolding(command, held) => {
                 shared.held_versions.insert(rpc, held);
                 return Ok(replica.command(shared, rpc, command, None));

@@ -1,6 +1,9 @@
 //! What the sequencer is spared where there are many machines, or many writers.
 
 use super::*;
+use farline_protocol::client::ClientEngine;
+use farline_protocol::wire::message::Command;
+use std::collections::BTreeSet;
 
 const MACHINES: u16 = 17;
 
@@ -14,4 +17,46 @@ fn the_sequencer_of_a_large_cluster_leads_one_shard_and_calls_a_member_once_for_
     let count = |is_it: fn(&Request) -> bool| rig.delivered.iter().filter(|(_, it)| is_it(it)).count();
     let cuts = count(|it| matches!(it, Request::Apply(_))) / usize::from(MACHINES - 1);
     assert_eq!(count(|it| matches!(it, Request::Store(_))), 2 * cuts);
+}
+
+#[test]
+fn all_writers_that_wait_join_in_one_cut() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.add(table);
+    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
+    (0..600).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));
+    rig.run(20);
+    assert!(
+        rig.delivered.iter().any(|(_, it)| matches!(it, Request::Apply(it) if it.cut.events.len() == 600))
+    );
+}
+
+#[test]
+fn a_writer_gets_a_new_map_from_its_own_machine_and_joins_once() {
+    let mut rig = Rig::new(MACHINES);
+    rig.client = ClientEngine::new(1).on_machine(member(9).machine);
+    rig.client.introduce(rig.configuration.addresses());
+    let table = rig.create(4);
+    rig.add(table);
+    rig.store_lag_ms = 200;
+    rig.start(MACHINES + 1);
+    rig.run_until(FAILOVER_MS, |rig| !rig.hosts[&1].memory.registry().admits(rig.map().reader_key()));
+    rig.delivered.clear();
+    rig.begin_adding(table, 0..4);
+    // Its request to join is still on its way when it learns of the map.
+    let is_join =
+        |it: &Message| matches!(it.request(), Some(Request::CommandHolding(Command::Join { .. }, _)));
+    rig.hold(is_join);
+    let mut asked = BTreeSet::new();
+    rig.run_until(FAILOVER_MS, |rig| {
+        asked.extend(
+            rig.wire.iter().filter(|it| matches!(it.request(), Some(Request::Describe(_)))).map(|it| it.to),
+        );
+        rig.wire.iter().filter(|it| is_join(it)).count() == 2
+    });
+    assert!(asked.contains(&9) && asked.len() <= 2, "it has asked {asked:?}");
+    rig.release();
+    rig.await_commit();
+    assert_eq!(rig.activity(1).writers, Some(1));
 }
