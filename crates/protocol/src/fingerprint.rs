@@ -90,6 +90,7 @@ const FINGERPRINTS: &[&str] = &[
     "b474105f8d951baa",
     "9afaaa34edaa4f46",
     "c5eba1e04c9b3f5d",
+    "1e8ee1413455eb23",
 ];
 
 #[test]

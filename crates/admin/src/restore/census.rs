@@ -160,6 +160,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
         map,
         is_witness: false,
         has_just_woken: false,
+        spread_us: 0,
         floors: None,
         obstacle: None,
         stall: None,

@@ -36,6 +36,7 @@ impl Wire {
             map: (map.cluster, map.epoch),
             is_witness: false,
             has_just_woken: false,
+            spread_us: 0,
             floors: None,
             obstacle: None,
             stall: None,

@@ -389,6 +389,8 @@ impl Loads {
         suits: impl Fn(&Member, Load) -> bool,
     ) -> Option<MemberIndex> {
         let Placement { keepers, followers, .. } = map.placement(shard);
+        // Every cut waits for the spares.
+        let is_spare = map.placement(shard).serving().len() < COPIES;
         let is_log_needed = followers.iter().any(|it| it.counts && !map.is_active(it.member));
         self.lightest(map, others, |index, load| {
             // A stretch of log that has lost a keeper gains a machine only from a replica elsewhere.
@@ -401,6 +403,7 @@ impl Loads {
                 member.draining,
                 is_keeper,
                 load.is_late,
+                is_spare && map.standings[index.index()].lateness_ms > 0,
                 load.incoming,
                 load.replicas,
             ))
@@ -541,6 +544,7 @@ impl Loads {
                     map.members[member.index()].draining,
                     Reverse(former.contains(&member)),
                     map.standings[member.index()].is_full,
+                    map.standings[member.index()].lateness_ms,
                     load.held,
                 ))
             };

@@ -397,6 +397,8 @@ pub struct Probe {
     pub is_witness: bool,
     /// Whether it has hardly run since a long pause.
     pub has_just_woken: bool,
+    /// How much longer than is usual it takes to hear from all members. One that becomes a monitor begins with that.
+    pub spread_us: u32,
     /// From the sequencer: how much of the log can go.
     pub floors: Option<Floors>,
     /// Why no map can follow, if none can.

@@ -218,9 +218,14 @@ impl FailureDetector {
         self.nodes[self.map.members.len()..].iter().map(|observed| observed.member.address)
     }
 
-    /// How long it takes to hear from all the members that are well.
-    pub fn wait_for_all(&self) -> Duration {
-        self.usual + self.probes.spread
+    /// How much longer than is `usual` it takes to hear from all the members that are well.
+    pub fn spread(&self) -> Duration {
+        self.probes.spread
+    }
+
+    /// Takes a witness's word for that.
+    pub fn set_spread(&mut self, spread: Duration) {
+        self.probes.spread = spread;
     }
 
     /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.

@@ -90,7 +90,8 @@ impl Casting {
         self.lost = self.better(view, &active).filter(|_| is_counting).map_or(
             Duration::ZERO,
             |Cast { gain, .. }| {
-                let share = gain.div_duration_f64(gain + WAITS_PER_MOVE * view.detector.wait_for_all());
+                let share = gain
+                    .div_duration_f64(gain + WAITS_PER_MOVE * (view.detector.usual + view.detector.spread()));
                 self.lost + (view.now - since).mul_f64(share)
             },
         );
@@ -150,20 +151,6 @@ impl Casting {
         let (map, lateness) = (view.map(), self.counted(view, chosen)?);
         let (of, id) =
             (|it: &MemberIndex| lateness[it.index()], |it: &MemberIndex| map.members[it.index()].id);
-        let is_fit = |node: usize| {
-            chosen[node] && view.fitness(node) == Fitness::Wanted && !map.members[node].draining
-        };
-        let are_fit = Vec::from_iter((0..map.members.len()).map(is_fit));
-        let candidate = |shard| {
-            let placement = map.placement(shard);
-            let (serving, sequencer) =
-                (placement.serving(), *placement.serving().iter().min_by_key(|it| of(it))?);
-            (serving.len() == COPIES
-                && placement.leaving.is_none()
-                && serving.iter().all(|it| are_fit[it.index()]))
-            .then(|| (cost_of_witnesses(serving, sequencer, &lateness), shard, sequencer))
-        };
-        let (of_witnesses, shard, sequencer) = map.shard_ids().filter_map(candidate).min()?;
         let mut ranked = Vec::from_iter(map.indexes().filter(|it| chosen[it.index()]));
         ranked.sort_by_key(of);
         // Of machines that hardly differ, none is passed over.
@@ -171,6 +158,7 @@ impl Casting {
         let steady = ranked
             .partition_point(|it| of(it) < ordinary)
             .max(ranked.len() - ranked.len() / MEMBERS_PER_UNSTEADY);
+        let (of_witnesses, shard, sequencer) = best_witnesses(view, chosen, &lateness, ordinary)?;
         let (cost, present) = (of_witnesses + of(&ranked[steady - 1]), present_cost(map, &lateness));
         (map.takes_updates() && present > 2 * cost.max(self.first_cost) + MARGIN).then(|| Cast {
             witnesses: (shard, id(&sequencer)),
@@ -181,6 +169,32 @@ impl Casting {
             gain: present - cost,
         })
     }
+}
+
+/// Their cost, their shard and the sequencer. In a failover, a witness that is left is the next sequencer if it is less late
+/// than is `ordinary`. It has links to every member and client, and each new one would take several trips.
+fn best_witnesses(
+    view: &View,
+    chosen: &[bool],
+    lateness: &[Duration],
+    ordinary: Duration,
+) -> Option<(Duration, ShardId, MemberIndex)> {
+    let map = view.map();
+    let is_fit =
+        |node: usize| chosen[node] && view.fitness(node) == Fitness::Wanted && !map.members[node].draining;
+    let are_fit = Vec::from_iter((0..map.members.len()).map(is_fit));
+    let will_do = |&shard: &ShardId| {
+        let (serving, leaving) = (map.placement(shard).serving(), map.placement(shard).leaving);
+        serving.len() == COPIES && leaving.is_none() && serving.iter().all(|it| are_fit[it.index()])
+    };
+    let casts = map.shard_ids().filter(will_do).flat_map(|shard| {
+        let serving = map.placement(shard).serving();
+        serving.iter().map(move |&it| (cost_of_witnesses(serving, it, lateness), shard, it))
+    });
+    let is_failover = map.witnesses().iter().any(|it| !chosen[it.index()]);
+    let is_at_hand =
+        |it: MemberIndex| is_failover && map.witnesses().contains(&it) && lateness[it.index()] < ordinary;
+    casts.min_by_key(|&(cost, _, sequencer)| (!is_at_hand(sequencer), cost))
 }
 
 fn cost_of_witnesses(witnesses: &[MemberIndex], sequencer: MemberIndex, lateness: &[Duration]) -> Duration {

@@ -11,6 +11,7 @@ use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::wire::message::{Probe, Status};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 impl Reconfiguration {
     pub fn status(&self, shared: &Shared, replica: &Replica) -> Status {
@@ -50,6 +51,9 @@ impl Reconfiguration {
             }
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;
+                self.detector
+                    .iter_mut()
+                    .for_each(|it| it.set_spread(Duration::from_micros(probe.spread_us.into())));
             }
             self.custody.hear(shared.now, probe.store_trouble);
             // Only the sequencer sends floors. A word that came back to where it began would go round for ever.

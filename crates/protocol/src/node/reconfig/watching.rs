@@ -67,6 +67,7 @@ impl Reconfiguration {
                 map: (map.cluster, map.epoch),
                 is_witness,
                 has_just_woken: shared.clock.has_just_woken(),
+                spread_us: detector.spread().as_micros() as u32,
                 floors,
                 obstacle: self.obstacle.clone(),
                 stall,

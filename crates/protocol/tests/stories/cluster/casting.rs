@@ -2,7 +2,7 @@
 
 use super::*;
 
-const MACHINES: u16 = 12;
+const MACHINES: u16 = 16;
 /// Too little to be set aside for.
 const LAG_MS: u64 = 4;
 
@@ -32,7 +32,9 @@ fn the_roles_go_to_steady_machines_in_one_change_of_map_and_stay_there() {
     let table = rig.create(4);
     rig.add(table);
     let unsteady = [rig.witnesses()[0], others(&rig)[0], others(&rig)[1]];
-    run(&mut rig, 4000, &unsteady, 0);
+    run(&mut rig, 1700, &unsteady, 0);
+    assert_eq!(rig.maps.len(), 1, "the time that is lost has yet to pay for a map");
+    run(&mut rig, 2300, &unsteady, 0);
     assert!(unsteady.iter().all(|it| !rig.witnesses().contains(it)), "{:?}", rig.witnesses());
     let map = Clone::clone(rig.map());
     let is_unsteady = |it: &farline_protocol::model::ids::MemberIndex| {
@@ -78,16 +80,23 @@ fn a_short_spell_moves_no_role() {
 }
 
 #[test]
-fn two_of_the_new_witnesses_crash_and_the_next_are_steady_too() {
+fn two_of_the_new_witnesses_fail_and_the_next_are_steady_and_so_are_the_spares() {
+    [Rig::crash, Rig::freeze].into_iter().for_each(lose_two_witnesses);
+}
+
+fn lose_two_witnesses(fault: fn(&mut Rig, u16)) {
     let mut rig = Rig::with_many_shards(MACHINES);
     let table = rig.create(4);
     let unsteady = [rig.witnesses()[0], others(&rig)[0], others(&rig)[1]];
     run(&mut rig, 6000, &unsteady, 0);
     rig.add(table);
     let witnesses = rig.witnesses();
-    witnesses[..2].iter().for_each(|&node| rig.crash(node));
+    witnesses[..2].iter().for_each(|&node| fault(&mut rig, node));
     rig.add(table);
     rig.assert_reads(table, 2);
-    assert!(rig.map().placement(rig.map().witness_shard).spares().is_empty());
+    let map = rig.map();
+    assert!(map.placement(map.witness_shard).spares().is_empty() && rig.witnesses()[0] == witnesses[2]);
+    let mut spares = map.shards.iter().flat_map(|it| it.spares());
+    assert!(spares.all(|it| !unsteady.contains(&map.members[it.index()].address.port())));
     assert!(unsteady.iter().all(|it| !rig.witnesses().contains(it)), "{:?}", rig.witnesses());
 }

@@ -56,6 +56,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
                 map: (cluster, epoch),
                 is_witness: true,
                 has_just_woken: false,
+                spread_us: 0,
                 floors,
                 obstacle: None,
                 stall: None,

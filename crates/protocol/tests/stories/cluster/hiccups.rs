@@ -4,8 +4,8 @@ use super::*;
 
 const MACHINES: u16 = 16;
 
-/// Runs under load, while three machines at a time, and never a witness, are up to 30 ms late. `slow` gives one machine a lag of its own.
-fn weather(rig: &mut Rig, table: Shape, milliseconds: u64, slow: Option<(u16, u64)>) {
+/// Runs under load, while three machines at a time, and never a witness, are up to 30 ms late. The `slow` have lags of their own.
+fn weather(rig: &mut Rig, table: Shape, milliseconds: u64, slow: &[(u16, u64)]) {
     let (end_ms, mut random) = (rig.now_ms + milliseconds, fastrand::Rng::with_seed(rig.now_ms));
     while rig.now_ms < end_ms {
         let mut others = Vec::from_iter((1..=MACHINES).filter(|it| !rig.witnesses().contains(it)));
@@ -14,7 +14,7 @@ fn weather(rig: &mut Rig, table: Shape, milliseconds: u64, slow: Option<(u16, u6
         others
             .into_iter()
             .zip([30, 14, 5])
-            .chain(slow)
+            .chain(slow.iter().copied())
             .for_each(|(node, lag_ms)| rig.host(node).lag_ms = lag_ms);
         for _ in 0..5 {
             rig.begin_adding(table, 0..1);
@@ -28,24 +28,24 @@ fn weather(rig: &mut Rig, table: Shape, milliseconds: u64, slow: Option<(u16, u6
 fn weathered_cluster() -> (Rig, Shape, u16) {
     let mut rig = Rig::new(MACHINES);
     let table = rig.create(4);
-    weather(&mut rig, table, 4000, None);
+    weather(&mut rig, table, 4000, &[]);
     (rig, table, MACHINES)
 }
 
 #[test]
 fn the_slowest_machine_stays_unless_it_doubles_the_wait_for_all() {
     let (mut rig, table, slow) = weathered_cluster();
-    weather(&mut rig, table, 6000, Some((slow, 45)));
+    weather(&mut rig, table, 6000, &[(slow, 45)]);
     assert_eq!(rig.ever_trailed(), [0u16; 0]);
-    weather(&mut rig, table, 3000, Some((slow, 250)));
+    weather(&mut rig, table, 3000, &[(slow, 250)]);
     assert_eq!(rig.ever_trailed(), [slow]);
 }
 
 #[test]
 fn a_bad_spell_that_costs_less_than_two_changes_of_map_is_sat_out() {
     let (mut rig, table, slow) = weathered_cluster();
-    weather(&mut rig, table, 900, Some((slow, 90)));
-    weather(&mut rig, table, 500, None);
+    weather(&mut rig, table, 900, &[(slow, 90)]);
+    weather(&mut rig, table, 500, &[]);
     assert_eq!(rig.ever_trailed(), [0u16; 0]);
 }
 
@@ -53,6 +53,24 @@ fn a_bad_spell_that_costs_less_than_two_changes_of_map_is_sat_out() {
 fn a_machine_that_stops_is_not_waited_for_as_long() {
     let (mut rig, table, stopped) = weathered_cluster();
     rig.freeze(stopped);
-    weather(&mut rig, table, 600, None);
+    weather(&mut rig, table, 600, &[]);
     assert_eq!(rig.ever_trailed(), [stopped]);
+}
+
+#[test]
+fn a_new_sequencer_makes_as_much_allowance_as_the_old_one() {
+    let mut rig = Rig::with_many_shards(MACHINES);
+    let (table, former) = (rig.create(4), rig.witnesses());
+    let slow = (1..).filter(|it| !former.contains(it)).take(2).chain(former.clone());
+    let slow = Vec::from_iter(slow.map(|node| (node, 6)));
+    while rig.maps.len() == 1 {
+        weather(&mut rig, table, 50, &slow);
+        assert!(rig.now_ms < 30_000, "the roles have not moved");
+    }
+    assert!(!former.contains(&rig.witnesses()[0]));
+    rig.freeze(former[0]);
+    weather(&mut rig, table, 300, &[]);
+    rig.thaw(former[0]);
+    weather(&mut rig, table, 200, &[]);
+    assert_eq!(rig.ever_trailed(), [0u16; 0]);
 }

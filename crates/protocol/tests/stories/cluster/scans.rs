@@ -35,6 +35,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         map,
         is_witness: true,
         has_just_woken: false,
+        spread_us: 0,
         floors,
         obstacle: None,
         stall: None,

@@ -83,6 +83,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
                 map,
                 is_witness: true,
                 has_just_woken: false,
+                spread_us: 0,
                 floors,
                 obstacle: None,
                 stall: None,
