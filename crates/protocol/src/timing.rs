@@ -158,6 +158,8 @@ pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
 pub const CUTS_TO_SETTLE: u32 = 16;
 /// But no more than this.
 pub const SETTLING_MAX: Duration = Duration::from_secs(4);
+/// The roles go to steadier machines at most once in this time, on average. Each change of map lengthens the slowest waits.
+pub const CAST_INTERVAL: Duration = Duration::from_secs(80);
 /// A cut that takes this long is a sign of overload.
 pub const SLOW_CUT: Duration = Duration::from_millis(50);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.

@@ -13,7 +13,7 @@ use crate::Time;
 use crate::map::{COPIES, Map};
 use crate::model::ids::{MemberIndex, NodeId, ShardId};
 use crate::node::detector::FailureDetector;
-use crate::timing::{CHANGE_ALLOWANCE, MARGIN};
+use crate::timing::{CAST_INTERVAL, CHANGE_ALLOWANCE, MARGIN};
 use std::time::Duration;
 
 /// Fewer machines leave little to choose from, and too few without a role to compare with.
@@ -56,24 +56,29 @@ pub struct Casting {
     /// The time that a better cast would have saved, since there has been one.
     lost: Duration,
     noted_at: Time,
+    /// Each new cast puts this off by [`CAST_INTERVAL`].
+    rested_at: Time,
 }
 
 impl Casting {
     /// To be called when the `detector` has been given a map after the `old` one.
-    pub fn follow(&mut self, old: Option<&Map>, detector: &mut FailureDetector) {
+    pub fn follow(&mut self, now: Time, old: Option<&Map>, detector: &mut FailureDetector) {
         let map = &detector.map;
         let Some(old) = old.filter(|old| old.cluster == map.cluster) else {
             return *self = Casting::default();
         };
         let unsteady =
             |map: &Map| Vec::from_iter(map.standings.iter().map(|it| it.lateness_ms).filter(|&it| it > 0));
-        let is_recast = old.witness_shard != map.witness_shard || unsteady(old) != unsteady(map);
+        let is_recast =
+            old.witness_shard != map.witness_shard || unsteady(old) != unsteady(map) || self.is_due();
         if is_recast {
+            self.rested_at = self.rested_at.clamp(now, now + CAST_INTERVAL) + CAST_INTERVAL;
             detector.nodes.iter_mut().for_each(|observed| observed.mean = Default::default());
         }
         *self = Casting {
-            is_new: self.is_new || is_recast || self.is_due(),
+            is_new: self.is_new || is_recast,
             first_cost: self.first_cost,
+            rested_at: self.rested_at,
             ..Casting::default()
         };
     }
@@ -122,9 +127,9 @@ impl Casting {
         self.report.clone()
     }
 
-    /// Whether a better cast is worth a map of its own.
+    /// Whether a better cast is worth a map of its own. Two may come close together, as at founding and when the load begins.
     pub fn is_due(&self) -> bool {
-        self.lost >= CHANGE_ALLOWANCE
+        self.lost >= CHANGE_ALLOWANCE && self.rested_at <= self.noted_at + CAST_INTERVAL
     }
 
     /// The lateness that each member is held to have, if the cluster is large enough and the witnesses' is known.

@@ -124,7 +124,7 @@ impl Reconfiguration {
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
         let known = self.detector.take().filter(|detector| detector.map.cluster == map.cluster);
         let detector = self.detector.insert(FailureDetector::new(shared.clock.now, map, known));
-        self.casting.follow(old.as_deref(), detector);
+        self.casting.follow(shared.clock.now, old.as_deref(), detector);
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;

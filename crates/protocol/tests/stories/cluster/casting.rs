@@ -100,3 +100,13 @@ fn lose_two_witnesses(fault: fn(&mut Rig, u16)) {
     assert!(spares.all(|it| !unsteady.contains(&map.members[it.index()].address.port())));
     assert!(unsteady.iter().all(|it| !rig.witnesses().contains(it)), "{:?}", rig.witnesses());
 }
+
+#[test]
+fn the_roles_do_not_chase_a_lateness_that_keeps_moving() {
+    let mut rig = Rig::with_many_shards(MACHINES);
+    for turn in 0..5 {
+        let unsteady = [rig.witnesses()[0], others(&rig)[2 * turn], others(&rig)[2 * turn + 1]];
+        run(&mut rig, 10_000, &unsteady, 0);
+    }
+    assert_eq!(rig.maps.len(), 3);
+}
