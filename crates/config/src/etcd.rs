@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::members::{Answer, Members};
-use crate::{Error, Version, parity};
+use crate::{Error, Version, compression, parity};
 
 /// How often a value is written, while it arrives damaged.
 const WRITES_MAX: usize = 4;
@@ -48,7 +48,7 @@ impl Etcd {
             let body = self.members.ask("range", range, None)?.body;
             let Some(Held { version, value }) = self.held(&body)? else { return Ok(None) };
             if let Some(value) = value {
-                return Ok(Some((version, value)));
+                return Ok(Some((version, compression::value_of(value)?)));
             }
         }
         Err(damaged())
@@ -59,6 +59,7 @@ impl Etcd {
         mut expected: Option<Version>,
         value: &[u8],
     ) -> Result<Option<Version>, Error> {
+        let value = &*compression::as_in_etcd(value);
         for write in 0..WRITES_MAX {
             let body = match self.write(expected, value)? {
                 Some(body) => body,

@@ -4,6 +4,7 @@
 //! bytes, and knows nothing of what they mean.
 
 mod addresses;
+mod compression;
 mod directory;
 mod error;
 mod etcd;
@@ -17,6 +18,7 @@ mod scouting;
 mod secret;
 mod tls;
 
+pub use compression::as_in_etcd;
 pub use error::Error;
 pub use generation::Generation;
 pub use name::ClusterName;

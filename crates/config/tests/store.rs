@@ -210,7 +210,9 @@ fn a_folder_whose_files_have_been_removed_is_an_empty_store() {
 #[test]
 fn a_refusal_comes_with_etcds_own_reason() {
     let etcd = EtcdServer::start();
-    let error = etcd.cluster("test").config_store().swap(None, &[0; 1600 << 10]).unwrap_err().to_string();
+    let mut noise = vec![0; 1600 << 10];
+    fastrand::Rng::with_seed(0).fill(&mut noise);
+    let error = etcd.cluster("test").config_store().swap(None, &noise).unwrap_err().to_string();
     assert!(error.contains("request is too large"), "{error}");
     for (status, body, reason) in
         [("404 Not Found", "", "gateway is off"), ("403 Forbidden", "no entry\n", "no entry")]
@@ -532,4 +534,16 @@ fn a_swap_is_not_sent_again_while_the_member_that_has_it_is_in_touch_with_the_sa
     config_store.swap(None, b"map").unwrap().unwrap();
     // On a busy machine, that member may seem silent once or twice.
     assert!(swaps.try_iter().count() <= 3);
+}
+
+/// etcd refuses a request of over 1.5 MiB.
+#[test]
+fn a_large_value_is_compressed_and_one_that_only_looks_so_comes_back_as_it_was() {
+    let members = EtcdServer::start_group(1);
+    let (mut config_store, mut version) =
+        (cluster_in(&members).parse::<ClusterName>().unwrap().config_store(), None);
+    for value in [br#"{"holders":[1,2,3]},"#.repeat(100_000), vec![0x1f, 0x8b, 0]] {
+        version = config_store.swap(version, &value).unwrap();
+        assert!(config_store.read().unwrap() == Some((version.unwrap(), value)));
+    }
 }

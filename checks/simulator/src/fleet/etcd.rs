@@ -9,6 +9,7 @@ use crate::dice::{micros, millis};
 use crate::network::Network;
 use crate::network::meter::{Kind, Load};
 use crate::stage::{Machine, ProcessId, Stage};
+use farline_config::as_in_etcd;
 use farline_protocol::Time;
 use farline_protocol::map::Configuration;
 use foldhash::HashMap;
@@ -260,7 +261,7 @@ impl Etcd {
         };
         if self.habits[&asker].version == self.version {
             self.maps.extend((value.map() != self.holds.map()).then_some(stage.now));
-            (self.stored_bytes, self.version) = (value.to_stored().len(), self.version + 1);
+            (self.stored_bytes, self.version) = (as_in_etcd(&value.to_stored()).len(), self.version + 1);
             self.holds = *value;
         }
         let (bytes, leader) = (2 * self.stored_bytes, site::machine(0));
