@@ -160,6 +160,10 @@ pub const CUTS_TO_SETTLE: u32 = 16;
 pub const SETTLING_MAX: Duration = Duration::from_secs(4);
 /// The roles go to steadier machines at most once in this time, on average. Each change of map lengthens the slowest waits.
 pub const CAST_INTERVAL: Duration = Duration::from_secs(80);
+/// Fewer machines leave little to choose from, and too few without a role to compare with.
+pub const CAST_MACHINES_MIN: usize = 8;
+/// A read and its move take about as long as so many waits for all members.
+pub const WAITS_PER_MOVE: u32 = 4;
 /// A cut that takes this long is a sign of overload.
 pub const SLOW_CUT: Duration = Duration::from_millis(50);
 /// A monitor lets each one before it have so long to propose, and a rival so long to finish.

@@ -16,7 +16,10 @@ mod clock;
 pub use clock::Clock;
 
 use crate::Time;
-use crate::timing::{CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN};
+use crate::timing::{
+    CAST_MACHINES_MIN, CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN,
+    WAITS_PER_MOVE,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -192,6 +195,11 @@ impl Delays {
         )
     }
 
+    /// Whether a member's roles can go to others. It then holds up only the posts, which are a part of a move's time.
+    fn can_move_roles(&self) -> bool {
+        self.machines[0].len() >= CAST_MACHINES_MIN
+    }
+
     /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
     pub fn charge(&mut self, now: Time) {
         let unsteadiness = |it: &Gauge| JITTER_MEMORY * it.jitter + it.silence(now).saturating_sub(it.latest);
@@ -201,6 +209,8 @@ impl Delays {
         self.spread = self.spread.mul_f64(kept) + spread.mul_f64(1.0 - kept);
         let allowed = allowance(usual + self.spread, noise + self.spread);
         (self.charged_at, self.allowed) = (now, allowed);
+        let other_waits =
+            (usual + self.spread + MARGIN) * if self.can_move_roles() { WAITS_PER_MOVE - 1 } else { 0 };
         for (node, gauge) in self.gauges.iter_mut().enumerate() {
             let slack = self.slack.get(node).copied().unwrap_or_default();
             if !gauge.delay.is_zero() {
@@ -208,7 +218,10 @@ impl Delays {
             }
             let Some(asked) = gauge.asked else { continue };
             let end = gauge.responded.unwrap_or(now);
-            gauge.delay += end.saturating_sub(gauge.charged_until.max(asked + allowed + slack));
+            let overdue = end.saturating_sub(gauge.charged_until.max(asked + allowed + slack));
+            if !overdue.is_zero() {
+                gauge.delay += overdue.mul_f64((end - asked).div_duration_f64(end - asked + other_waits));
+            }
             gauge.charged_until = end;
             gauge.asked = gauge.asked.filter(|_| gauge.responded.is_none());
         }
@@ -219,16 +232,17 @@ impl Delays {
         let common = DELAY_RATIO * self.yardstick(|gauge| gauge.delay);
         let limit = DELAY_LIMIT + JITTER_RATIO * self.yardstick(|gauge| gauge.jitter);
         let two_changes = 2 * CUTS_TO_SETTLE * self.spread;
-        let limit_for = |node: usize| {
-            // A wait that is not over is expected to go on for as long again.
-            let to_come = self.gauges[node].silence(self.charged_at).saturating_sub(self.allowed);
-            if is_active(node) {
-                limit + two_changes.saturating_sub(to_come)
-            } else {
-                limit / IDLE_STRICTNESS
+        let is_late = |&node: &usize| {
+            let gauge @ Gauge { delay, .. } = self.gauges[node];
+            if !is_active(node) {
+                return delay > common + limit / IDLE_STRICTNESS;
             }
+            // A wait that is not over is expected to go on for as long again, and leaves nothing of a move to go on meanwhile.
+            let allowed = self.allowed + self.slack.get(node).copied().unwrap_or_default();
+            let open = gauge.silence(self.charged_at).saturating_sub(allowed);
+            let delay = if self.can_move_roles() { delay.max(open) } else { delay };
+            delay > common + limit + two_changes.saturating_sub(open)
         };
-        let is_late = |&node: &usize| self.gauges[node].delay > common + limit_for(node);
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
         late

@@ -13,15 +13,11 @@ use crate::Time;
 use crate::map::{COPIES, Map};
 use crate::model::ids::{MemberIndex, NodeId, ShardId};
 use crate::node::detector::FailureDetector;
-use crate::timing::{CAST_INTERVAL, CHANGE_ALLOWANCE, MARGIN};
+use crate::timing::{CAST_INTERVAL, CAST_MACHINES_MIN, CHANGE_ALLOWANCE, MARGIN, WAITS_PER_MOVE};
 use std::time::Duration;
 
-/// Fewer machines leave little to choose from, and too few without a role to compare with.
-const MACHINES_MIN: usize = 8;
 /// How often a read and its move pass through the sequencer, for each time through another witness.
 const SEQUENCER_PASSES: u32 = 3;
-/// With the best cast they take about so many waits for all members.
-const WAITS_PER_MOVE: u32 = 4;
 /// At most one member in so many leaves the leading of its shards to the others.
 const MEMBERS_PER_UNSTEADY: usize = 4;
 
@@ -140,7 +136,7 @@ impl Casting {
             |member: MemberIndex| self.lateness.get(member.index())?.filter(|_| chosen[member.index()]);
         let has_role = |member: &MemberIndex| map.witnesses().contains(member);
         let is_known = map.witnesses().iter().all(|&it| known(it).is_some() || !chosen[it.index()]);
-        if !is_known || map.machines_of(map.active().filter(|&it| known(it).is_some())) < MACHINES_MIN {
+        if !is_known || map.machines_of(map.active().filter(|&it| known(it).is_some())) < CAST_MACHINES_MIN {
             return None;
         }
         let mut ordinary = Vec::from_iter(map.active().filter(|it| !has_role(it)).filter_map(known));

@@ -44,7 +44,7 @@ fn the_slowest_machine_stays_unless_it_doubles_the_wait_for_all() {
 #[test]
 fn a_bad_spell_that_costs_less_than_two_changes_of_map_is_sat_out() {
     let (mut rig, table, slow) = weathered_cluster();
-    weather(&mut rig, table, 900, &[(slow, 90)]);
+    weather(&mut rig, table, 2000, &[(slow, 90)]);
     weather(&mut rig, table, 500, &[]);
     assert_eq!(rig.ever_trailed(), [0u16; 0]);
 }
@@ -73,4 +73,18 @@ fn a_new_sequencer_makes_as_much_allowance_as_the_old_one() {
     rig.thaw(former[0]);
     weather(&mut rig, table, 200, &[]);
     assert_eq!(rig.ever_trailed(), [0u16; 0]);
+}
+
+#[test]
+fn a_machine_that_stands_still_for_a_fifth_of_the_time_stays_if_the_cluster_is_large() {
+    for (machines, stays) in [(5, false), (MACHINES, true)] {
+        let mut rig = Rig::new(machines);
+        let table = rig.create(4);
+        while rig.now_ms < 6000 {
+            rig.host(5).is_frozen = rig.now_ms % 100 < 20;
+            rig.begin_adding(table, 0..1);
+            rig.run(2);
+        }
+        assert_eq!(rig.ever_trailed().is_empty(), stays);
+    }
 }
