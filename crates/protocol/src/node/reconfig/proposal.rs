@@ -9,14 +9,14 @@ use super::participant::Participant;
 use super::rescue::Rescue;
 use super::selection::View;
 use crate::Time;
-use crate::map::{Ending, Inventory, Map, Opened, Remains, Succession, Survey};
+use crate::map::{Ending, Inventory, Map, Member, Opened, Remains, Succession, Survey};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
-use crate::wire::message::{Request, Response};
-use crate::wire::tags::Label;
+use crate::wire::message::{self, CutMessage, Request, Response};
+use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -132,6 +132,9 @@ impl Proposal {
         }
         for (node, request) in requests {
             let member = &detector.nodes[node].member;
+            if !self.participants.contains_key(&member.id) {
+                self.offer_stored_cut(replica, outbox, member);
+            }
             self.participants.entry(member.id).or_default().ask(
                 shared,
                 outbox,
@@ -141,6 +144,19 @@ impl Proposal {
             );
         }
         stage
+    }
+
+    /// Sends a member the cut that the witnesses were storing, ahead of its seal. It then need not be settled, which would
+    /// be one more wait for the slowest.
+    fn offer_stored_cut(&self, replica: &Replica, outbox: &mut Outbox, member: &Member) {
+        let applied = replica.metadata().map(|metadata| metadata.cut);
+        if let Some(cut) =
+            replica.tail().last().filter(|cut| Some(cut.number) > applied && self.base.map.is_large())
+        {
+            let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
+            let peer = outbox.peer(member.address);
+            outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message::encode(&request));
+        }
     }
 }
 

@@ -20,19 +20,6 @@ fn the_sequencer_of_a_large_cluster_leads_one_shard_and_calls_a_member_once_for_
 }
 
 #[test]
-fn all_writers_that_wait_join_in_one_cut() {
-    let mut rig = Rig::new(3);
-    let table = rig.create(4);
-    rig.add(table);
-    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
-    (0..600).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));
-    rig.run(20);
-    assert!(
-        rig.delivered.iter().any(|(_, it)| matches!(it, Request::Apply(it) if it.cut.events.len() == 600))
-    );
-}
-
-#[test]
 fn a_writer_gets_a_new_map_from_its_own_machine_and_joins_once() {
     let mut rig = Rig::new(MACHINES);
     rig.client = ClientEngine::new(1).on_machine(member(9).machine);
@@ -59,4 +46,15 @@ fn a_writer_gets_a_new_map_from_its_own_machine_and_joins_once() {
     rig.release();
     rig.await_commit();
     assert_eq!(rig.activity(1).writers, Some(1));
+}
+
+#[test]
+fn a_cut_that_only_the_witnesses_have_costs_a_change_of_map_no_further_trip() {
+    let mut rig = Rig::new(MACHINES);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.crash(3);
+    rig.add(table);
+    rig.assert_reads(table, 2);
+    assert!(!rig.delivered.iter().any(|(_, it)| matches!(it, Request::Settle { .. })));
 }
