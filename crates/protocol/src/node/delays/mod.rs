@@ -16,10 +16,7 @@ mod clock;
 pub use clock::Clock;
 
 use crate::Time;
-use crate::timing::{
-    CAST_MACHINES_MIN, CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN,
-    WAITS_PER_MOVE,
-};
+use crate::timing::{CUTS_TO_SETTLE, DELAY_LIMIT, DELAY_MEMORY, MARGIN, SILENCE_LIMIT, STEADY_MARGIN};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -111,6 +108,8 @@ pub struct Delays {
     pub gauges: Vec<Gauge>,
     /// For the first so many nodes, how much longer their responses may take than those of the others.
     pub slack: Vec<Duration>,
+    /// What an operation waits for besides such a response. A delay counts by that response's share of the whole.
+    pub other_waits: Duration,
     /// For each machine, which of the gauges are on it. The second list has the reserves too.
     machines: [Vec<Vec<usize>>; 2],
     charged_at: Time,
@@ -195,11 +194,6 @@ impl Delays {
         )
     }
 
-    /// Whether a member's roles can go to others. It then holds up only the posts, which are a part of a move's time.
-    fn can_move_roles(&self) -> bool {
-        self.machines[0].len() >= CAST_MACHINES_MIN
-    }
-
     /// Adds what has been overdue since the last time. It must be called before a node is asked anew.
     pub fn charge(&mut self, now: Time) {
         let unsteadiness = |it: &Gauge| JITTER_MEMORY * it.jitter + it.silence(now).saturating_sub(it.latest);
@@ -209,8 +203,6 @@ impl Delays {
         self.spread = self.spread.mul_f64(kept) + spread.mul_f64(1.0 - kept);
         let allowed = allowance(usual + self.spread, noise + self.spread);
         (self.charged_at, self.allowed) = (now, allowed);
-        let other_waits =
-            (usual + self.spread + MARGIN) * if self.can_move_roles() { WAITS_PER_MOVE - 1 } else { 0 };
         for (node, gauge) in self.gauges.iter_mut().enumerate() {
             let slack = self.slack.get(node).copied().unwrap_or_default();
             if !gauge.delay.is_zero() {
@@ -220,7 +212,8 @@ impl Delays {
             let end = gauge.responded.unwrap_or(now);
             let overdue = end.saturating_sub(gauge.charged_until.max(asked + allowed + slack));
             if !overdue.is_zero() {
-                gauge.delay += overdue.mul_f64((end - asked).div_duration_f64(end - asked + other_waits));
+                gauge.delay +=
+                    overdue.mul_f64((end - asked).div_duration_f64(end - asked + self.other_waits));
             }
             gauge.charged_until = end;
             gauge.asked = gauge.asked.filter(|_| gauge.responded.is_none());
@@ -240,7 +233,7 @@ impl Delays {
             // A wait that is not over is expected to go on for as long again, and leaves nothing of a move to go on meanwhile.
             let allowed = self.allowed + self.slack.get(node).copied().unwrap_or_default();
             let open = gauge.silence(self.charged_at).saturating_sub(allowed);
-            let delay = if self.can_move_roles() { delay.max(open) } else { delay };
+            let delay = if self.other_waits.is_zero() { delay } else { delay.max(open) };
             delay > common + limit + two_changes.saturating_sub(open)
         };
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();

@@ -7,7 +7,9 @@ use crate::Time;
 use crate::map::{Base, COPIES, Cause, Standing, machines};
 use crate::model::ids::CutNumber;
 use crate::node::context::Shared;
-use crate::timing::{DELAY_LIMIT, LOST_AFTER, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT};
+use crate::timing::{
+    DELAY_LIMIT, LOST_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
+};
 use std::time::Duration;
 
 impl FailureDetector {
@@ -15,6 +17,7 @@ impl FailureDetector {
     pub fn judge(&mut self, shared: &mut Shared) {
         self.find_broken_links(shared);
         self.find_shut_members(shared.me.id);
+        self.make_allowances(shared);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
         let has_relapsed = |index| map.standings.get(index).is_some_and(|it: &Standing| it.has_relapsed);
@@ -24,9 +27,6 @@ impl FailureDetector {
                 .filter(|&index| !is_active(index))
                 .for_each(|index| self.nodes[index].begin_probation(now, has_relapsed(index)));
         }
-        let mut slack = self.slack_for_copying.clone();
-        slack[map.sequencer().index()] += self.sequencer_slack(now);
-        (self.probes.slack, shared.cut_delays.slack) = (slack.clone(), slack);
         self.probes.charge(now);
         // The cuts are timed afresh in each epoch, and say nothing while there are none.
         shared.cut_delays.spread = shared.cut_delays.spread.max(self.probes.spread);
@@ -77,6 +77,21 @@ impl FailureDetector {
             nodes.extract_if(members.., |(observed, _)| is_gone(observed)).for_each(drop);
             self.observe(now, nodes);
         }
+    }
+
+    /// Where a member's roles can go to others, cuts close without it, and it holds up only the posts. Probes show by how much.
+    fn make_allowances(&mut self, shared: &mut Shared) {
+        let (map, mut slack) = (&self.map, self.slack_for_copying.clone());
+        slack[map.sequencer().index()] += self.sequencer_slack(shared.clock.now);
+        self.probes.slack.clone_from(&slack);
+        self.probes.other_waits = Duration::ZERO;
+        if self.can_move_roles {
+            self.probes.other_waits = (WAITS_PER_MOVE - 1) * (self.usual + self.probes.spread + MARGIN);
+            map.active()
+                .filter(|it| !map.witnesses().contains(it))
+                .for_each(|it| slack[it.index()] += SLOW_CUT);
+        }
+        shared.cut_delays.slack = slack;
     }
 
     /// When one sequencer after another is late, the fault is with the work and not with the machines. The next may

@@ -20,7 +20,8 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
-    COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_SPACING, RELAPSE_WITHIN, rest_after,
+    CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_SPACING,
+    RELAPSE_WITHIN, rest_after,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -45,6 +46,7 @@ pub struct FailureDetector {
     /// How long a machine that is well takes to respond.
     pub usual: Duration,
     is_probing: bool,
+    can_move_roles: bool,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
     /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
@@ -89,6 +91,7 @@ impl FailureDetector {
             slack_for_copying[follower.member.index()] = COPY_READ_TIME;
         }
         let mut detector = FailureDetector {
+            can_move_roles: map.machines_of(map.active()) >= CAST_MACHINES_MIN,
             map,
             nodes: Vec::new(),
             broken_links: Vec::new(),

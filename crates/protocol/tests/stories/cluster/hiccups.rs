@@ -76,14 +76,29 @@ fn a_new_sequencer_makes_as_much_allowance_as_the_old_one() {
 }
 
 #[test]
-fn a_machine_that_stands_still_for_a_fifth_of_the_time_stays_if_the_cluster_is_large() {
+fn a_machine_that_stands_still_for_a_third_of_the_time_stays_if_the_cluster_is_large() {
     for (machines, stays) in [(5, false), (MACHINES, true)] {
         let mut rig = Rig::new(machines);
         let table = rig.create(4);
         while rig.now_ms < 6000 {
-            rig.host(5).is_frozen = rig.now_ms % 100 < 20;
+            rig.host(5).is_frozen = rig.now_ms % 113 < 40;
             rig.begin_adding(table, 0..1);
             rig.run(2);
+        }
+        assert_eq!(rig.ever_trailed().is_empty(), stays);
+    }
+}
+
+#[test]
+fn a_member_that_answers_probes_may_lag_a_little_but_not_far() {
+    for (lag_ms, stays) in [(40, true), (200, false)] {
+        let mut rig = Rig::new(MACHINES);
+        let table = rig.create(4);
+        while rig.now_ms < 3000 {
+            let is_held = !rig.now_ms.is_multiple_of(lag_ms);
+            rig.hold(move |it| is_held && it.to == 5 && matches!(it.request(), Some(Request::Apply(_))));
+            rig.begin_adding(table, 0..1);
+            rig.run(1);
         }
         assert_eq!(rig.ever_trailed().is_empty(), stays);
     }
