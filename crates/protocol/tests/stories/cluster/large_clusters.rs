@@ -58,3 +58,16 @@ fn a_cut_that_only_the_witnesses_have_costs_a_change_of_map_no_further_trip() {
     rig.assert_reads(table, 2);
     assert!(!rig.delivered.iter().any(|(_, it)| matches!(it, Request::Settle { .. })));
 }
+
+#[test]
+fn all_writers_that_wait_join_in_one_cut() {
+    let mut rig = Rig::new(3);
+    let table = rig.create(4);
+    rig.add(table);
+    let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
+    (0..600).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));
+    rig.run(20);
+    assert!(
+        rig.delivered.iter().any(|(_, it)| matches!(it, Request::Apply(it) if it.cut.events.len() == 600))
+    );
+}

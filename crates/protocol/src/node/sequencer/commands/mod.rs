@@ -41,6 +41,7 @@ use tickets::Tickets;
 /// as many others.
 const COMMANDS_MAX: usize = 2 * WRITERS_MAX;
 /// Bounds the size of a cut, together with this: an order that brings schemas or names, which may take MiBs, is its last.
+/// Joins do not count. They are small, the writer ids bound them, and after a change of map every writer waits for its own.
 const COMMANDS_PER_CUT: usize = 256;
 
 /// What to tell a caller when the cut closes.
@@ -187,17 +188,20 @@ impl Commands {
         sessions: &mut Sessions,
     ) -> Vec<(RpcId, Owed)> {
         self.drops.forget_abandoned(&self.waiting);
-        let mut owed = Vec::new();
+        let (mut owed, mut orders) = (Vec::new(), 0);
         for _ in 0..self.waiting.len() {
             let last_change = draft.cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
             let is_full = matches!(last_change, Some(Event::Create(_) | Event::Restored(..)));
             let Some((rpc, command, fence)) =
-                self.waiting.pop_front_if(|_| owed.len() < COMMANDS_PER_CUT && !is_full)
+                self.waiting.pop_front_if(|_| orders < COMMANDS_PER_CUT && !is_full)
             else {
                 break;
             };
             match self.carry_out_once(shared, role, draft, sessions, &command, fence) {
-                Ok(Some(debt)) => owed.push((rpc, debt)),
+                Ok(Some(debt)) => {
+                    orders += usize::from(!matches!(debt, Owed::WriterId { .. }));
+                    owed.push((rpc, debt));
+                }
                 Ok(None) => self.waiting.push_back((rpc, command, fence)),
                 Err(response) => shared.respond(rpc, &response),
             }
