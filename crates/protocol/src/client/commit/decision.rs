@@ -2,6 +2,7 @@
 //!
 //! An update that has missed a lock is refused all the same if its condition is false in a state that a read could be given.
 
+use super::floors::Floors;
 use super::holds::{Hold, HoldIndex, Holds};
 use super::pending::Pending;
 use crate::model::ids::{BatchNumber, CutNumber};
@@ -16,7 +17,7 @@ pub enum Verdict {
         condition: usize,
         ground: CutNumber,
     },
-    /// It lacks a lock. With `lacks_assurance`, only R13 has kept it from being refused.
+    /// It lacks a lock. With `lacks_assurance`, R13 has kept it from being refused.
     Missed {
         lacks_assurance: bool,
     },
@@ -34,7 +35,13 @@ pub struct Decider {
 impl Decider {
     /// All its holds must have been answered.
     #[inline]
-    pub fn decide(&mut self, pending: &Pending, holds: &Holds, batch: BatchNumber) -> Verdict {
+    pub fn decide(
+        &mut self,
+        pending: &Pending,
+        holds: &Holds,
+        floors: &Floors,
+        batch: BatchNumber,
+    ) -> Verdict {
         let update = pending.filled();
         self.holds.resize(self.holds.len().max(update.places.len()), HoldIndex(0));
         for (locked, &index) in update.form.locked().iter().zip(&pending.holds) {
@@ -42,15 +49,16 @@ impl Decider {
         }
         // One false condition on one committed version is reason enough. But without the lock that is a read, which must have begun after the
         // hand-over. It may lack the update of a holder that stopped long ago (R13), and a primary that lags is not believed (D4).
-        let is_believed = |hold: &Hold, is_assured: bool| {
-            hold.is_held_for(batch)
-                || (hold.is_current && hold.wave >= pending.wave && (hold.is_assured || is_assured))
+        let is_believed = |hold: &Hold, is_credulous: bool| {
+            let is_current =
+                |applied| is_credulous || (hold.is_assured && applied >= floors.since(pending.wave));
+            hold.is_held_for(batch) || (hold.wave >= pending.wave && hold.applied.is_some_and(is_current))
         };
-        let failed = |is_assured: bool| {
+        let failed = |is_credulous: bool| {
             first_failed(update.form.tests().iter().map(|&number| {
                 let step = update.step(number as usize);
                 let hold = &holds[self.holds[update.form.steps()[number as usize].record as usize]];
-                (step, is_believed(hold, is_assured).then(|| hold.lines.locate(step.span).get(&hold.copy)))
+                (step, is_believed(hold, is_credulous).then(|| hold.lines.locate(step.span).get(&hold.copy)))
             }))
         };
         let mut own = pending.holds.iter().map(|&index| &holds[index]);
@@ -61,7 +69,11 @@ impl Decider {
         } else if own.all(|hold| hold.is_held_for(batch)) {
             Verdict::Commits
         } else {
-            Verdict::Missed { lacks_assurance: failed(true).is_some() }
+            let is_unassured =
+                |&index: &HoldIndex| holds[index].applied.is_some() && !holds[index].is_assured;
+            Verdict::Missed {
+                lacks_assurance: pending.holds.iter().any(is_unassured) && failed(true).is_some(),
+            }
         }
     }
 

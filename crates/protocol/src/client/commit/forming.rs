@@ -71,7 +71,12 @@ impl Writer {
                 continue;
             }
             self.locking.load_bytes -= pending.form.load_bytes();
-            let (outcome, ground) = match self.decider.decide(&pending, &self.locking.holds, batch.number) {
+            let (outcome, ground) = match self.decider.decide(
+                &pending,
+                &self.locking.holds,
+                &self.locking.waves.floors,
+                batch.number,
+            ) {
                 Verdict::Commits => {
                     self.decider.commit(&pending, &mut self.locking.holds, batch.number, &mut self.changes);
                     (Outcome::Committed, CutNumber::END)

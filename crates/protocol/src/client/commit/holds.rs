@@ -47,8 +47,8 @@ pub struct Hold {
     pub is_read: bool,
     /// For one that was lost, R13: whether it was known, as its wave left, that no update which holds a lock is overdue.
     pub is_assured: bool,
-    /// And D4: whether the copy is of one version, with all that was acknowledged by then.
-    pub is_current: bool,
+    /// And if the copy is of one version, the last cut that its primary had applied before that.
+    pub applied: Option<CutNumber>,
     /// Whether it waits for an update that has yet to be handed over.
     is_reserved: bool,
     pub lines: Lines,
@@ -166,7 +166,7 @@ impl Holds {
         let hold = &mut self[new];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
         (hold.place, hold.state, hold.lines, hold.is_read) = (place, State::Unsent, lines, is_read);
-        (hold.wave, hold.spent_by, hold.is_current) = (WaveNumber(0), BatchNumber(0), false);
+        (hold.wave, hold.spent_by, hold.applied) = (WaveNumber(0), BatchNumber(0), None);
         self.unsent.push(new);
         if let Some(earlier) = earlier {
             self.end_reservation(earlier, self[earlier].wave);

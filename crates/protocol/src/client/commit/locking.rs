@@ -48,7 +48,8 @@ impl Locking {
             is_answered &= self.holds[index].state == State::Won;
             pending.holds.push(index);
         }
-        (pending.tried, pending.wave) = (now, self.waves.next_number());
+        pending.tried = now;
+        pending.wave = if pending.losses == 0 { self.waves.next_number() } else { pending.wave };
         self.has_losers |= pending.losses > 0;
         self.news += usize::from(is_answered);
         self.load_bytes += pending.form.load_bytes();

@@ -12,6 +12,7 @@ mod batch;
 mod closing;
 mod deadlines;
 mod decision;
+mod floors;
 mod flow;
 mod forming;
 mod hidden;

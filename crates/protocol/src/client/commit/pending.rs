@@ -33,8 +33,9 @@ pub struct Pending {
     pub guard: Option<Place>,
     /// While it takes its locks: a hold for each that its form names.
     pub holds: SmallVec<[HoldIndex; 4]>,
-    /// When it last began to do that, and the first wave to leave since.
+    /// When it last began to do that.
     pub tried: Time,
+    /// The wave of its first try. This and all later ones have left after its hand-over.
     pub wave: WaveNumber,
     /// How often it has found a lock taken, and when it first did.
     pub losses: u8,

@@ -3,6 +3,7 @@
 //! A request CASes some lock words at their primary, and READs the lines that are needed of each record behind that (L1).
 //! It never waits for a lock.
 
+use super::floors::Floors;
 use super::holds::{HoldIndex, Holds, State};
 use super::policy::{STRAGGLERS_ONE_IN, STRAGGLING_MARGIN, USUAL_TRIPS_AWAITED, WAVES_MAX};
 use super::request::{Kind, Sender};
@@ -27,8 +28,6 @@ struct Wave {
     is_assured: bool,
     /// D4: where members may lag, the sequencer, and a cut with all that was acknowledged before the wave left.
     lagging: Option<(MemberIndex, ClosedBound)>,
-    /// The untorn copies of lost holds that are not yet known to have that cut, and what their primaries had applied.
-    doubted: Vec<(HoldIndex, CutNumber)>,
     fanout: Fanout,
     unanswered: usize,
     /// Whether its trip has been timed.
@@ -52,6 +51,8 @@ pub struct Waves {
     under_way: Vec<Wave>,
     spare: Vec<Wave>,
     pub awaited: Option<Awaited>,
+    /// Of the waves that were assured.
+    pub floors: Floors,
     /// How long all but the stragglers of a wave take.
     usual_trip: Usual,
 }
@@ -92,7 +93,6 @@ impl Waves {
         wave.lock = Lock::held_by(sender.session.incarnation, wave.number);
         let may_lag = view.lagging_max > 0 && Rule::D4.holds();
         wave.lagging = may_lag.then(|| (view.map().sequencer(), ClosedBound::new(view.lagging_max)));
-        wave.doubted.clear();
         wave.fanout.clear();
         let mut unsent = std::mem::take(&mut holds.unsent);
         for index in unsent.drain(..) {
@@ -134,10 +134,9 @@ impl Waves {
             (_, Some((_, bound))) => bound.note_closed(CutNumber(words[0])),
             _ => {}
         }
-        let closed = wave.lagging.as_ref().map_or(CutNumber(0), |(_, bound)| bound.get());
-        for (index, _) in wave.doubted.extract_if(.., |&mut (_, applied)| applied >= closed) {
-            // The hold may have ended, and its place have gone to another.
-            holds[index].is_current |= holds[index].wave == wave.number;
+        if wave.is_assured {
+            self.floors
+                .note(wave.number, wave.lagging.as_ref().map_or(CutNumber(0), |(_, bound)| bound.get()));
         }
         users
     }
@@ -162,7 +161,7 @@ impl Waves {
     /// The session has ended, so no response to these is of use.
     pub fn abandon(&mut self) {
         self.spare.append(&mut self.under_way);
-        self.awaited = None;
+        (self.awaited, self.floors) = Default::default();
     }
 }
 
@@ -228,8 +227,7 @@ impl Wave {
                 hold.state = State::Won;
             } else {
                 (hold.state, hold.is_assured) = (State::Lost(Lock(found)), self.is_assured);
-                self.doubted
-                    .extend((hold.is_read && slot::stamp(&hold.copy).is_some()).then_some((index, applied)));
+                hold.applied = (hold.is_read && slot::stamp(&hold.copy).is_some()).then_some(applied);
             }
             users += hold.users as usize;
             holds.end_if_unused(index);
