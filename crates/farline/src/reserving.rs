@@ -1,7 +1,12 @@
 //! Taking a lock beside a read, for the update that is to follow.
 
+use crate::connection::Connection;
 use crate::{Client, RecordId, Result};
 use farline_protocol::model::lines::Lines;
+use std::time::Duration;
+
+/// The longest that a client which ends waits for its last locks to be freed.
+const PARTING_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Client {
     /// Says that an update of these records' plain fields is likely to follow a read. Their locks are then taken while that
@@ -18,5 +23,20 @@ impl Client {
         let mut driver = self.connection.driver_at(self.lifetime(false).start);
         places.into_iter().for_each(|place| driver.engine.reserve(place, Lines::all(place)));
         Ok(())
+    }
+}
+
+/// A lock that is left behind holds others up until its writer has been evicted, which takes most of a second.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let Some(mut driver) = self.shared.lock_if_sound() else { return };
+        let until = self.now() + PARTING_PATIENCE;
+        while driver.engine.give_back_locks() && self.now() < until {
+            let now = self.now();
+            let wake = driver.drive(now);
+            if driver.engine.give_back_locks() {
+                driver.exchange(wake.min(until).saturating_sub(now));
+            }
+        }
     }
 }

@@ -70,6 +70,11 @@ impl Shared {
         self.lock()
     }
 
+    /// The driver, unless this is a forked child or the client has met a bug.
+    pub fn lock_if_sound(&self) -> Option<MutexGuard<'_, Driver>> {
+        (self.process == std::process::id()).then(|| self.driver.lock().ok())?
+    }
+
     pub fn is_wanted(&self) -> bool {
         matches!(self.turnstile.try_lock(), Err(TryLockError::WouldBlock))
     }

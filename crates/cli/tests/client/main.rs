@@ -13,6 +13,7 @@ mod hot_conditions;
 mod long_reads;
 mod own_process;
 mod pipelining;
+mod reserving;
 mod snapshots;
 mod some_fields;
 mod tables;

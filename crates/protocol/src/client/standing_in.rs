@@ -23,6 +23,13 @@ impl ClientEngine {
         !self.writer.is_idle()
     }
 
+    /// For a client that is about to end. It gives up what is reserved, and returns whether a few more turns would free
+    /// locks which others would otherwise wait for until its eviction. It never asks for turns while it has updates.
+    pub fn give_back_locks(&mut self) -> bool {
+        self.writer.reservations.cancel();
+        self.writer.is_giving_back()
+    }
+
     /// Takes all the operations that are over, in exchange for an `empty` queue.
     pub fn swap_done(&mut self, empty: &mut VecDeque<Done>) {
         assert!(empty.is_empty(), "operations would end twice");

@@ -1,11 +1,11 @@
 //! One batch, from its post to its report. Its updates have all been decided.
 
-use super::pending::Boxed;
+use super::pending::{self, Boxed};
 use super::queues::Queues;
 use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
-use crate::client::operation::Failure;
+use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, CutNumber, MemberIndex};
 use crate::model::update::Outcome;
@@ -145,7 +145,11 @@ impl Batch {
 
     /// R5: all else is reported only once the batch's cut has closed.
     pub fn report(&mut self, shared: &mut Shared, queues: &mut Queues) {
-        self.decided.drain(..).for_each(|update| queues.report(shared, update.pending, update.outcome));
+        let mut updates = self.decided.drain(..);
+        while let Some(Decided { pending, outcome, .. }) = updates.next() {
+            pending::prefetch(updates.as_slice().get(PREFETCH_AHEAD).map(|later| &later.pending));
+            queues.report(shared, pending, outcome);
+        }
     }
 
     pub fn expire(&mut self, shared: &mut Shared) {

@@ -95,6 +95,7 @@ impl Writer {
 
     /// Has a batch's worth of the waiting updates take their locks, or sets them aside for the combiner.
     pub(super) fn admit(&mut self, now: Time, sender: &Sender) {
+        let updates = self.updates();
         let (queues, map) = (&mut self.queues, sender.view.map());
         if sender.view.has_closed_shards {
             queues.park(map);
@@ -105,10 +106,14 @@ impl Writer {
         self.window.set_share(share_bytes(map.active().count(), writers));
         self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
         self.last_admitted = now;
-        let all_are_hot = queues.hot.are_all(now, queues.updates()) || queues.is_late_backlog(now, writers);
+        let all_are_hot = queues.hot.are_all(now, updates) || queues.is_late_backlog(now, writers);
+        self.locking.holds.prepare_for(queues.waiting.len());
         let mut portion = Portion::of(&self.window);
         while let Some(pending) = queues.waiting.pop_front_if(|next| portion.take(&next.form)) {
-            pending::prefetch(queues.waiting.get(PREFETCH_AHEAD));
+            pending::prefetch(queues.waiting.get(2 * PREFETCH_AHEAD));
+            self.locking
+                .holds
+                .prefetch_for(queues.waiting.get(PREFETCH_AHEAD).and_then(|it| it.locked().next()));
             let is_for_combiner = if all_are_hot && pending.operands.len() <= SMALL_BATCH_MAX {
                 !pending.form.locked().is_empty()
             } else {

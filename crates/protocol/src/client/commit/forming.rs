@@ -62,7 +62,9 @@ impl Writer {
         let (mut updates, mut has_lacked_assurance) = (admitted.drain(..), false);
         self.locking.news = 0;
         while let Some(mut pending) = updates.next() {
-            pending::prefetch(updates.as_slice().get(PREFETCH_AHEAD));
+            pending::prefetch(updates.as_slice().get(2 * PREFETCH_AHEAD));
+            let later = updates.as_slice().get(PREFETCH_AHEAD);
+            self.locking.holds.prefetch(later.and_then(|later| later.holds.first().copied()));
             let is_answered = pending.holds.iter().all(|&index| self.locking.holds[index].is_answered());
             // An update that found no room is not overtaken by smaller ones.
             if !(is_answered && self.locking.news == 0 && portion.take(&pending.form)) {
@@ -138,6 +140,7 @@ impl Writer {
         }
         // It will be refused as soon as the holder's change shows, and the combiner could only wait for the same.
         let patience = (RACE_COMMITS_AWAITED * usual_commit).min(RACE_PATIENCE_MAX);
-        (has_tries_left || now < pending.first_missed + patience).then(|| after_rest(RACE_TRIES_PER_COMMIT))
+        (has_tries_left || now < pending.first_missed.max(self.joined) + patience)
+            .then(|| after_rest(RACE_TRIES_PER_COMMIT))
     }
 }

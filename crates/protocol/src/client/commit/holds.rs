@@ -3,19 +3,25 @@
 //! Only records whose plain fields are tested or changed are locked. The updates that need one lock at the same time share
 //! its hold, which ends when the last of them has been decided. `waves` sends the requests.
 
-use crate::HashMap;
+use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::ids::{BatchNumber, CutNumber, WaveNumber};
 use crate::model::lines::Lines;
 use crate::model::slot::{Lock, STAMP_WORD};
 use crate::model::table::Place;
-use farline_verbs::LINE_WORDS;
 use farline_verbs::rules::Rule;
+use farline_verbs::{LINE_WORDS, prefetch_all};
+use foldhash::quality::FixedState;
 use smallvec::SmallVec;
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
 /// A vacant hold keeps the memory for a copy of up to this size.
 const KEPT_WORDS_MAX: usize = 4 * LINE_WORDS;
+/// So many buckets for each hold keep it rare that a search meets another, which would miss the cache.
+const BUCKETS_PER_HOLD: usize = 4;
+/// Those of four cache lines, which come in order in about the time of one that is missed.
+const BUCKETS_PER_SEARCH_MAX: usize = 64;
+const END: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HoldIndex(pub u32);
@@ -51,9 +57,11 @@ pub struct Hold {
     pub applied: Option<CutNumber>,
     /// Whether it waits for an update that has yet to be handed over.
     is_reserved: bool,
+    /// The next in its bucket.
+    next: u32,
     pub lines: Lines,
     /// Those lines, side by side.
-    pub copy: SmallVec<[u64; LINE_WORDS]>,
+    pub copy: SmallVec<[u64; 2 * LINE_WORDS]>,
 }
 
 impl Hold {
@@ -101,8 +109,9 @@ pub enum Ending {
 
 #[derive(Debug, Default)]
 pub struct Holds {
-    /// The latest hold of each record. An earlier one lives on for its own users.
-    latest: HashMap<Place, HoldIndex>,
+    /// By the hashes of their records, the first of each chain of holds. Their number is a power of two. A general hash
+    /// map would keep the keys again, and cost as much as all the rest here.
+    buckets: Vec<u32>,
     all: Vec<Hold>,
     vacant: Vec<HoldIndex>,
     pub unsent: Vec<HoldIndex>,
@@ -146,32 +155,74 @@ impl Holds {
 
     #[inline]
     fn find_or_make(&mut self, place: Place, lines: Lines, is_read: bool) -> HoldIndex {
-        let new = self.vacant.last().copied().unwrap_or(HoldIndex(self.all.len() as u32));
-        let earlier = match self.latest.entry(place) {
-            Entry::Occupied(known) if self.all[known.get().0 as usize].serves(lines, is_read) => {
-                let hold = &mut self.all[known.get().0 as usize];
+        if BUCKETS_PER_HOLD * self.count() >= self.buckets.len() {
+            self.grow();
+        }
+        let bucket = self.bucket_of(place);
+        let mut next = self.buckets[bucket];
+        while let Some(hold) = self.all.get_mut(next as usize) {
+            let index = HoldIndex(std::mem::replace(&mut next, hold.next));
+            if hold.place == place && hold.serves(lines, is_read) {
                 hold.lines.add_all(lines);
                 hold.is_read |= is_read;
-                return *known.get();
+                return index;
+            } else if hold.place == place {
+                // It lives on for its own users, and would only be in the way for any to come.
+                let wave = hold.wave;
+                self.end_reservation(index, wave);
             }
-            Entry::Occupied(mut known) => Some(known.insert(new)),
-            Entry::Vacant(unknown) => {
-                unknown.insert(new);
-                None
-            }
-        };
-        if self.vacant.pop().is_none() {
-            self.all.push(Hold::default());
         }
-        let hold = &mut self[new];
+        self.prefetch(self.vacant.iter().nth_back(PREFETCH_AHEAD).copied());
+        let new = self.vacant.pop().unwrap_or_else(|| {
+            self.all.push(Hold::default());
+            HoldIndex(self.all.len() as u32 - 1)
+        });
+        let hold = &mut self.all[new.0 as usize];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
         (hold.place, hold.state, hold.lines, hold.is_read) = (place, State::Unsent, lines, is_read);
         (hold.wave, hold.spent_by, hold.applied) = (WaveNumber(0), BatchNumber(0), None);
+        hold.next = std::mem::replace(&mut self.buckets[bucket], new.0);
         self.unsent.push(new);
-        if let Some(earlier) = earlier {
-            self.end_reservation(earlier, self[earlier].wave);
-        }
         new
+    }
+
+    #[inline]
+    fn bucket_of(&self, place: Place) -> usize {
+        FixedState::default().hash_one(place) as usize & self.buckets.len().wrapping_sub(1)
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.buckets = vec![END; (2 * self.buckets.len()).max(16)];
+        for index in 0..self.all.len() {
+            let bucket = self.bucket_of(self.all[index].place);
+            if self.all[index].state != State::Vacant {
+                self.all[index].next = std::mem::replace(&mut self.buckets[bucket], index as u32);
+            }
+        }
+    }
+
+    /// Asks for the memory of a hold whose turn is coming.
+    #[inline]
+    pub fn prefetch(&self, index: Option<HoldIndex>) {
+        if let Some(hold) = index.and_then(|index| self.all.get(index.0 as usize)) {
+            prefetch_all(std::slice::from_ref(hold));
+        }
+    }
+
+    /// The same for all the buckets, if so many `searches` would touch most of them.
+    pub fn prepare_for(&self, searches: usize) {
+        if searches * BUCKETS_PER_SEARCH_MAX >= self.buckets.len() {
+            prefetch_all(&self.buckets);
+        }
+    }
+
+    /// And for the hold that a record may have.
+    #[inline]
+    pub fn prefetch_for(&self, place: Option<Place>) {
+        self.prefetch(
+            place.and_then(|place| self.buckets.get(self.bucket_of(place))).copied().map(HoldIndex),
+        );
     }
 
     /// Takes a user away.
@@ -198,16 +249,18 @@ impl Holds {
         if hold.state == State::Won && !Rule::L3.holds() {
             return;
         }
-        if let Entry::Occupied(latest) = self.latest.entry(hold.place)
-            && *latest.get() == index
-        {
-            latest.remove();
-        }
         (hold.state, hold.is_reserved) = (State::Vacant, false);
         if hold.copy.capacity() > KEPT_WORDS_MAX {
             hold.copy = SmallVec::new();
         }
         self.vacant.push(index);
+        let (bucket, next) = (self.bucket_of(self[index].place), self[index].next);
+        let mut link = &mut self.buckets[bucket];
+        while *link != index.0 {
+            let earlier = *link as usize;
+            link = &mut self.all[earlier].next;
+        }
+        *link = next;
     }
 }
 

@@ -24,7 +24,7 @@ impl HotRecords {
         self.all_until = now + SLOW_TRIP_MEMORY;
     }
 
-    /// Whether a writer with so many updates outside its batches should try no lock for the small ones.
+    /// Whether a writer with so many updates should try no lock for the small ones.
     pub fn are_all(&self, now: Time, updates: usize) -> bool {
         now < self.all_until && updates <= SMALL_BATCH_MAX
     }

@@ -71,6 +71,8 @@ pub struct Writer {
     /// The epoch in which it last joined.
     epoch: Epoch,
     first_of_epoch: Incarnation,
+    /// When that was.
+    joined: Time,
     /// The RPC that is under way, when it was sent, and the metadata that it named.
     joining: Option<(u32, Time, ClientMetadata)>,
     next_join: Time,
@@ -112,6 +114,11 @@ impl Writer {
 
     pub fn is_idle(&self) -> bool {
         self.queues.updates() == 0 && self.batches.is_empty() && self.locking.is_idle()
+    }
+
+    /// Whether it has no updates, and only has to be driven for its last locks to be given back.
+    pub fn is_giving_back(&self) -> bool {
+        self.session.is_some() && self.updates() == 0 && !self.locking.is_idle()
     }
 
     /// How many updates have been submitted and not reported.

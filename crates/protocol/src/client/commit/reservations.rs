@@ -102,6 +102,12 @@ impl Reservations {
         }
     }
 
+    /// Has them all expire in the next turn.
+    pub fn cancel(&mut self) {
+        self.unsent.clear();
+        self.sent.iter_mut().for_each(|sent| sent.expiry = Time::ZERO);
+    }
+
     /// Their holds have gone with the session.
     pub fn forget_sent(&mut self) {
         self.sent.clear();

@@ -80,7 +80,7 @@ impl Writer {
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
         self.settle(shared, session_outcome);
         self.session = Some(Session { writer_id, incarnation });
-        self.first_of_epoch = first_of_epoch;
+        (self.first_of_epoch, self.joined) = (first_of_epoch, shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.last_batch = BatchNumber(0);
         self.unsettled.clear();

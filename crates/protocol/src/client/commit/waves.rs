@@ -11,6 +11,7 @@ use super::usual::Usual;
 use crate::Time;
 use crate::client::closed_bound::ClosedBound;
 use crate::client::context::{Shared, purpose};
+use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::ids::{CutNumber, MemberIndex, WaveNumber};
 use crate::model::slot::{self, LOCK_OFFSET, Lock};
 use crate::wire::fanout::Fanout;
@@ -207,7 +208,9 @@ impl Wave {
             }
             rest = &rest[2..];
         }
+        let mut later = part.items.iter().copied().map(HoldIndex).skip(2 * PREFETCH_AHEAD);
         for (index, &found) in part.items.iter().copied().map(HoldIndex).zip(found) {
+            holds.prefetch(later.next());
             let hold = &mut holds[index];
             assert_eq!(
                 (hold.state, hold.wave),

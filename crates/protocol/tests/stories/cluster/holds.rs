@@ -171,6 +171,15 @@ fn a_reserved_lock_that_no_update_uses_is_given_back() {
 }
 
 #[test]
+fn a_client_that_is_about_to_end_gives_its_reserved_lock_back_at_once() {
+    let mut story = story_of(5, RECORDS);
+    story.read_to_update();
+    assert_ne!(story.lock_word(story.id), Lock::FREE);
+    story.rig.run_until(5, |rig| !rig.client.give_back_locks());
+    assert_eq!(story.lock_word(story.id), Lock::FREE);
+}
+
+#[test]
 fn a_client_that_leaves_its_reservations_unused_seldom_holds_the_lock() {
     let mut story = story_of(5, RECORDS);
     let is_locked_after_a_read = |_: &u32| {
