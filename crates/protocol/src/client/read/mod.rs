@@ -228,7 +228,7 @@ impl Reader {
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         if label.purpose == purpose::ROUND {
-            if let Some(round) = self.rounds.iter_mut().find(|round| round.trip.serial == label.serial) {
+            if let Some(round) = self.rounds.iter_mut().find(|round| round.trip.awaits(label)) {
                 round.on_response(shared, &mut self.lateness, label.part, result);
             } else if result.is_ok() {
                 self.replicas.on_late_response(tags::tag(label.purpose, label.serial, label.part));

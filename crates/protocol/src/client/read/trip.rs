@@ -5,7 +5,7 @@ use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::model::ids::MemberIndex;
 use crate::wire::fanout::{Fanout, Part};
-use crate::wire::tags;
+use crate::wire::tags::{self, Label};
 use farline_verbs::Tag;
 
 /// What a request fetches.
@@ -22,7 +22,7 @@ pub enum Fetch {
 
 #[derive(Debug, Default)]
 pub struct Trip {
-    pub serial: u32,
+    serial: u32,
     pub began: Time,
     /// Members that are asked only how far they are. The trip's requests are these, and then its parts.
     pub probes: Vec<MemberIndex>,
@@ -36,6 +36,7 @@ pub struct Trip {
     /// Unanswered requests whose link broke, and when to post them again.
     failed: Vec<usize>,
     next_try: Time,
+    given_up: Vec<usize>,
 }
 
 impl Trip {
@@ -47,6 +48,7 @@ impl Trip {
         self.probes.clear();
         self.fetches.clear();
         self.failed.clear();
+        self.given_up.clear();
     }
 
     /// Notes what the requests that have just been added fetch.
@@ -91,6 +93,17 @@ impl Trip {
     pub fn repeat(&mut self, request: usize, at: Time) {
         self.next_try = at;
         self.failed.push(request);
+    }
+
+    pub fn give_up(&mut self, request: usize) {
+        self.note_answer(request);
+        self.failed.retain(|&failed| failed != request);
+        self.given_up.push(request);
+    }
+
+    /// Whether a response is to one of its requests. One that was given up must not overwrite what came from elsewhere.
+    pub fn awaits(&self, label: Label) -> bool {
+        label.serial == self.serial && !self.given_up.contains(&label.part)
     }
 
     pub fn note_answer(&mut self, request: usize) {

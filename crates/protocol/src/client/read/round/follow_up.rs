@@ -11,7 +11,7 @@ use crate::model::table::Place;
 use crate::wire::fanout::Part;
 
 impl Round {
-    /// Ends the first trip without its last few requests, if those are late and other replicas have their records. Returns
+    /// Gives up the last few of the round's first requests, if those are late and other replicas have their records. Returns
     /// whether it has.
     pub(super) fn leave_the_late(
         &mut self,
@@ -20,20 +20,18 @@ impl Round {
         view: &View,
     ) -> bool {
         let (map, most, trip) = (view.map(), self.laggards.most, &self.trip);
-        let are_few_left = trip.unanswered <= most.max(trip.fetches.len() * most / view.peers.len());
-        let has_only_first_requests =
-            self.patience.trips + self.laps == 0 && trip.fetches.len() == self.lap_end;
-        if !are_few_left
-            || !has_only_first_requests
+        let firsts =
+            || trip.unanswered_requests().filter(|&request| trip.fetches[request] == Some(Fetch::First));
+        let few = most.max(self.lap_end * most / view.peers.len()).min(self.lap_end - 1);
+        if !(1..=few).contains(&firsts().count())
             || trip.posted < self.lap_end
-            || trip.unanswered == trip.posted
             || !self.contents.is_usual_size()
             || self.awaits_witnesses(map)
             || !shared.is_due(self.laggards.late_at(trip.began..shared.now))
         {
             return false;
         }
-        let requests = Vec::from_iter(trip.unanswered_requests());
+        let requests = Vec::from_iter(firsts());
         let late = Vec::from_iter(requests.iter().map(|&request| trip.member(request)));
         let has_others = |part: &Part| {
             let shape = view.metadata.table(part.place.table).map(|entry| entry.shape);
@@ -46,7 +44,7 @@ impl Round {
         }
         for (request, member) in requests.into_iter().zip(late) {
             replicas.avoid(member, self.trip.tag(request), self.trip.began);
-            self.trip.fetches[request] = None;
+            self.trip.give_up(request);
             self.pass_over(request);
         }
         true

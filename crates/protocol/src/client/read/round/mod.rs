@@ -59,7 +59,7 @@ pub struct Round {
     /// answered. The first finds the state.
     laps: u32,
     lap_end: usize,
-    /// How many of the trip's requests were unanswered when reads last left ahead of it.
+    /// How many of the trip's requests were unanswered when reads last left ahead of it, with those added since.
     delivered_at: Option<usize>,
     unsettled: Vec<Unsettled>,
     laggards: Laggards,
@@ -170,12 +170,13 @@ impl Round {
             self.trip.take_due(shared).for_each(|request| self.request(view, outbox, request));
             if self.state.awaits_comparison(shared.now, lateness) && !self.contents.reads.is_empty() {
                 return Progress::UnderWay;
-            } else if self.trip.unanswered == 0 || self.leave_the_late(shared, replicas, view) {
+            } else if self.trip.unanswered == 0 {
                 self.plan_next_trip(shared, replicas, view);
+            } else if self.leave_the_late(shared, replicas, view) || self.deliver_early(shared, view.map()) {
+                self.has_news = true;
             } else if std::mem::take(&mut self.has_news) && self.should_hurry(shared.now) {
                 self.hurry(shared, replicas, view);
             } else {
-                self.deliver_early(shared, view.map());
                 return Progress::UnderWay;
             }
         }
@@ -192,26 +193,27 @@ impl Round {
 
     /// While a trip waits for its last few members, delivers the reads that do not. Once the sequencer has answered, the
     /// bound on the state is itself a state that will do, though the rest of the round may come to read an earlier one.
-    fn deliver_early(&mut self, shared: &mut Shared, map: &Map) {
+    fn deliver_early(&mut self, shared: &mut Shared, map: &Map) -> bool {
         let most = self.delivered_at.map_or(self.trip.fetches.len() / EARLY_ONE_IN, |before| before * 3 / 4);
-        if self.trip.unanswered <= most
-            && self.contents.reads_taken > 1
+        let is_due = self.trip.unanswered <= most
             && !self.awaits_witnesses(map)
-            && shared.is_due(self.trip.began + EARLY_AFTER)
-        {
+            && shared.is_due(self.trip.began + EARLY_AFTER);
+        if is_due {
             self.delivered_at = Some(self.trip.unanswered);
             self.put_off_late_reads();
             self.deliver_settled(shared, map);
         }
+        is_due
     }
 
     /// A member that answers in a stalled trip may be gone again before the slowest has answered, so it is asked
-    /// on at once. Only in the first trip to the latest state, and for a few laps, so that a long version chain is timed.
+    /// on at once. Nor is it worth waiting for the last few of any trip.
+    /// Only in the first trip to the latest state, and for a few laps, so that a long version chain is timed.
     fn should_hurry(&self, now: Time) -> bool {
         self.patience.trips == 0
             && self.laps < UNTIMED_TRIPS
             && self.state.at.is_none()
-            && now >= self.state.started + STALLED_TRIP
+            && (self.delivered_at.is_some() || now >= self.state.started + STALLED_TRIP)
             && self.trip.fetches.len() < HURRIED_PARTS_MAX
             && !self.contents.reads.is_empty()
     }
@@ -223,9 +225,12 @@ impl Round {
         if is_lap_over || self.laps > 0 {
             self.pass_over_laggards(shared.now, replicas);
         }
+        let before = self.trip.fetches.len();
         self.follow_up(shared.now, replicas, view);
+        self.delivered_at = self.delivered_at.map(|unanswered| unanswered + self.trip.fetches.len() - before);
         if is_lap_over {
             self.laps += 1;
+            shared.counters.extra_trips += 1;
             self.lap_end = self.trip.fetches.len();
             self.put_off_late_reads();
             self.deliver_settled(shared, view.map());
@@ -259,7 +264,7 @@ impl Round {
         self.patience.note_trips(std::mem::take(&mut self.laps).max(1), now, self.laggards.resumes_at);
         let trips = self.patience.trips;
         let trips_are_long = now >= self.state.started + EARLY_AFTER * trips;
-        if trips_are_long && trips <= UNTIMED_TRIPS && self.contents.reads.len() > 1 {
+        if trips_are_long && trips <= UNTIMED_TRIPS {
             self.deliver_settled(shared, view.map());
         }
         if self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
@@ -271,6 +276,10 @@ impl Round {
 
     /// Delivers the reads whose records are all as the state has them.
     fn deliver_settled(&mut self, shared: &mut Shared, map: &Map) {
+        // A lone read is delivered with its round, and may be far too long to copy.
+        if self.contents.reads_taken == 1 {
+            return;
+        }
         let state = self.state.cut;
         let requests = self.trip.unanswered_requests().chain(self.laggards.lagging(state));
         let unfetched = requests.filter_map(|request| self.trip.part(request)).flat_map(|part| &part.items);
