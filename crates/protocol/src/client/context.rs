@@ -41,6 +41,7 @@ pub struct View {
     /// A direct queue to a member on this client's machine. Reads keep to `peers`, since a round whose
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
+    pub local_member: Option<MemberIndex>,
     /// How many members may lag.
     pub lagging_max: usize,
     pub takes_updates: bool,

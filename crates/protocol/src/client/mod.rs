@@ -453,11 +453,9 @@ impl ClientEngine {
         let peers = metadata.map.members.iter().map(|member| outbox.peer(member.address)).collect();
         let ClientMetadata { map, tables, .. } = &metadata;
         let has_losses = tables.iter().any(|entry| metadata.losses().affect(entry.shape));
-        let local = map
-            .active()
-            .map(|member| &map.members[member.index()])
-            .find(|member| Some(&member.machine) == self.machine.as_ref());
-        let local_node = local.map(|member| outbox.direct_peer(member.address));
+        let local_member =
+            map.active().find(|member| Some(&map.members[member.index()].machine) == self.machine.as_ref());
+        let local_node = local_member.map(|member| outbox.direct_peer(map.members[member.index()].address));
         let (takes_updates, has_closed_shards) = (map.takes_updates(), map.has_closed_shards());
         let lagging_max = map.lagging_max();
         let view = self.view.insert(View {
@@ -465,6 +463,7 @@ impl ClientEngine {
             metadata,
             peers,
             local_node,
+            local_member,
             takes_updates,
             has_closed_shards,
             has_losses,

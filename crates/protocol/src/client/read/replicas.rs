@@ -1,4 +1,4 @@
-//! Which replica of each shard is read: the primary, unless another has lately been much quicker.
+//! Which replica of each shard is read: the one on the client's own machine or else the primary, unless another has lately been much quicker.
 //!
 //! The primaries are spread evenly, and if all readers went to the very quickest machines, those would be so no longer.
 //! No promise depends on any of this.
@@ -101,7 +101,8 @@ impl Replicas {
             let serving = placement.serving().iter();
             let least = serving.clone().map(cost).min().unwrap_or_default();
             let will_do = |member: &&MemberIndex| cost(member) <= least + least / QUICKER_RATIO + QUICKER_BY;
-            *chosen = *serving.clone().find(will_do).expect("the quickest will do");
+            let local = serving.clone().filter(|&&member| Some(member) == view.local_member);
+            *chosen = *local.chain(serving).find(will_do).expect("the quickest will do");
         }
     }
 }

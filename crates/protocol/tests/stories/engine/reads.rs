@@ -250,3 +250,20 @@ fn each_read_ends_at_its_own_deadline_in_whatever_order_they_came() {
         assert!(matches!(done, Some(Done::Read(token, Err(Failure::TimedOut(_)))) if token.tag == tag));
     }
 }
+
+#[test]
+fn a_replica_on_the_clients_own_machine_is_read_before_the_primary() {
+    let map = Arc::new(Map::first(CLUSTER, Epoch(1), (1..=8).map(member).collect()));
+    let place = Shape { shard_bits: map.shard_bits(), ..SHAPE }.place(0);
+    let local = &map.members[map.placement(place.shard()).serving()[2].index()];
+    let mut client =
+        Client::connect_with(ClientEngine::new(0).on_machine(local.machine.clone()), Arc::clone(&map));
+    client.engine.read(
+        TOKEN,
+        Time::MAX,
+        &[place],
+        Some(Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), pinned: None }),
+    );
+    client.run(1);
+    assert_eq!(client.requested, [local.address.port()]);
+}
