@@ -23,6 +23,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
+- [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.
+- [read-bytes.md](read-bytes.md): what a read no longer sends, and reading only some fields.
 - [failure-detector.md](failure-detector.md): one measure of lateness in place of 46 timers.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 - [keeping-and-stopping.md](keeping-and-stopping.md): keeping two checkpoints, stopping without a loss, and what a salvage writes to files.
