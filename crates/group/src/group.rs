@@ -282,21 +282,22 @@ impl Group {
     ///
     /// If it fails, the next view says whether it happened.
     pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        if state.len() > STATE_BYTES_MAX {
-            let length = state.len();
-            return Err(Error::Invalid(format!(
-                "a stage's state has at most {STATE_BYTES_MAX} bytes, not {length}"
-            )));
-        }
+        check_state(state)?;
+        self.together(client, |session, client| session.barrier(client, call("commit", stage)))?;
+        self.commit_with_next_call(stage, state)?;
+        self.together(client, |session, client| session.barrier(client, call("committed", ())))
+    }
+
+    /// As [`commit`](Self::commit), but it waits for nobody, and has happened once the next collective call has returned.
+    /// An earlier one must have shown that every member has done the work before `stage`.
+    pub fn commit_with_next_call(&mut self, stage: u64, state: &[u8]) -> Result<()> {
+        check_state(state)?;
         let board = self.tables.board.clone();
-        self.together(client, |session, client| {
-            session.barrier(client, call("commit", stage))?;
-            let mut update = Update::new();
-            if session.rank == 0 {
-                pages::set_value(&mut update, &board, STAGE_PAGE, &(stage, state))?;
-            }
-            session.meet(client, call("committed", ()), 0, update).map(drop)
-        })?;
+        let session = self.session()?;
+        if session.rank == 0 {
+            session.pending = Update::new();
+            pages::set_value(&mut session.pending, &board, STAGE_PAGE, &(stage, state))?;
+        }
         self.stage = stage;
         Ok(())
     }
@@ -359,6 +360,15 @@ impl Group {
     pub fn abandon(&mut self) {
         self.session = None;
         self.heart.iter().filter(|heart| !heart.is_inherited()).for_each(|heart| heart.abandon(self.tried));
+    }
+}
+
+fn check_state(state: &[u8]) -> Result<()> {
+    match state.len() {
+        ..=STATE_BYTES_MAX => Ok(()),
+        length => {
+            Err(Error::Invalid(format!("a stage's state has at most {STATE_BYTES_MAX} bytes, not {length}")))
+        }
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Session {
     sums: [[u64; 3]; 2],
     /// Kept from one step to the next, since fresh memory is slow.
     stream: Vec<u8>,
+    /// It goes with the next arrival.
+    pub pending: Update,
     pub buffers: Buffers,
     pub keeping: Option<Keeping>,
     pub shelves: HashMap<String, Arc<Shelf>>,
@@ -57,6 +59,7 @@ impl Session {
             window_bytes,
             sums,
             stream,
+            pending: Update::new(),
             buffers,
             keeping,
             shelves,
@@ -68,11 +71,18 @@ impl Session {
         self.meet(client, call, 0, Update::new()).map(drop)
     }
 
+    /// For a member that is alone, and so skips its meetings.
+    pub fn flush(&mut self, client: &mut Client) -> Result<()> {
+        let pending = std::mem::take(&mut self.pending);
+        if pending.is_empty() { Ok(()) } else { insist(client, &pending).map(drop) }
+    }
+
     /// Arrives with `update`, waits for every member, and returns the sum of their words.
-    pub fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
+    fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
         let Generation { guard, count, calls, words, .. } = &*self.generation;
         let (turn, size) = (self.meetings % 2, self.generation.size() as u64);
         self.meetings += 1;
+        update.append(&std::mem::take(&mut self.pending));
         update.add(turn, *count, 1).add(turn, *calls, call).add(turn, *words, word);
         let _unconditional = insist(client, &update)?;
 
@@ -108,7 +118,7 @@ impl Session {
         // A member's mail begins with where each piece starts and the last ends.
         assert!(8 * pieces.len() < self.window_bytes && wanted.len() == received.len());
         let generation = Arc::clone(&self.generation);
-        let Some(mail) = &generation.mail else { return Ok(flag) };
+        let Some(mail) = &generation.mail else { return self.flush(client).map(|()| flag) };
         let mut stream = std::mem::take(&mut self.stream);
         fill(&mut stream, pieces);
         let (guard, window_bytes) = (generation.record_of(self.rank), self.window_bytes);

@@ -117,7 +117,7 @@ impl Session {
         // The members whose ranks are multiples of this hold the values of those up to the next.
         let mut stride = 1;
         if size == 1 {
-            return Ok(value);
+            return self.flush(client).map(|()| value);
         }
         loop {
             let (is_top, span) = (size.div_ceil(stride) <= TOP_MAX, stride * FAN_IN);

@@ -6,9 +6,9 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use farline::{Client, Completion, Error, Outcome, Records, Snapshot, Update};
+use farline::{Client, Completion, Error, Outcome, Records, Snapshot};
 
-use super::level::{Entry, Level};
+use super::level::{Entry, Level, Marks, Moves};
 use super::numbering::{Numbering, Tally};
 use super::share::Share;
 use crate::crew::Crew;
@@ -25,28 +25,32 @@ const LANE_VISITS_MIN: usize = 1024;
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
 const VERTICES_IN_FLIGHT_MAX: usize = 16_384;
 
+/// What the first read of a block fetches.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Fetch {
+    #[default]
+    Marks,
+    /// While most vertices are alone, the totals that matter are in the neighbours' own records.
+    MarksAndTotals,
+}
+
 /// Some vertices, and what one state of the store says of their neighbourhoods.
 #[derive(Default)]
 pub struct Block {
+    fetch: Fetch,
     /// Those that are not over.
     visits: Vec<Visit>,
     /// For each vertex in turn, its own place and then its neighbours'.
     rows: Vec<u32>,
-    /// A record has one place, and is fetched once, as a vertex and as a community alike.
+    /// A vertex has one place, and is fetched once.
     places: Numbering,
-    /// The state that the labels were read from. The totals come from the same one.
-    snapshot: Option<Snapshot>,
-    /// By place, as far as they have been read.
     marks: Vec<Marks>,
+    /// The state that the marks were read from. The totals come from the same one.
+    snapshot: Option<Snapshot>,
+    /// Those whose totals have been asked for, and the totals as far as they have come.
+    communities: Numbering,
     totals: Vec<i64>,
-    moves: Vec<Update>,
-}
-
-/// What a record says of its vertex.
-#[derive(Clone, Copy)]
-pub struct Marks {
-    pub label: u32,
-    pub coarse: u32,
+    moves: Moves,
 }
 
 /// One vertex of a block.
@@ -84,6 +88,14 @@ impl Block {
         self.marks_around(visit).map(|marks| marks.label)
     }
 
+    /// The weight of the visit's links into its own community, and of all.
+    pub fn weigh(&self, visit: &Visit, share: &Share) -> (u64, u64) {
+        let (own, links) = (self.label(visit), self.labels_around(visit).zip(visit.links.clone()));
+        links.fold((0, 0), |(inside, all), (label, link)| {
+            (inside + u64::from(label == own) * share.weight(link), all + share.weight(link))
+        })
+    }
+
     /// Sums the visit's links by community. The vertex's own comes first.
     pub fn count(&self, visit: &Visit, share: &Share, tally: &mut Tally) {
         tally.reset(1 + visit.links.len());
@@ -97,15 +109,15 @@ impl Block {
     /// read will fetch it.
     #[inline]
     pub fn total(&mut self, community: u32) -> Option<i64> {
-        self.totals.get(self.places.number(community)).copied()
+        self.totals.get(self.communities.number(community)).copied()
     }
 
     /// Moves a vertex between communities whose totals have been read. Later visits see it.
-    pub fn commit_move(&mut self, level: &Level, visit: &Visit, degree: u64, to: u32) {
+    pub fn commit_move(&mut self, visit: &Visit, degree: u64, to: u32) {
         let from = std::mem::replace(&mut self.marks[self.rows[visit.row_start] as usize].label, to);
-        self.totals[self.places.number(from)] -= degree as i64;
-        self.totals[self.places.number(to)] += degree as i64;
-        self.moves.push(level.movement(visit.vertex, degree, from, to));
+        self.totals[self.communities.number(from)] -= degree as i64;
+        self.totals[self.communities.number(to)] += degree as i64;
+        self.moves.push(visit.vertex, degree, from, to);
     }
 
     /// Takes vertices until it has `most_visits`, or the next would take it to `most_links`.
@@ -131,33 +143,41 @@ impl Block {
         self.marks.clear();
         self.totals.clear();
         self.snapshot = None;
-        // Each record may name one more, as its label.
-        self.places.reset(2 * self.visits.iter().map(|visit| 1 + visit.links.len()).sum::<usize>());
+        // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
             visit.row_start = self.rows.len();
-            self.rows.push(self.places.number(visit.vertex) as u32);
-            let neighbours = share.neighbours(visit.links.clone());
-            self.rows.extend(neighbours.iter().map(|&id| self.places.number(id) as u32));
+            self.rows.push(visit.vertex);
+            self.rows.extend_from_slice(share.neighbours(visit.links.clone()));
         }
+        // If the places become the communities, each may name one more, as its label.
+        self.places.reset(self.rows.len() * if self.fetch == Fetch::Marks { 1 } else { 2 });
+        self.rows.iter_mut().for_each(|id| *id = self.places.number(*id) as u32);
     }
 
-    fn absorb(&mut self, records: &Records) {
-        self.snapshot = Some(records.snapshot());
-        for entry in Entry::all(records) {
-            self.marks.push(Marks { label: entry.label, coarse: entry.coarse });
-            self.totals.push(entry.total);
+    fn absorb(&mut self, level: &Level, records: &Records) {
+        if self.snapshot.replace(records.snapshot()).is_some() {
+            self.totals.extend(level.totals_in(records));
+        } else if self.fetch == Fetch::Marks {
+            self.marks.extend(level.marks_in(records));
+            self.communities.reset(self.marks.len());
+        } else {
+            for Entry { label, coarse, total } in Entry::all(records) {
+                self.marks.push(Marks { label, coarse });
+                self.totals.push(total);
+            }
+            std::mem::swap(&mut self.places, &mut self.communities);
         }
     }
 
     /// Asks for the records that the block still lacks, unless all its visits are over.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
-        let records = self.places.keys()[self.marks.len()..].iter().map(|&id| level.record(id));
-        match self.snapshot {
-            _ if self.visits.is_empty() => {}
-            Some(snapshot) => client.submit_read_at(tag, snapshot, records)?,
-            None => client.submit_read(tag, records)?,
-        }
-        Ok(())
+        let (fields, ids) = match (self.snapshot, self.fetch) {
+            _ if self.visits.is_empty() => return Ok(()),
+            (Some(_), _) => (&level.totals, &self.communities.keys()[self.totals.len()..]),
+            (None, Fetch::Marks) => (&level.marks, self.places.keys()),
+            (None, Fetch::MarksAndTotals) => (&level.entries, self.places.keys()),
+        };
+        Ok(client.submit_read_fields(tag, fields, self.snapshot, ids.iter().map(|&id| id.into()))?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -179,7 +199,7 @@ pub fn survey(
     let pieces = vertices.flat_map(|(vertex, Range { start, end })| {
         (start..end.max(start + 1)).step_by(most).map(move |start| (vertex, start..end.min(start + most)))
     });
-    visit(crew, level, share, pieces, usize::MAX, |block, visit| {
+    visit(crew, level, share, pieces, usize::MAX, Fetch::Marks, |block, visit| {
         visitor(block, visit);
         VisitState::Over
     })
@@ -193,6 +213,7 @@ pub fn visit(
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
     at_once: usize,
+    fetch: Fetch,
     mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState,
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
@@ -202,7 +223,7 @@ pub fn visit(
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     let most_links =
         (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());
-    let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block::default()).collect();
+    let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
     let client = &mut *crew.client;
@@ -233,12 +254,11 @@ pub fn visit(
                     } else {
                         let records = result?;
                         crew.reads += records.len() as u64;
-                        block.absorb(&records);
+                        block.absorb(level, &records);
                         block.visit_all(&mut visitor);
                     }
                     block.request(client, level, tag)?;
-                    moves_in_flight += block.moves.len();
-                    block.moves.drain(..).try_for_each(|update| client.submit_update(tag, update))?;
+                    moves_in_flight += level.submit(client, &mut block.moves)?;
                 }
                 Completion::Update { result, .. } => {
                     // Only its owner moves a vertex, and not before its last move was acknowledged.

@@ -11,9 +11,9 @@ use farline::{Client, Completion, Outcome};
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, VisitState};
+use super::block::{self, Fetch, VisitState};
 use super::forest::Forest;
-use super::level::Level;
+use super::level::{Level, Moves};
 use super::moving;
 use super::numbering::Tally;
 use super::share::Share;
@@ -158,14 +158,16 @@ fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
 fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
     let (mut wishes, mut tally) = (Vec::new(), Tally::default());
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::visit(crew, level, share, rows, usize::MAX, |block, visit| {
+    block::visit(crew, level, share, rows, usize::MAX, Fetch::MarksAndTotals, |block, visit| {
         let vertex = visit.vertex;
         if !block.total(vertex).is_some_and(|total| is_alone(share, vertex, total)) {
             return VisitState::Over;
         }
         block.count(visit, share, &mut tally);
-        let Some((to, _)) = moving::choose(share, &tally, block, visit) else { return VisitState::Waiting };
-        let weight = tally.sums().find(|&(community, _)| community == to).map_or(0, |(_, weight)| weight);
+        let Some(moving::Choice { community: to, weight, .. }) = moving::choose(share, &tally, block, visit)
+        else {
+            return VisitState::Waiting;
+        };
         let total = block.total(to).expect("the choice turned on it") as u64;
         let wish = Wish { vertex, degree: share.degree(vertex), to, weight, total };
         wishes.extend((to != vertex && wish.gains(total, share)).then_some(wish));
@@ -177,10 +179,9 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
 }
 
 fn commit(client: &mut Client, level: &Level, wishes: &[Wish]) -> Result<()> {
-    for wish in wishes {
-        client.submit_update(0, level.movement(wish.vertex, wish.degree, wish.vertex, wish.to))?;
-    }
-    let mut open = wishes.len();
+    let mut moves = Moves::default();
+    wishes.iter().for_each(|wish| moves.push(wish.vertex, wish.degree, wish.vertex, wish.to));
+    let mut open = level.submit(client, &mut moves)?;
     while open > 0 {
         client.poll(Duration::from_millis(100));
         while let Some(Completion::Update { result, .. }) = client.next_completion() {

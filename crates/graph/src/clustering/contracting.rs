@@ -73,9 +73,7 @@ pub fn weigh_inside(crew: &mut Crew, level: &Level, share: &Share) -> Result<u64
     let mut inside = 0;
     let rows = share.owners.vertices().map(|vertex| (vertex, share.leading_links(vertex)));
     block::survey(crew, level, share, rows, |block, visit| {
-        let links = block.labels_around(visit).zip(visit.links.clone());
-        let inner = links.filter(|&(label, _)| label == block.label(visit));
-        inside += inner.map(|(_, link)| share.weight(link)).sum::<u64>();
+        inside += block.weigh(visit, share).0;
         inside += loop_weight(share, visit.vertex, &visit.links);
     })?;
     Ok(inside)

@@ -6,7 +6,7 @@
 //! No step changes what it has read, so any of them can be done again after a loss.
 
 use anyhow::{Result, ensure};
-use farline::{Comparison, Field, RecordId, Records, Schema, Table, Type, Update};
+use farline::{Client, Comparison, Field, Fields, Records, Schema, Table, Type, Updates};
 
 use super::numbering::Numbering;
 use super::owners::Shape;
@@ -38,6 +38,33 @@ impl Entry {
     }
 }
 
+/// What a record says of its vertex.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    pub label: u32,
+    pub coarse: u32,
+}
+
+/// Moves that have yet to be submitted, as columns.
+#[derive(Default)]
+pub struct Moves {
+    vertices: Vec<u64>,
+    /// The community that each leaves and the one that it joins, and what their totals gain.
+    labels: [Vec<u32>; 2],
+    amounts: [Vec<i64>; 2],
+}
+
+impl Moves {
+    pub fn push(&mut self, vertex: u32, degree: u64, from: u32, to: u32) {
+        self.vertices.push(vertex.into());
+        for (side, (label, amount)) in [(from, -(degree as i64)), (to, degree as i64)].into_iter().enumerate()
+        {
+            self.labels[side].push(label);
+            self.amounts[side].push(amount);
+        }
+    }
+}
+
 /// Which of a level's two tables.
 #[derive(Clone, Copy)]
 pub enum Role {
@@ -51,7 +78,12 @@ pub enum Role {
 pub struct Level {
     table: Table,
     label: Field<u32>,
+    coarse: Field<u32>,
     total: Field<i64>,
+    /// What a read may fetch.
+    pub marks: Fields,
+    pub totals: Fields,
+    pub entries: Fields,
 }
 
 impl Level {
@@ -67,7 +99,15 @@ impl Level {
     }
 
     fn new(table: Table) -> Result<Self> {
-        Ok(Self { label: table.field("label")?, total: table.field("total")?, table })
+        Ok(Self {
+            label: table.field("label")?,
+            coarse: table.field("coarse")?,
+            total: table.field("total")?,
+            marks: table.select(["label", "coarse"])?,
+            totals: table.select(["total"])?,
+            entries: table.all_fields(),
+            table,
+        })
     }
 
     /// Puts each of this worker's vertices in a community of its own.
@@ -86,19 +126,27 @@ impl Level {
         self.write(crew, share, &entries)
     }
 
-    pub fn record(&self, id: u32) -> RecordId {
-        self.table.record(id.into())
+    pub fn marks_in(&self, records: &Records) -> impl Iterator<Item = Marks> {
+        (0..records.len())
+            .map(|at| Marks { label: records.get(at, self.label), coarse: records.get(at, self.coarse) })
     }
 
-    /// The update that moves a vertex and its degree from one community to another.
-    pub fn movement(&self, vertex: u32, degree: u64, from: u32, to: u32) -> Update {
-        let mut update = Update::new();
-        update
-            .require(vertex.into(), self.label, Comparison::Equal, from)
-            .set(vertex.into(), self.label, to)
-            .add(from.into(), self.total, -(degree as i64))
-            .add(to.into(), self.total, degree as i64);
-        update
+    pub fn totals_in(&self, records: &Records) -> impl Iterator<Item = i64> {
+        (0..records.len()).map(|at| records.get(at, self.total))
+    }
+
+    /// Empties `moves`, and returns their number. Each is one update, which takes a vertex and its degree from one community to another.
+    pub fn submit(&self, client: &mut Client, moves: &mut Moves) -> Result<usize> {
+        let Moves { vertices, labels: [from, to], amounts: [lost, gained] } = std::mem::take(moves);
+        if !vertices.is_empty() {
+            let [left, joined] =
+                [&from, &to].map(|labels| Vec::from_iter(labels.iter().map(|&it| u64::from(it))));
+            let mut updates = Updates::new();
+            updates.require(&vertices, self.label, Comparison::Equal, &from).set(&vertices, self.label, &to);
+            updates.add(&left, self.total, &lost).add(&joined, self.total, &gained);
+            client.submit_update_each(std::iter::repeat(0), &updates)?;
+        }
+        Ok(vertices.len())
     }
 
     /// Reads any number of records. It takes several reads, so nothing may be moving.
@@ -106,7 +154,9 @@ impl Level {
         let (mut ids, mut entries) = (ids.peekable(), Vec::new());
         while ids.peek().is_some() {
             crew.group.check()?;
-            let records = crew.client.read_set(ids.by_ref().take(CHUNK_RECORDS).map(|id| self.record(id)))?;
+            let records = crew
+                .client
+                .read_set(ids.by_ref().take(CHUNK_RECORDS).map(|id| self.table.record(id.into())))?;
             entries.extend(Entry::all(&records));
         }
         crew.reads += entries.len() as u64;
@@ -121,7 +171,15 @@ impl Level {
         Ok(crew.client.load_scattered(&self.table, records)?)
     }
 
-    /// Checks that every total is the sum of its members' degrees, and numbers the communities that have members.
+    /// Checks that every total is the sum of its members' degrees.
+    pub fn check_totals(&self, crew: &mut Crew, share: &Share) -> Result<()> {
+        let entries = self.read(crew, share.owners.vertices())?;
+        let sums = share.owners.tell(crew, sum_degrees(share, &entries).0)?;
+        let sums = sums.into_iter().flatten().map(|(community, sum)| (share.row(community), sum));
+        occupied_rows(share.owners.vertices(), &entries, sums).map(drop)
+    }
+
+    /// Checks the totals too, and numbers the communities that have members.
     pub fn audit(&self, crew: &mut Crew, share: &Share) -> Result<Audited> {
         let entries = self.read(crew, share.owners.vertices())?;
         let (sums, places) = sum_degrees(share, &entries);

@@ -5,7 +5,7 @@ use anyhow::Result;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Block, Visit, VisitState};
+use super::block::{self, Block, Fetch, Visit, VisitState};
 use super::calls::{Calls, Urgency};
 use super::level::Level;
 use super::numbering::Tally;
@@ -24,6 +24,8 @@ const FIRST_GUARDED_SWEEP: usize = 3;
 /// visits only one vertex in this many, though no fewer than the least for each worker.
 const SAMPLED_ONE_IN: usize = 16;
 const SAMPLE_MIN: usize = 4096;
+/// Vertices are numbered at random, so many are shuffled in runs of this length, whose rows lie together in memory.
+const RUN_VERTICES: usize = 32;
 
 /// How a level's visits may overlap. It is the same in every worker.
 #[derive(Clone, Copy)]
@@ -125,7 +127,10 @@ impl Mover {
         is_inherited: bool,
     ) -> Result<bool> {
         let (owners, mut awake) = (&share.owners, self.awake(share));
-        self.random.shuffle(&mut awake);
+        match awake.len() > RUN_VERTICES * SAMPLE_MIN {
+            true => self.random.shuffle(awake.as_chunks_mut::<RUN_VERTICES>().0),
+            false => self.random.shuffle(&mut awake),
+        }
         // The same in every worker, so that all agree on when to stop.
         let mut visited_share = 1.0;
         if is_inherited && self.all.count == 0 {
@@ -140,14 +145,15 @@ impl Mover {
         let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
         let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
         let at_once = share.row_count().div_ceil(steps).min(at_once_max);
+        let fetch = if is_inherited || self.all.count > 0 { Fetch::Marks } else { Fetch::MarksAndTotals };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
                 crew.barrier()?;
             }
             if turn == owners.place % pace.turns(share) {
                 let vertices = awake.iter().map(|&vertex| (vertex, share.links(vertex)));
-                block::visit(crew, level, share, vertices, at_once, |block, visit| {
-                    self.visit(level, share, block, visit)
+                block::visit(crew, level, share, vertices, at_once, fetch, |block, visit| {
+                    self.visit(share, block, visit)
                 })?;
             }
         }
@@ -175,17 +181,25 @@ impl Mover {
         &mut self.memos[partition][place]
     }
 
-    fn visit(&mut self, level: &Level, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
-        block.count(visit, share, &mut self.tally);
-        let Some((to, gain)) = choose(share, &self.tally, block, visit) else {
-            return VisitState::Waiting;
-        };
+    fn visit(&mut self, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
         let from = block.label(visit);
+        let (mut inside, all) = block.weigh(visit, share);
+        let (mut to, mut gain) = (from, 0.0);
+        // Most vertices would stay even if all their other links led to one empty community, and then need no tally.
+        let margin = inside as f64 - (all - inside) as f64;
+        let stays = margin > 0.0 && {
+            let (Some(total), degree) = (block.total(from), share.degree(visit.vertex)) else {
+                return VisitState::Waiting;
+            };
+            margin >= share.scale.pull(degree) * (total - degree as i64) as f64
+        };
+        if !stays {
+            block.count(visit, share, &mut self.tally);
+            let Some(choice) = choose(share, &self.tally, block, visit) else { return VisitState::Waiting };
+            (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+        }
         self.own.visits += 1;
         self.own.gain += gain;
-        let (inside, all) = self.tally.sums().fold((0, 0), |(inside, all), (community, weight)| {
-            (if community == to { weight } else { inside }, all + weight)
-        });
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
@@ -195,7 +209,7 @@ impl Mover {
         let moves = !waits && to != from;
         *memo = Memo { is_asleep: !waits, is_restless: moves, is_firm: 2 * inside > all, turn };
         if moves {
-            block.commit_move(level, visit, share.degree(visit.vertex), to);
+            block.commit_move(visit, share.degree(visit.vertex), to);
             self.own.moves += 1;
             // A neighbour in the new community has only more reason to stay.
             let around = block.labels_around(visit).zip(share.neighbours(visit.links.clone()));
@@ -235,11 +249,20 @@ impl Mover {
     }
 }
 
-/// The tallied community that adds most to the modularity, and how much; the vertex's own if
+/// Where a vertex had best be.
+pub struct Choice {
+    pub community: u32,
+    /// Of its links to that.
+    pub weight: u64,
+    /// In modularity.
+    pub gain: f64,
+}
+
+/// The tallied community that adds most to the modularity; the vertex's own if
 /// none is better. If that turns on totals that have not been read, it asks for them instead.
 ///
 /// A community's score is at most the weight to it, so the lighter ones seldom need a total.
-pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) -> Option<(u32, f64)> {
+pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) -> Option<Choice> {
     let degree = share.degree(visit.vertex);
     let pull = share.scale.pull(degree);
     let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
@@ -252,12 +275,12 @@ pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) ->
         return None;
     };
     let staying = score(own_weight, own_total - degree as i64);
-    let (mut best, mut best_score, mut complete) = (own, staying, true);
+    let (mut best, mut best_score, mut complete) = ((own, own_weight), staying, true);
     for weights in [heaviest..heaviest + 1, 0..heaviest] {
         for (community, weight) in others.clone() {
             if weights.contains(&weight) && weight as f64 > best_score {
                 match block.total(community).map(|total| score(weight, total)) {
-                    Some(score) if score > best_score => (best, best_score) = (community, score),
+                    Some(score) if score > best_score => (best, best_score) = ((community, weight), score),
                     Some(_) => {}
                     None => complete = false,
                 }
@@ -270,5 +293,5 @@ pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) ->
             break;
         }
     }
-    Some((best, share.scale.reward(best_score - staying)))
+    Some(Choice { community: best.0, weight: best.1, gain: share.scale.reward(best_score - staying) })
 }

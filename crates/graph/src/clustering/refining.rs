@@ -6,7 +6,7 @@
 
 use anyhow::Result;
 
-use super::block::{self, VisitState};
+use super::block::{self, Fetch, VisitState};
 use super::level::{Entry, Level};
 use super::moving::{self, Pace};
 use super::numbering::Tally;
@@ -36,27 +36,37 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
     let mut tally = Tally::default();
     for round in 0..rounds {
         let due = vertices.iter().filter(|&&vertex| round_of(vertex) == round);
-        block::visit(crew, cells, share, due.map(|&it| (it, share.links(it))), at_once, |block, visit| {
-            let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
-            if block.total(vertex) != Some(degree as i64) {
-                return VisitState::Over;
-            }
-            tally.reset(1 + visit.links.len());
-            tally.add(vertex, 0);
-            let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
-            for (other, (link, &neighbour)) in block.marks_around(visit).zip(links) {
-                let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
-                if other.coarse == block.marks(visit).coarse && !may_leave {
-                    tally.add(other.label, share.weight(link));
+        block::visit(
+            crew,
+            cells,
+            share,
+            due.map(|&it| (it, share.links(it))),
+            at_once,
+            Fetch::MarksAndTotals,
+            |block, visit| {
+                let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
+                if block.total(vertex) != Some(degree as i64) {
+                    return VisitState::Over;
                 }
-            }
-            match moving::choose(share, &tally, block, visit) {
-                None => return VisitState::Waiting,
-                Some((cell, _)) if cell != vertex => block.commit_move(cells, visit, degree, cell),
-                Some(_) => {}
-            }
-            VisitState::Over
-        })?;
+                tally.reset(1 + visit.links.len());
+                tally.add(vertex, 0);
+                let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
+                for (other, (link, &neighbour)) in block.marks_around(visit).zip(links) {
+                    let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
+                    if other.coarse == block.marks(visit).coarse && !may_leave {
+                        tally.add(other.label, share.weight(link));
+                    }
+                }
+                match moving::choose(share, &tally, block, visit) {
+                    None => return VisitState::Waiting,
+                    Some(best) if best.community != vertex => {
+                        block.commit_move(visit, degree, best.community)
+                    }
+                    Some(_) => {}
+                }
+                VisitState::Over
+            },
+        )?;
         crew.barrier()?;
     }
     Ok(())

@@ -1,4 +1,6 @@
 //! The stages between the input and the output. Each returns the next, and each is safe to do again from any point.
+//!
+//! Each ends in a meeting, and is still safe to do again until the first meeting of the next, with which it may be committed.
 
 use anyhow::Result;
 
@@ -13,8 +15,9 @@ use crate::crew::Crew;
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
-/// How often Leiden goes up and down.
-pub const LEIDEN_PASSES: u32 = 2;
+/// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
+const PASS_GAIN_MIN: f64 = 2e-3;
+const PASSES_MAX: u32 = 8;
 /// Cells that go less than one in this many of the way from the vertices to the communities are not worth a level.
 const REFINEMENT_MIN_ONE_IN: u32 = 20;
 
@@ -58,8 +61,13 @@ impl Step<'_, '_> {
             Stage::Settle { is_inherited } => self.settle(is_inherited),
             Stage::Contract { gain } => self.contract(gain),
             Stage::Inherit { above } => {
+                if self.method == Method::Leiden {
+                    // The stage before may have begun the level above from these labels.
+                    self.crew.barrier()?;
+                }
                 let above = Level::open(self.crew, Role::Communities, self.depth() + 1, above)?;
                 self.level()?.inherit(self.crew, self.memory.ladder.top(), &above)?;
+                self.crew.barrier()?;
                 Ok(Stage::Settle { is_inherited: true })
             }
             Stage::Connect => self.connect(),
@@ -95,6 +103,8 @@ impl Step<'_, '_> {
         }
         if depth == 0 {
             self.state.levels[0].modularity = self.crew.sum(self.memory.ladder.top().modularity_alone())?;
+        } else {
+            self.crew.barrier()?;
         }
         self.state.summary.modularity = self.state.levels[depth].modularity;
         Ok(if is_top { self.turn_back() } else { Stage::Settle { is_inherited: false } })
@@ -147,7 +157,7 @@ impl Step<'_, '_> {
             // What lost workers had gained is not known.
             return Ok(Stage::Contract { gain: all.gain + if self.is_resumed { GAIN_MIN } else { 0.0 } });
         }
-        level.audit(self.crew, share)?;
+        level.check_totals(self.crew, share)?;
         Ok(self.descend())
     }
 
@@ -179,7 +189,9 @@ impl Step<'_, '_> {
         let own = [contracted.inside, contracted.edges.count()];
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - penalty;
-        if may_have_collided && modularity < outline.modularity - ROUNDING {
+        // Leiden's levels begin nearly settled, and to take turns on each that loses a trifle would be slow.
+        let slack = if goes_on && !is_worthwhile { GAIN_MIN } else { ROUNDING };
+        if may_have_collided && modularity < outline.modularity - slack {
             return Ok(self.undo(goes_on));
         }
         self.state.summary.modularity = modularity;
@@ -230,7 +242,12 @@ impl Step<'_, '_> {
             return Stage::Inherit { above };
         }
         self.state.passes += 1;
-        match self.method == Method::Leiden && self.state.passes < LEIDEN_PASSES {
+        let modularity = self.state.summary.modularity;
+        let gain = modularity - std::mem::replace(&mut self.state.last_pass_modularity, modularity);
+        match self.method == Method::Leiden
+            && self.state.passes < PASSES_MAX
+            && gain > PASS_GAIN_MIN * modularity
+        {
             true => Stage::Contract { gain: 0.0 },
             false => Stage::Connect,
         }

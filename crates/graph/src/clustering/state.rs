@@ -57,8 +57,9 @@ pub struct State {
     pub hierarchy: Vec<Shape>,
     /// How often the present level's moves have been undone.
     pub caution: u32,
-    /// How often the run has come back down to level 0.
+    /// How often the run has come back down to level 0, and with what modularity the last time.
     pub passes: u32,
+    pub last_pass_modularity: f64,
     /// The figures so far. Until the end, its modularity is partly what moves were reckoned to gain.
     pub summary: Summary,
 }

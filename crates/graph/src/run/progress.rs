@@ -7,7 +7,6 @@ use indicatif::HumanDuration;
 use serde::{Deserialize, Serialize};
 
 use crate::Method;
-use crate::clustering::stages::LEIDEN_PASSES;
 use crate::clustering::state::{Stage, State};
 
 /// What a run has last said of itself.
@@ -85,7 +84,10 @@ fn share_done(state: &State, method: Method, sweeps: usize) -> Option<f64> {
     };
     Some(match method {
         Method::Louvain => of_pass,
-        Method::Leiden => (0.92 * f64::from(state.passes) + of_pass) / f64::from(LEIDEN_PASSES),
+        // There are two passes at least, and any later one may be the last.
+        Method::Leiden => {
+            (0.92 * f64::from(state.passes) + of_pass) / (0.92 * f64::from(state.passes.max(1)) + 1.0)
+        }
     })
 }
 

@@ -25,6 +25,8 @@ use crate::{Planted, Summary};
 
 /// For how long a worker tries again while the cluster does not answer.
 const OUTAGE_MAX: Duration = Duration::from_secs(300);
+/// With fewer edges than this for each worker, a stage is so short that two more barriers would cost more than to do it twice.
+const SHORT_RUN_EDGES: u64 = 1 << 20;
 /// The store is told of the progress no more often than this.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -211,7 +213,14 @@ impl Worker<'_> {
                 }
                 _ => self.cluster(crew, &mut state, number)?,
             };
-            crew.group.commit(crew.client, number + 1, &postcard::to_stdvec(&state)?)?;
+            let encoded = postcard::to_stdvec(&state)?;
+            match number == 0
+                || matches!(state.stage, Stage::Output | Stage::Done(_))
+                || state.graph.edges > crew.size as u64 * SHORT_RUN_EDGES
+            {
+                true => crew.group.commit(crew.client, number + 1, &encoded)?,
+                false => crew.group.commit_with_next_call(number + 1, &encoded)?,
+            }
             self.memory.ladder.truncate(state.levels.len());
         }
         unreachable!("the stages have no end")
