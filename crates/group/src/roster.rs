@@ -203,7 +203,8 @@ impl Roster {
         }
         update.add(HEAD, self.departures, 1).add(HEAD, self.seated, (seats.len() as u32).wrapping_neg());
         if let Some(cause) = cause {
-            update.set(HEAD, self.phase, Phase::Changing as u8);
+            // One of them may have claimed the change, and nobody need wait for it.
+            update.set(HEAD, self.phase, Phase::Changing as u8).set(HEAD, self.claims, 0);
             update.set(HEAD, self.lost, seats[0].number).set(HEAD, self.cause, cause as u8);
         }
         commits(client, &update)
