@@ -135,7 +135,9 @@ impl Worker {
             Task::Update { conditions, additions } => (conditions, additions),
             Task::Read(records) => {
                 let ids = records.iter().map(|&record| self.table.record(first_id + u64::from(record)));
-                return Ok(self.client.submit_read(serial, ids)?);
+                self.client.submit_read(serial, ids.clone())?;
+                // Some later update may find this lock held. If none does, it is in the others' way for a moment.
+                return Ok(self.client.reserve(ids.take(usize::from(serial.is_multiple_of(16))))?);
             }
         };
         let locate = |Cell(cell)| {

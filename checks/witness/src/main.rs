@@ -14,6 +14,7 @@ mod plan;
 mod plant;
 mod probe;
 mod recording;
+mod rows;
 mod scan;
 mod stops;
 mod tables;

@@ -1,7 +1,7 @@
 //! The four tables of a run, and the translation of plans and selections into the client's terms.
 
 use farline::{
-    Bytes, Client, Error, Field, RecordId, Records, Result, Schema, Table, Transaction, Type, Update,
+    Bytes, Client, Error, Field, Fields, RecordId, Records, Result, Schema, Table, Transaction, Type, Update,
 };
 
 use crate::loss::{Loss, ROLES, records_per_book};
@@ -155,6 +155,29 @@ impl Tables {
             changes.add_word(id_in(book, PAGES, page), self.version, 1);
             changes.set_bytes(id_in(book, PAGES, page), self.body, &body);
         }
+    }
+
+    /// A plan's gates, and the first of the other records that it locks.
+    pub fn some_locked(&self, book: u16, plan: &Plan) -> Vec<RecordId> {
+        let gates = plan.gates.iter().map(|&gate| self.gates.record(gate_id(book, gate)));
+        let cells = self.loss.cells(book, plan.cells).take(if plan.locked { 8 } else { 0 });
+        gates.chain(cells.map(|cell| self.cells.record(id_in(book, CELLS, cell)))).collect()
+    }
+
+    /// Some of a cell's fields in any order, and the cells among the records that `select` gives.
+    pub fn select_fields(&self, book: u16, pick: u16) -> Result<(Fields, Vec<u64>)> {
+        let mut names = ["locked", "free", "gap", "locked_negated", "free_negated"];
+        fastrand::shuffle(&mut names);
+        let ids = self.loss.cells(book, Selection::new(pick).cells).map(|cell| id_in(book, CELLS, cell));
+        Ok((self.cells.select(&names[..fastrand::usize(1..names.len())])?, ids.collect()))
+    }
+
+    /// Whether a read of those fields has what the answer to `select` has.
+    pub fn agree(&self, fields: &Fields, part: &Records, whole: &Records) -> Result<bool> {
+        let (first, mut found, mut expected) = (usize::from(self.shape.workers()) + GATES, vec![], vec![]);
+        fields.append_rows(part, 0..part.len(), &mut found)?;
+        fields.append_rows(whole, first..first + part.len(), &mut expected)?;
+        Ok(found == expected)
     }
 
     /// The records of a read: counts, gates, cells and pages, in that order.

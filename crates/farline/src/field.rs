@@ -24,6 +24,12 @@ impl<T> Clone for Field<T> {
 
 impl<T> Copy for Field<T> {}
 
+impl<T> PartialEq for Field<T> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.shape, self.offset) == (other.shape, other.offset)
+    }
+}
+
 impl<T> Field<T> {
     /// The same bytes of the record, seen as nothing more than that.
     pub(crate) fn raw(self) -> Field<Bytes> {

@@ -26,8 +26,8 @@ pub fn run(worker: &mut Worker) -> Result<()> {
     let shape = worker.crew.shape;
     let mut committed = vec![0; shape.books.into()];
     let mut kept: Option<Held> = None;
-    // A round numbers two snapshots: that of its read, and perhaps a kept one.
-    for round in (0..).step_by(2) {
+    // A round numbers three snapshots: that of its read, perhaps a kept one, and that of a read of some fields.
+    for round in (0..).step_by(3) {
         rest_if_told();
         let books: Vec<u16> = worker.tables.loss.books_left(&shape).collect();
         let &book = fastrand::choice(&books[..BOOKS.min(books.len())]).context("every book is retired")?;
@@ -37,6 +37,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
         if let Some(free) = read_latest(worker, book, round) {
             read_at(worker, free, book);
         }
+        read_fields(worker, book, round + 2);
         kept = kept.filter(|held| worker.clock.now() - held.taken.to < KEEP_FOR_NS).or_else(|| {
             let (snapshot, taken) = persist(worker, Waiter::Update, None, |worker| worker.client.snapshot())?;
             Some(Held { snapshot, number: round + 1, taken })
@@ -79,6 +80,32 @@ fn read_latest(worker: &mut Worker, book: u16, number: u32) -> Option<Held> {
     let read = worker.tables.summarise(book, pick, taken, &records);
     worker.recorder.note(&Event::Read(Read { snapshot: Some(number), ..read }));
     Some(Held { snapshot: records.snapshot(), number, taken })
+}
+
+/// Reads some fields of the latest state, and the same again at its snapshot. Both must agree with the whole records there,
+/// and those are judged as a read at the time of the first.
+fn read_fields(worker: &mut Worker, book: u16, number: u32) {
+    let pick = fastrand::u16(..);
+    let call = |Worker { client, tables, clock, recorder, .. }: &mut Worker| {
+        let ((fields, ids), sent) = (tables.select_fields(book, pick)?, clock.now());
+        let latest = client.read_fields(&fields, None, ids.iter().copied())?;
+        let taken = clock.since(sent);
+        if latest.is_empty() {
+            return Ok(());
+        }
+        let whole = client.read_at(latest.snapshot(), tables.select(book, pick))?;
+        let again = client.read_fields(&fields, Some(latest.snapshot()), ids)?;
+        let read = tables.summarise(book, pick, taken, &whole);
+        recorder.note(&Event::Read(Read { snapshot: Some(number), ..read }));
+        if !(tables.agree(&fields, &latest, &whole)? && tables.agree(&fields, &again, &whole)?) {
+            recorder.note(&Event::Unexpected("a read of some fields differs from the whole records".into()));
+        }
+        Ok(())
+    };
+    persist(worker, Waiter::Read, Some(book), |worker| match call(worker) {
+        Err(Error::SnapshotTooOld) => Ok(()),
+        result => result,
+    });
 }
 
 /// Whether the snapshot still served.

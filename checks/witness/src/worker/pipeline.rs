@@ -1,14 +1,16 @@
 //! The worker that makes the load: one update in flight in every book, and reads beside them.
+//! In every other book its updates go as columns, and half of the reads before an update have its locks reserved.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Comparison, Completion, Records, Update, UpdateId};
+use farline::{Client, Comparison, Completion, Records, Update, UpdateId};
 
 use super::{Worker, rest_if_told};
 use crate::plan::{GATES, Plan};
 use crate::recording::{ABSENCE_MIN_NS, Answer, Attempt, Event, MILLISECOND_NS, Waiter};
+use crate::rows::Rows;
 use crate::tables::gate_id;
 
 const READ_EVERY_NS: i64 = 2 * MILLISECOND_NS;
@@ -44,6 +46,8 @@ struct Pipeline<'a> {
     worker: &'a mut Worker,
     books: Vec<Progress>,
     reads: HashMap<u64, PendingRead>,
+    /// The updates that are to be handed over together, before the next poll.
+    rows: Rows,
     /// The books whose update ended as `Unknown`.
     doubts: VecDeque<(u16, UpdateId)>,
     last_tag: u64,
@@ -60,12 +64,14 @@ pub fn run(worker: &mut Worker) -> Result<()> {
         worker,
         books,
         reads: HashMap::new(),
+        rows: Rows::default(),
         doubts: VecDeque::new(),
         last_tag: 0,
         last_told: 0,
         oldest_wait: None,
     };
     (0..book_count).try_for_each(|book| pipeline.begin(book))?;
+    pipeline.submit_rows()?;
     let mut last_read = 0;
     while pipeline.worker.client.in_flight() + pipeline.doubts.len() > 0 && !pipeline.worker.must_give_up() {
         rest_if_told();
@@ -92,6 +98,7 @@ pub fn run(worker: &mut Worker) -> Result<()> {
             }
         }
         pipeline.clear_doubts()?;
+        pipeline.submit_rows()?;
     }
     pipeline.abandon_the_rest();
     Ok(())
@@ -149,21 +156,46 @@ impl Pipeline<'_> {
             0 if plan.race => (Comparison::Equal, 0),
             refusals => (Comparison::LessOrEqual, fastrand::u64(..4 << (2 * refusals).min(20))),
         };
-        let mut update = Update::new();
         for (bound, &gate) in progress.bounds.iter_mut().zip(&plan.gates) {
             *bound = (progress.gates[gate] + slack).try_into()?;
-            update.require(gate_id(book, gate), worker.tables.gate, comparison, u64::from(*bound));
         }
-        worker.tables.change(&mut update, book, worker.lane, &plan);
+        let conditions =
+            plan.gates.iter().map(|&gate| gate_id(book, gate)).zip(progress.bounds.map(u64::from));
         progress.without_lost = !worker.tables.loss.is_empty();
-        worker.draw_timeout();
-        progress.offered = worker.clock.now();
-        worker.client.submit_update(book.into(), update)?;
-        // Nothing leaves before the next poll, and by now the update has surely been handed over.
-        progress.sent = worker.clock.now();
-        progress.waiting_since.get_or_insert(progress.sent);
-        if worker.crew.hasty {
-            self.worker.recorder.note(&Event::Sent(self.attempt(book, Answer::InDoubt, false)));
+        if book % 2 == 1 {
+            self.rows.books.push(book);
+            conditions.for_each(|(id, bound)| self.rows.require(id, worker.tables.gate, comparison, bound));
+            worker.tables.change(&mut self.rows, book, worker.lane, &plan);
+            return Ok(());
+        }
+        let mut update = Update::new();
+        conditions.for_each(|(id, bound)| _ = update.require(id, worker.tables.gate, comparison, bound));
+        worker.tables.change(&mut update, book, worker.lane, &plan);
+        self.submit(&[book], |client| client.submit_update(book.into(), update))
+    }
+
+    fn submit_rows(&mut self) -> Result<()> {
+        let rows = std::mem::take(&mut self.rows);
+        if rows.books.is_empty() {
+            return Ok(());
+        }
+        let (tags, updates) = (rows.books.iter().map(|&book| book.into()), rows.updates());
+        self.submit(&rows.books, |client| client.submit_update_each(tags, &updates))
+    }
+
+    fn submit(&mut self, books: &[u16], call: impl FnOnce(&mut Client) -> farline::Result<()>) -> Result<()> {
+        self.worker.draw_timeout();
+        let offered = self.worker.clock.now();
+        call(&mut self.worker.client)?;
+        // Nothing leaves before the next poll, and by now the updates have surely been handed over.
+        let sent = self.worker.clock.now();
+        for &book in books {
+            let progress = &mut self.books[usize::from(book)];
+            (progress.offered, progress.sent) = (offered, sent);
+            progress.waiting_since.get_or_insert(sent);
+            if self.worker.crew.hasty {
+                self.worker.recorder.note(&Event::Sent(self.attempt(book, Answer::InDoubt, false)));
+            }
         }
         Ok(())
     }
@@ -233,7 +265,17 @@ impl Pipeline<'_> {
         self.last_tag += 1;
         self.worker.draw_timeout();
         self.reads.insert(self.last_tag, PendingRead { book, pick, sent, waiting_since, then_update });
-        Ok(self.worker.client.submit_read(self.last_tag, self.worker.tables.select(book, pick))?)
+        let records = self.worker.tables.select(book, pick);
+        if fastrand::bool() {
+            self.worker.client.submit_read(self.last_tag, records)?;
+        } else {
+            self.worker.client.submit_read_each([(self.last_tag, records)])?;
+        }
+        // Now and then no update follows.
+        if fastrand::u8(..if then_update { 2 } else { 64 }) == 0 {
+            self.worker.client.reserve(self.worker.tables.some_locked(book, &self.plan(book)))?;
+        }
+        Ok(())
     }
 
     fn finish_read(&mut self, tag: u64, result: farline::Result<Records>) -> Result<()> {
