@@ -83,13 +83,12 @@ fn an_older_version_is_asked_for_while_the_last_member_is_still_awaited() {
 #[test]
 fn a_response_that_was_given_up_is_not_used() {
     let (mut client, others, _) = reading_from_each();
-    // One read's version chain keeps the trip going, while another's record comes from elsewhere.
-    for _ in 0..5 {
-        client.step(
-            |member| member != others[1],
-            |member, verb| answer(verb, STATE + u64::from(member == others[0])),
-        );
-    }
+    // One read's older version keeps the trip going, while another's record comes from elsewhere.
+    client.step(
+        |member| member != others[1],
+        |member, verb| answer(verb, STATE + u64::from(member == others[0])),
+    );
+    (0..5).for_each(|_| client.step(|member| !others[..2].contains(&member), |_, verb| answer(verb, STATE)));
     (0..10).for_each(|_| {
         client.step(|_| true, |member, verb| answer(verb, if member == others[1] { 1 } else { STATE }))
     });
