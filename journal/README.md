@@ -25,6 +25,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
 - [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.
 - [read-bytes.md](read-bytes.md): what a read no longer sends, and reading only some fields.
+- [steady-witnesses.md](steady-witnesses.md): who steps aside, who has the roles that everybody waits for, and what a change of map costs.
 - [failure-detector.md](failure-detector.md): one measure of lateness in place of 46 timers.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 - [keeping-and-stopping.md](keeping-and-stopping.md): keeping two checkpoints, stopping without a loss, and what a salvage writes to files.
