@@ -91,6 +91,7 @@ const FINGERPRINTS: &[&str] = &[
     "9afaaa34edaa4f46",
     "c5eba1e04c9b3f5d",
     "1e8ee1413455eb23",
+    "5cc803ebd4b67b42",
 ];
 
 #[test]
@@ -199,6 +200,7 @@ fn layouts() -> Vec<String> {
         control::acknowledgement(writer_id),
         control::settled(writer_id),
         control::stages(writer_id),
+        crate::model::limits::BATCHES_IN_FLIGHT as u64,
     ];
     let lock = Lock::held_by(writer, crate::model::ids::WaveNumber(batch.0));
     let locks = [Lock::FREE, lock, lock.wanted(), Lock::combiner(Incarnation::combiner(map.epoch))];
