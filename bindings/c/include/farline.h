@@ -50,6 +50,12 @@ typedef struct FarlineTransaction FarlineTransaction;
 // whole. Some mistakes, such as an id out of range, are reported only then.
 typedef struct FarlineUpdate FarlineUpdate;
 
+// Many updates that differ only in their ids and values. Each is a row, and is atomic by itself.
+//
+// It is built as a FarlineUpdate is, from arrays with an item for each row, which are copied. An array of one
+// id, or of one value, stands for all the rows.
+typedef struct FarlineUpdates FarlineUpdates;
+
 // Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL, FARLINE_GROUP_CHANGED and FARLINE_BUG means that nothing has
 // changed, and nothing will.
 typedef int32_t FarlineError;
@@ -115,6 +121,38 @@ typedef struct FarlineRestore {
   // after their machines have been restarted, and with `force` if they hold every replica of the witnesses' shard.
   bool confirm_ended;
 } FarlineRestore;
+
+// What a condition requires of a field, against a given value.
+typedef uint32_t FarlineComparison;
+
+// What a completion is of.
+typedef uint32_t FarlineCompletionKind;
+
+// How an update ended. If neither flag is set, it did not happen, or the error is FARLINE_UNKNOWN.
+typedef struct FarlineOutcome {
+  // All of it happened, and is in memory on three machines.
+  bool committed;
+  // None of it happened, because a condition did not hold.
+  bool refused;
+  // That condition, counting from 0 in the order they were given.
+  size_t condition;
+  // With FARLINE_UNKNOWN: what to ask farline_outcome about later.
+  uint64_t update_id;
+} FarlineOutcome;
+
+// A submitted operation that is over.
+typedef struct FarlineCompletion {
+  // What it was.
+  FarlineCompletionKind kind;
+  // The operation's own error. farline_last_error() has its message.
+  FarlineError error;
+  // As submitted.
+  uint64_t tag;
+  // For a read that succeeded: the records, which the caller must free. Otherwise null.
+  struct FarlineRecords *records;
+  // For an update.
+  struct FarlineOutcome outcome;
+} FarlineCompletion;
 
 // What becomes of a group that has begun, when its members change.
 typedef uint32_t FarlinePolicy;
@@ -215,35 +253,6 @@ typedef struct FarlineSnapshot {
   uint8_t bytes[48];
 } FarlineSnapshot;
 
-// What a completion is of.
-typedef uint32_t FarlineCompletionKind;
-
-// How an update ended. If neither flag is set, it did not happen, or the error is FARLINE_UNKNOWN.
-typedef struct FarlineOutcome {
-  // All of it happened, and is in memory on three machines.
-  bool committed;
-  // None of it happened, because a condition did not hold.
-  bool refused;
-  // That condition, counting from 0 in the order they were given.
-  size_t condition;
-  // With FARLINE_UNKNOWN: what to ask farline_outcome about later.
-  uint64_t update_id;
-} FarlineOutcome;
-
-// A submitted operation that is over.
-typedef struct FarlineCompletion {
-  // What it was.
-  FarlineCompletionKind kind;
-  // The operation's own error. farline_last_error() has its message.
-  FarlineError error;
-  // As submitted.
-  uint64_t tag;
-  // For a read that succeeded: the records, which the caller must free. Otherwise null.
-  struct FarlineRecords *records;
-  // For an update.
-  struct FarlineOutcome outcome;
-} FarlineCompletion;
-
 // What a field holds.
 typedef uint32_t FarlineType;
 
@@ -272,9 +281,6 @@ typedef struct FarlineDescription {
   // How many there are.
   size_t field_count;
 } FarlineDescription;
-
-// What a condition requires of a field, against a given value.
-typedef uint32_t FarlineComparison;
 
 // As FARLINE_ROUTE says; without that, shared if a node runs on this machine, and otherwise direct.
 #define FARLINE_ROUTE_AUTO 0
@@ -521,6 +527,80 @@ FarlineError farline_restore(const char *cluster,
                              void *context,
                              char **json);
 
+// Updates that do nothing yet.
+struct FarlineUpdates *farline_updates_new(void);
+
+// Makes updates as good as new.
+FarlineError farline_updates_clear(struct FarlineUpdates *updates);
+
+// Frees updates. Those that were submitted go on.
+void farline_updates_free(struct FarlineUpdates *updates);
+
+// Refuses each row unless `field` of its record compares with its value as given.
+FarlineError farline_updates_require(struct FarlineUpdates *updates,
+                                     const uint64_t *ids,
+                                     size_t id_count,
+                                     const struct FarlineField *field,
+                                     FarlineComparison comparison,
+                                     const void *values,
+                                     size_t values_bytes);
+
+// Overwrites `field` of each row's record.
+FarlineError farline_updates_set(struct FarlineUpdates *updates,
+                                 const uint64_t *ids,
+                                 size_t id_count,
+                                 const struct FarlineField *field,
+                                 const void *values,
+                                 size_t values_bytes);
+
+// Adds to `field` of each row's record. Integers wrap around.
+FarlineError farline_updates_add(struct FarlineUpdates *updates,
+                                 const uint64_t *ids,
+                                 size_t id_count,
+                                 const struct FarlineField *field,
+                                 const void *values,
+                                 size_t values_bytes);
+
+// Lets the last condition or change name any number of records in each row: the first row takes `lengths[0]` of
+// its ids and values, the second the next `lengths[1]`, and so on.
+FarlineError farline_updates_with_lengths(struct FarlineUpdates *updates,
+                                          const size_t *lengths,
+                                          size_t rows);
+
+// Carries out each row as a step of its own, in any order, and waits for all. If this fails, nothing has happened.
+// Otherwise each row has its own error and outcome in `completions`, and its number as the tag. Once one has an
+// error, those that have yet to be sent end with FARLINE_FAILED. farline_last_error() explains the first row that failed.
+FarlineError farline_update_each(const struct FarlineClient *client,
+                                 const struct FarlineUpdates *updates,
+                                 struct FarlineCompletion *completions,
+                                 size_t rows);
+
+// Queues a copy of each row. Unless this fails, a completion with its tag will follow as soon as that row is over.
+FarlineError farline_submit_update_each(const struct FarlineClient *client,
+                                        const uint64_t *tags,
+                                        size_t rows,
+                                        const struct FarlineUpdates *updates);
+
+// Reads many sets of one table, each from one committed state. The first has `lengths[0]` of the ids, the second the
+// next `lengths[1]`, and so on. The records are copied to `into` in the order of `ids`, as into an array of structs.
+FarlineError farline_read_each(const struct FarlineClient *client,
+                               const struct FarlineTable *table,
+                               const uint64_t *ids,
+                               size_t id_count,
+                               const size_t *lengths,
+                               size_t rows,
+                               void *into,
+                               size_t into_bytes);
+
+// Queues the sets of farline_read_each. Unless this fails, a completion with its tag will follow as soon as that set is read.
+FarlineError farline_submit_read_each(const struct FarlineClient *client,
+                                      const uint64_t *tags,
+                                      const struct FarlineTable *table,
+                                      const uint64_t *ids,
+                                      size_t id_count,
+                                      const size_t *lengths,
+                                      size_t rows);
+
 // What this thread's last error was. The text lasts until its next error.
 const char *farline_last_error(void);
 
@@ -689,6 +769,13 @@ FarlineError farline_poll(const struct FarlineClient *client, double wait_second
 // The next operation that is over, without waiting.
 FarlineError farline_next_completion(const struct FarlineClient *client,
                                      struct FarlineCompletion *completion);
+
+// Takes up to `capacity` operations that are over, without waiting, and says how many. It stops after one that has
+// an error, so that farline_last_error() has its message.
+FarlineError farline_next_completions(const struct FarlineClient *client,
+                                      struct FarlineCompletion *completions,
+                                      size_t capacity,
+                                      size_t *count);
 
 // How many submitted operations have not been taken as completions.
 FarlineError farline_in_flight(const struct FarlineClient *client, size_t *count);

@@ -59,12 +59,25 @@ pub(crate) unsafe fn room<'a>(
     if offered != wanted {
         return invalid(format!("`{name}` must have {wanted} bytes, not {offered}"));
     }
-    if offered == 0 {
+    // SAFETY: the caller's promise is the one that is needed.
+    unsafe { slots(name, start.cast(), offered) }
+}
+
+/// Room for `count` results.
+///
+/// # Safety
+/// Unless it is null, `start` points to room for that many, which nothing else uses during `'a`.
+pub(crate) unsafe fn slots<'a, T>(
+    name: &str,
+    start: *mut T,
+    count: usize,
+) -> Result<&'a mut [MaybeUninit<T>]> {
+    if count == 0 {
         return Ok(&mut []);
     }
-    check_array(name, start.cast::<u8>(), offered)?;
-    // SAFETY: it is not null and not too long, its contents may be anything, and the caller vouches for the rest.
-    Ok(unsafe { std::slice::from_raw_parts_mut(start.cast(), offered) })
+    check_array(name, start, count)?;
+    // SAFETY: it is not null, aligned and not too long, its contents may be anything, and the caller vouches for the rest.
+    Ok(unsafe { std::slice::from_raw_parts_mut(start.cast(), count) })
 }
 
 /// # Safety

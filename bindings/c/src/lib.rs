@@ -12,6 +12,7 @@ pub mod arguments;
 pub mod bulk;
 pub mod client;
 pub mod cluster;
+pub mod each;
 pub mod error;
 pub mod group;
 pub mod parcels;

@@ -1,6 +1,6 @@
 //! Many operations in flight at once.
 
-use crate::arguments::duration;
+use crate::arguments::{duration, slots};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FARLINE_OK, FarlineError, give, guard, report};
 use crate::read::{FarlineRecordId, FarlineRecords, FarlineSnapshot, record_set};
@@ -31,6 +31,28 @@ pub struct FarlineCompletion {
     pub records: Option<Box<FarlineRecords>>,
     /// For an update.
     pub outcome: FarlineOutcome,
+}
+
+impl FarlineCompletion {
+    pub(crate) fn of(completion: Completion) -> FarlineCompletion {
+        let nothing = FarlineCompletion::default();
+        match completion {
+            Completion::Read { tag, result } => FarlineCompletion {
+                kind: FARLINE_COMPLETION_READ,
+                error: result.as_ref().err().map_or(FARLINE_OK, report),
+                tag,
+                records: result.ok().map(|records| Box::new(FarlineRecords(records))),
+                ..nothing
+            },
+            Completion::Update { tag, result } => FarlineCompletion {
+                kind: FARLINE_COMPLETION_UPDATE,
+                error: result.as_ref().err().map_or(FARLINE_OK, report),
+                tag,
+                outcome: FarlineOutcome::of(result.as_ref()),
+                ..nothing
+            },
+        }
+    }
 }
 
 /// Queues a read. Unless this fails, one completion with `tag` will follow. Operations that are in flight
@@ -88,24 +110,32 @@ pub extern "C" fn farline_next_completion(
     completion: Option<&mut MaybeUninit<FarlineCompletion>>,
 ) -> FarlineError {
     give("completion", completion, || {
-        let nothing = FarlineCompletion::default();
-        Ok(match enter(client)?.next_completion() {
-            None => nothing,
-            Some(Completion::Read { tag, result }) => FarlineCompletion {
-                kind: FARLINE_COMPLETION_READ,
-                error: result.as_ref().err().map_or(FARLINE_OK, report),
-                tag,
-                records: result.ok().map(|records| Box::new(FarlineRecords(records))),
-                ..nothing
-            },
-            Some(Completion::Update { tag, result }) => FarlineCompletion {
-                kind: FARLINE_COMPLETION_UPDATE,
-                error: result.as_ref().err().map_or(FARLINE_OK, report),
-                tag,
-                outcome: FarlineOutcome::of(result.as_ref()),
-                ..nothing
-            },
-        })
+        Ok(enter(client)?.next_completion().map(FarlineCompletion::of).unwrap_or_default())
+    })
+}
+
+/// Takes up to `capacity` operations that are over, without waiting, and says how many. It stops after one that has
+/// an error, so that farline_last_error() has its message.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_next_completions(
+    client: Option<&FarlineClient>,
+    completions: *mut FarlineCompletion,
+    capacity: usize,
+    count: Option<&mut MaybeUninit<usize>>,
+) -> FarlineError {
+    give("count", count, || {
+        // SAFETY: by the header's rules it is an array of that length.
+        let (completions, mut client) =
+            (unsafe { slots("completions", completions, capacity) }?, enter(client)?);
+        let (mut count, mut error) = (0, FARLINE_OK);
+        while count < capacity
+            && error == FARLINE_OK
+            && let Some(completion) = client.next_completion()
+        {
+            error = completions[count].write(FarlineCompletion::of(completion)).error;
+            count += 1;
+        }
+        Ok(count)
     })
 }
 

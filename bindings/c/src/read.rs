@@ -181,12 +181,15 @@ pub unsafe extern "C" fn farline_records_bytes(
         let records = within(records, index, count)?;
         let wanted = (index..index + count).map(|index| records.bytes(index));
         // SAFETY: by the header's rules it has that many bytes.
-        let mut room = unsafe { room("into", into, into_bytes, wanted.clone().map(<[u8]>::len).sum()) }?;
-        for record in wanted {
-            room.split_off_mut(..record.len()).expect("the room was measured").write_copy_of_slice(record);
-        }
-        Ok(())
+        unsafe { room("into", into, into_bytes, wanted.clone().map(<[u8]>::len).sum()) }
+            .map(|room| copy_out(wanted, room))
     })
+}
+
+pub(crate) fn copy_out<'a>(records: impl Iterator<Item = &'a [u8]>, mut room: &mut [MaybeUninit<u8>]) {
+    for record in records {
+        room.split_off_mut(..record.len()).expect("the room was measured").write_copy_of_slice(record);
+    }
 }
 
 /// Frees records.

@@ -14,9 +14,24 @@ use std::mem::MaybeUninit;
 /// If a call that builds it fails, carrying it out fails too, so that a part is never taken for the
 /// whole. Some mistakes, such as an id out of range, are reported only then.
 #[derive(Default)]
-pub struct FarlineUpdate {
-    update: Update,
+pub struct FarlineUpdate(Built<Update>);
+
+/// What several calls build, with the first mistake in any of them.
+#[derive(Default)]
+pub(crate) struct Built<T> {
+    value: T,
     mistake: Option<String>,
+}
+
+impl<T> Built<T> {
+    pub(crate) fn build(&mut self, step: impl FnOnce(&mut T) -> Result<()>) -> Result<()> {
+        step(&mut self.value).inspect_err(|error| _ = self.mistake.get_or_insert_with(|| error.to_string()))
+    }
+
+    /// It fails if a part is missing.
+    pub(crate) fn whole(&self) -> Result<&T> {
+        self.mistake.as_ref().map_or(Ok(&self.value), |it| invalid(format!("in building the update: {it}")))
+    }
 }
 
 /// What a condition requires of a field, against a given value.
@@ -65,12 +80,7 @@ impl FarlineOutcome {
 impl FarlineUpdate {
     /// A copy for the client, unless a part is missing.
     pub(crate) fn whole(update: Option<&FarlineUpdate>) -> Result<Update> {
-        match given("update", update)? {
-            FarlineUpdate { update, mistake: None } => Ok(update.clone()),
-            FarlineUpdate { mistake: Some(mistake), .. } => {
-                invalid(format!("in building the update: {mistake}"))
-            }
-        }
+        given("update", update)?.0.whole().cloned()
     }
 }
 
@@ -98,10 +108,7 @@ fn build(
     update: Option<&mut FarlineUpdate>,
     step: impl FnOnce(&mut Update) -> Result<&mut Update>,
 ) -> FarlineError {
-    guard(|| {
-        let FarlineUpdate { update, mistake } = given("update", update)?;
-        step(update).map(drop).inspect_err(|error| _ = mistake.get_or_insert_with(|| error.to_string()))
-    })
+    guard(|| given("update", update)?.0.build(|update| step(update).map(drop)))
 }
 
 /// An update that does nothing yet.

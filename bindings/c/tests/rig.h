@@ -37,5 +37,6 @@ FarlineCompletion await_completion(FarlineClient *client);
 
 void test_abilities(Bank *bank);
 void test_bad_input(Bank *bank);
+void test_columns(Bank *bank);
 void test_faults(Bank *bank);
 void test_group(Bank *bank);

@@ -1,6 +1,7 @@
 //! Who waits for each tag of a client. A thread can get its results here while another has the client.
 
 use crate::flights::{Read, UpdateArray};
+use crate::read_array::ReadArray;
 use farline::{Completion, Submitted};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -12,22 +13,29 @@ pub struct Board {
     pub reads: BTreeMap<u64, Read>,
     /// By the tag of the first row.
     pub arrays: BTreeMap<u64, UpdateArray>,
+    pub read_arrays: BTreeMap<u64, ReadArray>,
 }
 
 impl Board {
     pub fn deliver(&mut self, completions: impl IntoIterator<Item = Completion>) {
         for completion in completions {
             match completion {
-                Completion::Read { tag, result } => {
-                    self.reads.remove(&tag).expect("the tag is a read's").end(result)
-                }
+                Completion::Read { tag, result } => match self.reads.remove(&tag) {
+                    Some(read) => read.end(result),
+                    None => array_of(&self.read_arrays, tag).end_read(tag, result),
+                },
                 Completion::Update { tag, result } => {
-                    self.arrays.range(..=tag).next_back().expect("it has an array").1.end_update(tag, result);
+                    array_of(&self.arrays, tag).end_update(tag, result);
                 }
             }
         }
         self.arrays.retain(|_, array| !array.is_over());
+        self.read_arrays.retain(|_, array| !array.is_over());
     }
+}
+
+fn array_of<T>(arrays: &BTreeMap<u64, T>, tag: u64) -> &T {
+    arrays.range(..=tag).next_back().expect("it has an array").1
 }
 
 /// The way to the board for a thread that does not have the client. It does nothing while the board is locked, since

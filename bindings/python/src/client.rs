@@ -6,6 +6,7 @@ use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
 use crate::preparation::Preparation;
+use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
 use crate::steps::{ArrayStep, Given};
@@ -224,6 +225,21 @@ impl Client {
 
     fn await_read(&self, python: Python<'_>, read: &Read) -> PyResult<()> {
         self.wait_until(python, || read.is_over())
+    }
+
+    fn submit_sets(
+        &self,
+        python: Python<'_>,
+        table: &Table,
+        ids: PyReadonlyArray1<'_, u64>,
+        bounds: PyReadonlyArray1<'_, usize>,
+    ) -> PyResult<ReadArray> {
+        let (ids, bounds) = (ids.as_slice()?, bounds.as_slice()?);
+        self.fly(python, |flights| flights.submit_sets(&table.0, ids, bounds))
+    }
+
+    fn await_sets(&self, python: Python<'_>, array: &ReadArray) -> PyResult<()> {
+        self.wait_until(python, || array.is_over())
     }
 
     /// With no steps, it only waits for an array that was submitted before.

@@ -3,9 +3,9 @@
 use crate::board::Board;
 use crate::client::Snapshot;
 use crate::error::{UpdateId, exception_like};
+use crate::read_array::{ReadArray, indexes};
 use crate::steps::ArrayStep;
-use farline::rpc::Rpc;
-use farline::{Error, Outcome, RecordId, Records, Result, Update};
+use farline::{Error, Feed, Outcome, RecordId, Records, Result, Table, Updates};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -13,14 +13,8 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// The most operations in flight. A longer array of updates is fed in as room appears.
-const WINDOW: usize = 1 << 14;
-/// So many updates may wait for a closed shard outside the window. It is half of what a client takes.
-const PARKED_MAX: usize = 1 << 19;
-/// No completion tells that updates have been parked, so a wait for room looks again after this time.
-const ROOM_INTERVAL: Duration = Duration::from_millis(20);
-/// The first of a window of wide rows are sent while the others are built.
-const WORDS_BETWEEN_POLLS: usize = 1 << 18;
+/// An array of reads is submitted in pieces of this many sets, with at most two in flight.
+const SETS_AT_ONCE: usize = 1 << 13;
 
 /// What became of an update. A code from 0 up is the condition that refused it.
 const COMMITTED: i32 = -1;
@@ -89,6 +83,7 @@ impl UpdateArray {
         let mut outcomes = self.0.lock();
         let row = (tag - outcomes.tags.start) as usize;
         outcomes.in_flight -= 1;
+        outcomes.fresh.push(row);
         outcomes.record(row, result);
     }
 
@@ -104,6 +99,8 @@ struct Outcomes {
     tags: Range<u64>,
     has_begun: bool,
     in_flight: usize,
+    /// The rows that have ended since the last `take`.
+    fresh: Vec<usize>,
     unknown: Vec<(usize, farline::UpdateId)>,
     /// The first, after which no more are submitted.
     failure: Option<Error>,
@@ -147,6 +144,14 @@ impl UpdateArray {
         PyArray1::from_vec(python, codes)
     }
 
+    fn take<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<isize>>, Bound<'py, PyArray1<i32>>) {
+        let mut outcomes = self.0.lock();
+        let rows = std::mem::take(&mut outcomes.fresh);
+        let codes = rows.iter().map(|&row| outcomes.codes[row]).collect();
+        drop(outcomes);
+        (indexes(python, rows), PyArray1::from_vec(python, codes))
+    }
+
     fn unknown(&self) -> Vec<(usize, UpdateId)> {
         self.0.lock().unknown.iter().map(|&(row, update)| (row, update.into())).collect()
     }
@@ -183,51 +188,52 @@ impl Flights {
         Ok(read)
     }
 
-    /// Returns once the last row is in flight, or one has failed. The rows differ only in their values
-    /// and in ids that have been checked, so a mistake shows in the first, and is returned as an error.
-    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
-        let count = array.0.lock().codes.len();
-        let (first_tag, mut row) = (self.take_tags(count), 0);
-        array.0.lock().tags = first_tag..first_tag + count as u64;
-        let work = self.client.take_on();
-        let handover = work.handover();
-        let for_first_window = self.client.for_first_parts(handover);
-        let rows_at_once =
-            WORDS_BETWEEN_POLLS.div_ceil(steps.iter().map(ArrayStep::words).sum::<usize>().max(1));
-        while row < count {
-            if row > 0 && rows_at_once < WINDOW {
-                self.poll(Duration::ZERO);
-            }
-            while self.room() == 0 {
-                self.poll(ROOM_INTERVAL);
-            }
+    /// Returns once the last set is in flight, or one has failed. `bounds` says where each begins in `ids`, and the last ends.
+    pub fn submit_sets(&mut self, table: &Table, ids: &[u64], bounds: &[usize]) -> Result<ReadArray> {
+        let count = bounds.len() - 1;
+        let first_tag = self.take_tags(count);
+        let array = ReadArray::new(first_tag, bounds.iter().map(|it| it * table.record_bytes()).collect());
+        for start in (0..count).step_by(SETS_AT_ONCE) {
+            self.wait_until(|| array.0.lock().in_flight <= SETS_AT_ONCE);
             if array.0.lock().failure.is_some() {
                 break;
             }
-            let (start, end) = (row, count.min(row + rows_at_once.min(self.room())));
-            let mut board = self.board.lock();
-            // The array is not locked here, since the client may take the GIL to look for signals.
-            let submitted = (start..end).try_for_each(|_| {
-                let mut update = Update::new();
-                steps.iter().for_each(|step| step.add_row_to(&mut update, row));
-                let handover = if row < WINDOW { for_first_window } else { handover };
-                self.client.submit_part(handover, first_tag + row as u64, update).map(|()| row += 1)
-            });
-            if row == 0 {
-                return submitted;
-            }
-            board.arrays.insert(first_tag, array.clone());
-            let mut outcomes = array.0.lock();
-            outcomes.codes[start..row].fill(UNKNOWN);
-            outcomes.has_begun = true;
-            outcomes.in_flight += row - start;
-            outcomes.failure = submitted.err();
+            let (rows, mut board) = (start..count.min(start + SETS_AT_ONCE), self.board.lock());
+            let set = |row: usize| ids[bounds[row]..bounds[row + 1]].iter().map(|&id| table.record(id));
+            self.client.submit_read_each(rows.clone().map(|row| (first_tag + row as u64, set(row))))?;
+            array.0.lock().in_flight += rows.len();
+            board.read_arrays.insert(first_tag, array.clone());
         }
-        Ok(())
+        Ok(array)
     }
 
-    fn room(&self) -> usize {
-        (WINDOW + self.client.parked_updates().min(PARKED_MAX)).saturating_sub(self.client.in_flight())
+    /// Returns once the last row is in flight, or one has failed. It is an error only if none was submitted.
+    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
+        let mut updates = Updates::new();
+        steps.iter().for_each(|step| step.add_to(&mut updates));
+        let count = array.0.lock().codes.len();
+        assert_eq!(count, updates.rows(), "the arrays' lengths have been compared");
+        let (first_tag, mut feed) = (self.take_tags(count), Feed::new(&mut self.client, &updates)?);
+        array.0.lock().tags = first_tag..first_tag + count as u64;
+        while array.0.lock().failure.is_none() {
+            let mut board = self.board.lock();
+            let (submitted, mut outcomes) = (feed.submit(&mut self.client, first_tag), array.0.lock());
+            match submitted {
+                Ok(rows) if rows.is_empty() => {}
+                Ok(rows) => {
+                    board.arrays.insert(first_tag, array.clone());
+                    outcomes.has_begun = true;
+                    outcomes.in_flight += rows.len();
+                    outcomes.codes[rows].fill(UNKNOWN);
+                }
+                Err(error) if outcomes.has_begun => outcomes.failure = Some(error),
+                Err(error) => return Err(error),
+            }
+            drop((outcomes, board));
+            let Some(wait) = feed.rest(&self.client, self.client.in_flight()) else { break };
+            self.poll(wait);
+        }
+        Ok(())
     }
 
     /// Every operation has a deadline, and ends at once after Ctrl-C.

@@ -12,6 +12,7 @@ mod guarded;
 mod local;
 mod lookups;
 mod preparation;
+mod read_array;
 mod receipt;
 mod signals;
 mod steps;
@@ -31,6 +32,7 @@ mod _native {
         group::{Group, Kept},
         local::LocalCluster,
         preparation::Preparation,
+        read_array::ReadArray,
         receipt::Receipt,
         table::{Field, Table},
         transaction::Transaction,

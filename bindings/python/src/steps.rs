@@ -2,12 +2,18 @@
 
 use crate::error::InvalidError;
 use crate::table::Field;
-use farline::{Comparison, Untyped, Update};
+use farline::{Column, Comparison, Untyped, Update, Updates};
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 
-/// An action, a field, the ids, and the values' bytes.
-pub type Given<'py> = (String, Bound<'py, Field>, PyReadonlyArray1<'py, u64>, PyReadonlyArray1<'py, u8>);
+/// An action, a field, the ids, the values' bytes, and how many of those each row takes if that varies.
+pub type Given<'py> = (
+    String,
+    Bound<'py, Field>,
+    PyReadonlyArray1<'py, u64>,
+    PyReadonlyArray1<'py, u8>,
+    Option<PyReadonlyArray1<'py, usize>>,
+);
 
 #[derive(Clone, Copy)]
 enum Action {
@@ -22,10 +28,11 @@ pub struct ArrayStep<'a> {
     field: farline::Field<Untyped>,
     ids: &'a [u64],
     values: &'a [u8],
+    lengths: Option<&'a [usize]>,
 }
 
 impl<'a> ArrayStep<'a> {
-    pub fn new((action, field, ids, values): &'a Given<'_>) -> PyResult<ArrayStep<'a>> {
+    pub fn new((action, field, ids, values, lengths): &'a Given<'_>) -> PyResult<ArrayStep<'a>> {
         let action = match action.as_str() {
             "set" => Action::Set,
             "add" => Action::Add,
@@ -41,7 +48,14 @@ impl<'a> ArrayStep<'a> {
                 )));
             }
         };
-        Ok(ArrayStep { action, field: field.get().0, ids: ids.as_slice()?, values: values.as_slice()? })
+        let lengths = lengths.as_ref().map(PyReadonlyArray1::as_slice).transpose()?;
+        Ok(ArrayStep {
+            action,
+            field: field.get().0,
+            ids: ids.as_slice()?,
+            values: values.as_slice()?,
+            lengths,
+        })
     }
 
     #[inline]
@@ -51,27 +65,27 @@ impl<'a> ArrayStep<'a> {
         (self.ids[if self.ids.len() == 1 { 0 } else { row }], &self.values[start..start + bytes])
     }
 
-    /// About how many words of a record each row tests or changes.
-    pub fn words(&self) -> usize {
-        self.field.range().len().div_ceil(8)
-    }
-
     fn rows(&self) -> usize {
         if self.ids.len() == 1 { self.values.len() / self.field.range().len() } else { self.ids.len() }
     }
 
-    #[inline]
-    pub fn add_row_to(&self, update: &mut Update, row: usize) {
-        let (id, value) = self.row(row);
+    pub fn add_to(&self, updates: &mut Updates<'a>) {
+        let ids = if let &[id] = self.ids { Column::from(id) } else { self.ids.into() };
+        let column = if self.values.len() == self.field.range().len() { Column::all } else { Column::each };
         match self.action {
-            Action::Require(comparison) => update.require(id, self.field, comparison, value),
-            Action::Set => update.set(id, self.field, value),
-            Action::Add => update.add_untyped(id, self.field, value),
+            Action::Require(comparison) => updates.require(ids, self.field, comparison, column(self.values)),
+            Action::Set => updates.set(ids, self.field, column(self.values)),
+            Action::Add => updates.add_untyped(ids, self.field, column(self.values)),
         };
+        if let Some(lengths) = self.lengths {
+            updates.with_lengths(lengths);
+        }
     }
 
     pub fn add_all_to(&self, update: &mut Update) {
-        (0..self.rows()).for_each(|row| self.add_row_to(update, row));
+        let mut updates = Updates::new();
+        self.add_to(&mut updates);
+        update.append(&updates.as_one());
     }
 
     /// A transaction has no conditions but what it has read.

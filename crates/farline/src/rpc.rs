@@ -58,9 +58,6 @@ pub trait Rpc {
 
     /// See [`Options::is_interrupted`].
     fn is_interrupted(&mut self) -> bool;
-
-    /// How many updates wait because they touch a shard for which no node has room.
-    fn parked_updates(&self) -> usize;
 }
 
 impl Rpc for Client {
@@ -122,10 +119,6 @@ impl Rpc for Client {
 
     fn config_store(&self) -> ConfigStore {
         self.connection.name.config_store()
-    }
-
-    fn parked_updates(&self) -> usize {
-        self.connection.driver().engine.parked_updates()
     }
 
     fn timeout(&self) -> Duration {

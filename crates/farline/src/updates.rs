@@ -115,7 +115,8 @@ impl<'a> Updates<'a> {
             sum
         });
         clause.bounds = Some(std::iter::once(0).chain(ends).collect());
-        if let Some(items) = clause.items.filter(|&items| items != sum) {
+        let items = clause.items.unwrap_or(1);
+        if items != sum {
             let complaint = format!("is given {items} ids or values, but lengths that add up to {sum}");
             self.sample.complain(clause.field, complaint);
         }
@@ -132,9 +133,7 @@ impl<'a> Updates<'a> {
     pub fn as_one(&self) -> Update {
         let mut update = Update { mistake: self.sample.mistake.clone(), ..Update::new() };
         for clause in self.clauses.iter().filter(|_| self.sample.mistake.is_none()) {
-            let items = clause.bounds.as_ref().and_then(|bounds| bounds.last().copied());
-            // Only lengths can name more than there is memory for, and that many are refused anyway.
-            let items = clause.items.unwrap_or(items.unwrap_or(1).min(Update::LENGTH_MAX + 1));
+            let items = clause.items.unwrap_or(1);
             (0..items).for_each(|item| update.steps.extend(self.steps(clause, item)));
         }
         update

@@ -11,7 +11,7 @@ from ._group import Applied, Group, Parcel, View
 from ._local import LocalCluster
 from ._native import UpdateId
 from ._outcomes import OUTCOME, Outcome, PendingUpdates
-from ._reads import PendingRead, Snapshot
+from ._reads import PendingRead, PendingReads, Snapshot
 from ._reports import Checkpoint, Counters, Difference, NodeStatus, Restored, Status, Verification
 from ._table import Field, Table
 from ._transaction import Transaction
@@ -42,7 +42,8 @@ __all__ = [
     "OUTCOME", "Applied", "BusyError", "Checkpoint", "Client", "Communities", "Comparison", "ConnectError",
     "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError", "Group",
     "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError", "NoSuchTableError",
-    "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead", "PendingUpdates",
+    "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead", "PendingReads",
+    "PendingUpdates",
     "Restored", "Snapshot", "SnapshotTooOldError", "Status", "StoppingError", "Table", "TableExistsError",
     "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
     "View", "communities", "restore",

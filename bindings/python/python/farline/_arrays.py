@@ -27,6 +27,16 @@ def check_integers(array: Array, low: int, high: int, what: str) -> None:
     raise InvalidError(f"{what} must be from {low} to {high}, but item {worst} is {array.flat[worst]}")
 
 
+def lengths(given: ArrayLike, items: int) -> NDArray[np.uintp]:
+    """How many of so many items each row takes. A single number is the length of every row."""
+    array = flat(given, "lengths")
+    check_integers(array, 0 if array.ndim else 1, 2**32 - 1, "lengths")
+    each = array.astype(np.uintp) if array.ndim else np.full(items // int(array), array, np.uintp)
+    if each.sum() != items:
+        raise InvalidError(f"there are {items} ids or values, but the lengths add up to {each.sum()}")
+    return each
+
+
 def is_other_integer(item: object, number: int) -> bool:
     value = np.asarray(item).item()
     return isinstance(value, int) and value != number

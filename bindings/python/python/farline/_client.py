@@ -19,7 +19,7 @@ from ._given import Array, flat
 from ._greenlets import in_turn
 from ._local import LocalCluster
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
-from ._reads import Reader, Snapshot
+from ._reads import PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Table
 from ._transaction import Transaction
@@ -114,6 +114,18 @@ class Client(Reader):
     def snapshot_of(self, table: Table) -> Snapshot:
         """As `snapshot`, but only `table` is pinned, so that changes to others do not age it."""
         return Snapshot(self._client, self._client.snapshot(table._native))
+
+    def read_each(self, table: Table, ids: ArrayLike, lengths: ArrayLike) -> Array:
+        """Reads many sets, each from one committed state, and returns the records in the order of `ids`.
+
+        The first set has `lengths[0]` of the ids, the second the next `lengths[1]`, and so on. A single
+        number is the length of every set.
+        """
+        return self.submit_read_each(table, ids, lengths).result()
+
+    def submit_read_each(self, table: Table, ids: ArrayLike, lengths: ArrayLike) -> PendingReads:
+        """As `read_each`, but returns as soon as the last set is queued. Sets can be taken as they come."""
+        return PendingReads(self._client, table, ids, lengths)
 
     def update(self, update: Update) -> Outcome:
         """Carries out the whole of `update` as one step, however long its arrays are."""

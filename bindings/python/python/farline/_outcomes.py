@@ -38,6 +38,15 @@ def outcome_of(code: int) -> Outcome:
     return Outcome(True) if code == COMMITTED else Outcome(False, code)
 
 
+def outcomes_of(codes: Array) -> Array:
+    outcomes = np.zeros(len(codes), OUTCOME)
+    outcomes["committed"] = codes == COMMITTED
+    outcomes["refused"] = codes >= 0
+    outcomes["unknown"] = codes == UNKNOWN
+    outcomes["condition"] = np.maximum(codes, -1)
+    return outcomes
+
+
 class PendingUpdates:
     """An array of updates in flight. See `Client.submit_update_each`."""
 
@@ -54,6 +63,15 @@ class PendingUpdates:
     def result(self) -> Array:
         """Waits, and returns what `Client.update_each` would."""
         return self._complete(None)
+
+    def take(self) -> tuple[Array, Array]:
+        """The numbers of the rows that have ended since the last call, and their outcomes. It does not wait.
+
+        A row that is neither committed nor refused has failed, and `result` says why.
+        """
+        self._client.collect()
+        rows, codes = self._array.take()
+        return rows, outcomes_of(codes)
 
     def _submit(self, steps: list[_Step]) -> PendingUpdates:
         try:
@@ -85,13 +103,7 @@ class PendingUpdates:
         explain(raised, self._incomplete("interrupted"))
 
     def _outcomes(self) -> Array:
-        codes = self._array.codes()
-        outcomes = np.zeros(len(codes), OUTCOME)
-        outcomes["committed"] = codes == COMMITTED
-        outcomes["refused"] = codes >= 0
-        outcomes["unknown"] = codes == UNKNOWN
-        outcomes["condition"] = np.maximum(codes, -1)
-        return outcomes
+        return outcomes_of(self._array.codes())
 
     def _incomplete(self, reason: str) -> IncompleteError:
         outcomes = self._outcomes()

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
+import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _native
+from . import _arrays, _native
 from ._given import Array
 from ._table import Table
 from .errors import InvalidError
@@ -51,6 +52,38 @@ class PendingRead:
             arrays.append(records if shape else records[0])
             start += count
         return arrays
+
+
+class PendingReads:
+    """Many read sets in flight. See `Client.submit_read_each`."""
+
+    def __init__(self, client: _native.Client, table: Table, ids: ArrayLike, lengths: ArrayLike) -> None:
+        checked = table._ids(ids).reshape(-1)
+        each = _arrays.lengths(lengths, checked.size)
+        bounds = np.zeros(len(each) + 1, np.uintp)
+        each.cumsum(out=bounds[1:])
+        self._client, self._dtype = client, table.dtype
+        self._array = client.submit_sets(table._native, checked, bounds)
+
+    def is_over(self) -> bool:
+        """Whether `result` would return without waiting."""
+        self._client.collect()
+        return self._array.is_over()
+
+    def result(self) -> Array:
+        """Waits, and returns what `Client.read_each` would."""
+        if not self._array.is_over():
+            self._client.await_sets(self._array)
+        return self._array.bytes().view(self._dtype)
+
+    def take(self) -> tuple[Array, Array]:
+        """The numbers of the sets that have been read since the last call, and their records in that order.
+
+        It does not wait. A set that has failed never comes, and `result` says why.
+        """
+        self._client.collect()
+        rows, records = self._array.take()
+        return rows, records.view(self._dtype)
 
 
 class Reader:

@@ -26,7 +26,7 @@ def step(action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> tuple[
     if id_array.ndim and value_array.ndim and len(id_array) != len(value_array):
         raise InvalidError(f"{field} is given {len(id_array)} ids but {len(value_array)} values")
     length = next((len(array) for array in (id_array, value_array) if array.ndim), None)
-    return (action, field._native, id_array.reshape(-1), _arrays.raw(value_array)), length
+    return (action, field._native, id_array.reshape(-1), _arrays.raw(value_array), None), length
 
 
 class Update:
@@ -40,7 +40,8 @@ class Update:
 
     def __init__(self) -> None:
         self._steps: list[_Step] = []
-        self._lengths: list[tuple[Field, int]] = []
+        self._lengths: list[tuple[Field, int | None]] = []
+        self._steps_of_last_call = 0
 
     def require(self, ids: ArrayLike, field: Field, comparison: Comparison, values: ArrayLike) -> Update:
         """Refuses the update unless the field compares with the value as given. It must be no counter."""
@@ -59,20 +60,38 @@ class Update:
         records = table._records(records)
         for name in table.dtype.names or ():
             self.set(ids, table.field(name), records[name])
+        self._steps_of_last_call = len(table.dtype.names or ())
+        return self
+
+    def with_lengths(self, lengths: ArrayLike) -> Update:
+        """Lets the last `require`, `set`, `add` or `set_record` name any number of records in each row.
+
+        The first row takes `lengths[0]` of its ids and values, the second the next `lengths[1]`, and so on.
+        A single number is the length of every row. In a refusal, each counts as a condition of its own.
+        """
+        if not self._steps:
+            raise InvalidError("there is no condition or change yet for the lengths to go with")
+        for index in range(-self._steps_of_last_call, 0):
+            (action, native, ids, values, _), (field, _) = self._steps[index], self._lengths[index]
+            each = _arrays.lengths(
+                lengths, len(ids) if len(ids) != 1 else len(values) // field.dtype.itemsize
+            )
+            self._steps[index], self._lengths[index] = (action, native, ids, values, each), (field, len(each))
         return self
 
     def _push(self, action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
         checked, length = step(action, ids, field, values)
         self._steps.append(checked)
-        if length is not None:
-            self._lengths.append((field, length))
+        self._steps_of_last_call = 1
+        self._lengths.append((field, length))
         return self
 
     def _rows(self) -> int:
-        if not self._lengths:
+        lengths = [(field, length) for field, length in self._lengths if length is not None]
+        if not lengths:
             return 1
-        first, rows = self._lengths[0]
-        for field, length in self._lengths:
+        first, rows = lengths[0]
+        for field, length in lengths:
             if length != rows:
                 raise InvalidError(f"the arrays for {first} have {rows} rows, but those for {field} {length}")
         return rows

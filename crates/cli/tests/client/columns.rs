@@ -134,7 +134,8 @@ fn a_mistake_in_any_row_stops_them_all() {
         (Updates::new().add_untyped(0, untyped, Column::each(&[1; 9])), "the 9 given"),
         (Updates::new().add_untyped(0, untyped, Column::all(&[1; 16])), "the 16 given"),
         (Updates::new().set(&[0, 1], plain, 1).with_lengths(&[1, 2]), "add up to 3"),
-        (Updates::new().add(0, plain, 1).with_lengths(&[1, usize::MAX, 9]), "at most 131072"),
+        (Updates::new().add(0, plain, 1).with_lengths(&[2, usize::MAX]), "add up to"),
+        (Updates::new().add(vec![0; 140_000], plain, 1).with_lengths(&[1, 139_999]), "at most 131072"),
     ] {
         for error in
             [client.update_each(updates).unwrap_err(), client.submit_update_each(0.., updates).unwrap_err()]
