@@ -30,3 +30,8 @@ These are single runs of `moves`, of 15 s on 128 million records, with 8 workers
 - The sequencer's machine sent 16,000 to 18,000 packets a second, and the others 8,000. A machine's tunnel is one thread, which saturated at about 30,000.
 - **The first four runs were spoilt by a trap.** The nodes were given names with `--machine`, so their workers did not find them, and silently went direct. That made 0.4 M moves a second with either commit, which is what the relay is worth.
 - The run with twice the sweeps was cut short by its time limit, so that question stayed open.
+
+## Second look: what do steps 1 to 4 give?
+
+The simulated fleet now makes over twice what it did, but it had missed the chief cause of the first look's waits. So: do cuts come down to the bare messages' 10 to 15 ms, does the map hold still,
+and do locks with the read and a relay that finds its own pace gain on real machines? What is then the longest stage?
