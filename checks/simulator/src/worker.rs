@@ -102,6 +102,7 @@ pub struct Worker {
     absences: Absences,
     /// When it last went on after a pause.
     woke: Time,
+    saw_a_leap: Option<Time>,
     /// Whether the engine has asked for no turn for longer than a client with work may. That is no absence.
     has_chosen_to_sleep: bool,
 }
@@ -135,6 +136,7 @@ impl Worker {
             last_turn: stage.now,
             absences: Absences::default(),
             woke: Time::ZERO,
+            saw_a_leap: None,
             hidden_pause: None,
             has_chosen_to_sleep: false,
         }
@@ -151,13 +153,13 @@ impl Worker {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.open.values().all(|open| open.deadline.is_none() && self.has_seen_a_leap())
+        self.open.values().all(|open| open.deadline.is_none() && self.is_forgotten(open))
             && self.queued.is_empty()
     }
 
     /// D7: after a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.
-    fn has_seen_a_leap(&self) -> bool {
-        self.engine.description().is_some_and(|known| known.map.began.0 >= CUTS_LEAPT)
+    fn is_forgotten(&self, open: &Open) -> bool {
+        self.saw_a_leap.is_some_and(|seen| open.sent <= seen)
     }
 
     /// Takes one turn. What it has to send is left in its outbox.
@@ -194,6 +196,9 @@ impl Worker {
         }
         let mut wake = self.engine.drive(stage.clock(self.id), &mut self.outbox);
         self.steps_begun = self.engine.steps_begun().collect();
+        if self.engine.description().is_some_and(|known| known.map.began.0 >= CUTS_LEAPT) {
+            self.saw_a_leap.get_or_insert(stage.now);
+        }
         while let Some(done) = self.engine.next_done() {
             if self.has_read_across_a_return(workload, maps, &done) {
                 stage.diary.count("read: of a pinned snapshot, on a replica that has trailed since");
@@ -399,7 +404,7 @@ impl Worker {
                 self.hidden_pause.iter_mut().for_each(|pause| pause.found_by = pause.found_by.min(stage.now));
                 ("update: lapsed after a hidden pause", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.has_seen_a_leap() => {
+            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.is_forgotten(&open) => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });
                 return Ok(());
             }

@@ -475,3 +475,8 @@ fn a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for() {
     });
     require_all_happened(&summary, ["operator: has given up doubted records"]);
 }
+
+#[test]
+fn members_that_have_replaced_all_the_witnesses_can_still_rule_a_pause_out() {
+    require_all_pass([8_000_000_054, 5_007_160_097, 7_007_160_179].into_iter());
+}

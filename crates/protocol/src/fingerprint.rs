@@ -92,6 +92,7 @@ const FINGERPRINTS: &[&str] = &[
     "c5eba1e04c9b3f5d",
     "1e8ee1413455eb23",
     "5cc803ebd4b67b42",
+    "f4e43747a99a7750",
 ];
 
 #[test]

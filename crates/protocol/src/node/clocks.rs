@@ -2,6 +2,7 @@
 //!
 //! A writer finds a pause that is hidden from its own clock by reading one that it has read before
 //! (`client/commit/hidden.rs`). If all of those have gone, a member tells it the most that they could show by now.
+//! A member that joins later inherits those bounds from the witnesses.
 
 use super::context::{Shared, purpose};
 use crate::Time;
@@ -11,6 +12,7 @@ use crate::model::ids::NodeId;
 use crate::wire::message::{self, Rejection, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// Beyond so many, the one that has been no witness for longest is forgotten.
@@ -37,16 +39,36 @@ impl Clocks {
         }
     }
 
+    /// The answer to [`Request::Clocks`]: its own, and then those that were witnesses last.
+    pub fn tell_all(&self, shared: &Shared) -> Response {
+        let mut clocks = Vec::from_iter(&self.0);
+        clocks.sort_by_key(|(_, clock)| Reverse(clock.next_question));
+        let others = clocks.into_iter().filter(|(node, _)| **node != shared.me.id);
+        let others = others.filter_map(|(&node, clock)| Some((node, clock.comparison?.at_most(shared.now))));
+        let all = [(shared.me.id, shared.now)].into_iter().chain(others);
+        Response::Clocks(
+            all.map(|(node, shown)| (node, (shown.as_millis() as u64).saturating_add(1))).collect(),
+        )
+    }
+
     pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
-        for clock in self.0.values_mut() {
-            if let Some((_, asked)) = clock.question.take_if(|(serial, _)| *serial == label.serial)
-                && let Some(Ok(Response::Clock(milliseconds))) = words.map(message::decode)
-            {
-                let fresh = Comparison { asked, shown: Time::from_millis(milliseconds) };
-                clock.comparison = Some(fresh.or_better(clock.comparison, now));
-                if fresh.is_prompt(now) {
-                    clock.next_question = now + COMPARISON_LIFETIME;
-                }
+        let take_question = |(&node, clock): (&NodeId, &mut WitnessClock)| {
+            clock.question.take_if(|(serial, _)| *serial == label.serial).map(|(_, asked)| (node, asked))
+        };
+        let Some((teller, asked)) = self.0.iter_mut().find_map(take_question) else { return };
+        let Some(Ok(Response::Clocks(bounds))) = words.map(message::decode) else { return };
+        for (node, milliseconds) in bounds.into_iter().take(CLOCKS_MAX / 2) {
+            let (clock, fresh) = (
+                self.0.entry(node).or_default(),
+                Comparison { asked, shown: Time::from_millis(milliseconds) },
+            );
+            if node != teller {
+                clock.comparison.get_or_insert(fresh);
+                continue;
+            }
+            clock.comparison = Some(fresh.or_better(clock.comparison, now));
+            if fresh.is_prompt(now) {
+                clock.next_question = now + COMPARISON_LIFETIME;
             }
         }
     }
@@ -58,13 +80,13 @@ impl Clocks {
             let clock = self.0.entry(witness.id).or_default();
             if clock.question.is_none() && shared.now >= clock.next_question {
                 let (peer, serial) = (outbox.peer(witness.address), shared.serials.take(purpose::CLOCK));
-                let request = message::encode(&Request::ClockOf(witness.id));
+                let request = message::encode(&Request::Clocks);
                 outbox.priority_rpc(peer, tags::tag(purpose::CLOCK, serial, 0), &request);
                 clock.question = Some((serial, shared.now));
                 clock.next_question = shared.now + QUESTION_INTERVAL;
             }
         }
-        if self.0.len() > CLOCKS_MAX
+        while self.0.len() > CLOCKS_MAX
             && let Some((&oldest, _)) = self.0.iter().min_by_key(|(_, clock)| clock.next_question)
         {
             self.0.remove(&oldest);

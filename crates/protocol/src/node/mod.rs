@@ -332,6 +332,7 @@ impl Node {
             }
             Request::Rescued(edition, first) => replica.list_rescued(edition, first),
             Request::Clock(cluster, epoch) => replica.tell_time(shared.now, cluster, epoch),
+            Request::Clocks => self.clocks.tell_all(shared),
             Request::ClockOf(node) => self.clocks.tell(shared, node),
             Request::End(dismissal) => ending::obey(shared, replica, dismissal),
             Request::Remnants(from) => Response::Remnants(replica.remnants(from)),

@@ -146,6 +146,8 @@ pub enum Request {
     Rescued(Edition, u64),
     /// This node, or a member that has read its clock: the most that the clock can show.
     ClockOf(NodeId),
+    /// From a member to a witness: the same for every clock that it knows.
+    Clocks,
     /// Any node: end at once, since a stop has saved all that it has.
     End(Dismissal),
     /// From an operator to any member, before a salvage: what it has of a shard, from this position on.
@@ -301,6 +303,8 @@ pub enum Response {
     Doubted(Vec<SlotId>),
     /// The sequencer's clock, in milliseconds and rounded up.
     Clock(u64),
+    /// The most that the clocks of these nodes can show, in milliseconds.
+    Clocks(Vec<(NodeId, u64)>),
     /// Some pages of the names of rescued records, after the number of the first.
     Pages(u64, Vec<Page>),
     /// How many pages the node now has of this edition.

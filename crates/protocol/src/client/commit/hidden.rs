@@ -8,7 +8,7 @@
 //! is *trusted*, which means that no pause can lie unseen between a handover and its first reading.
 //!
 //! - The first clocks are trusted, since a client does not finish connecting until it has read one.
-//! - A later one is trusted once a trusted one has been read after it. Any witness, or the eldest member, may answer for one that has gone
+//! - A later one is trusted once a trusted one has been read after it. Any witness may answer for one that has gone
 //!   (`node/clocks.rs`).
 //! - If none of them can rule a pause out, that counts as a pause.
 //! - After a pause all readings are void. It is reported only with the next, so what is sent again has one before it.
@@ -212,9 +212,7 @@ impl HiddenPauses {
             clock.is_witness = is_witness(clock);
             let mut active = view.map().active().map(|it| (view.map().members[it.index()].id, it));
             let itself = active.find(|&(node, _)| node == clock.node && !clock.is_witness);
-            // All the witnesses may have joined since it went. Members are listed in the order in which they did.
-            let eldest = view.map().active().next().map(|it| (view.map().members[it.index()].id, it));
-            clock.tellers = witnesses(view).chain(itself).chain(eldest).collect();
+            clock.tellers = witnesses(view).chain(itself).collect();
         }
         let clocks = &self.clocks;
         self.questions.retain(|(_, question)| clocks.iter().any(|clock| clock.node == question.about));
