@@ -78,3 +78,10 @@ An idle client also never learnt of new witnesses, so its readings wore out once
 **Cost.** Each member makes three small calls in 10 s. A client whose first answers come in different turns makes up to three more. If they take over 0.1 s, connecting takes one more round trip. `Paused` comes one round trip later.
 
 **What no store could tell.** A pause can hide in the time that the best reading took, and in the drift since then. That matters only on a link that takes seconds, or after many minutes with no node in reach. The README states it.
+
+## Pauses that were none
+
+About one simulated run in 300, of those that replace every node, then ended an update as `Paused` for nothing. There were two causes.
+All the witnesses could have joined since the writer's last reading, so a member now inherits the witnesses' bounds on former clocks.
+And a node that was restarted at a witness's address answered for that with a bound, which a slow trip had loosened by 0.4 s, and the writer took it for the clock itself. A bound is now a different response.
+Asking the eldest member as well mended one seed and not the next, and was removed.

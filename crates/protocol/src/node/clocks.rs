@@ -34,7 +34,7 @@ impl Clocks {
     pub fn tell(&self, shared: &Shared, node: NodeId) -> Response {
         match self.0.get(&node).and_then(|clock| clock.comparison) {
             _ if node == shared.me.id => Response::clock(shared.now),
-            Some(comparison) => Response::clock(comparison.at_most(shared.now)),
+            Some(comparison) => Response::Clocks(vec![bound(node, comparison.at_most(shared.now))]),
             None => Response::Rejected(Rejection::Invalid("this node has never read that clock".into())),
         }
     }
@@ -46,9 +46,7 @@ impl Clocks {
         let others = clocks.into_iter().filter(|(node, _)| **node != shared.me.id);
         let others = others.filter_map(|(&node, clock)| Some((node, clock.comparison?.at_most(shared.now))));
         let all = [(shared.me.id, shared.now)].into_iter().chain(others);
-        Response::Clocks(
-            all.map(|(node, shown)| (node, (shown.as_millis() as u64).saturating_add(1))).collect(),
-        )
+        Response::Clocks(all.map(|(node, shown)| bound(node, shown)).collect())
     }
 
     pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
@@ -63,7 +61,9 @@ impl Clocks {
                 Comparison { asked, shown: Time::from_millis(milliseconds) },
             );
             if node != teller {
-                clock.comparison.get_or_insert(fresh);
+                // Each slow trip on its way here has loosened it.
+                clock.comparison =
+                    clock.comparison.into_iter().chain([fresh]).min_by_key(|it| it.at_most(now));
                 continue;
             }
             clock.comparison = Some(fresh.or_better(clock.comparison, now));
@@ -92,4 +92,9 @@ impl Clocks {
             self.0.remove(&oldest);
         }
     }
+}
+
+/// In milliseconds, rounded up.
+fn bound(node: NodeId, shown: Time) -> (NodeId, u64) {
+    (node, (shown.as_millis() as u64).saturating_add(1))
 }

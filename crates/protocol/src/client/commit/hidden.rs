@@ -96,6 +96,10 @@ impl HiddenPauses {
                 self.has_baseline |= was_read || Comparison { asked: question.asked, shown }.is_prompt(now);
                 self.answers.push((question, Some(shown)));
             }
+            // A bound proves no pause. If the node itself was asked, it comes from a successor at the same address.
+            Ok(Ok(Response::Clocks(bounds))) if question.to != question.about => {
+                self.answers.push((question, bounds.first().map(|bound| Time::from_millis(bound.1))));
+            }
             Ok(Ok(Response::Rejected(_))) if question.to != question.about => {
                 self.answers.push((question, None))
             }
