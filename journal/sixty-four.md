@@ -35,3 +35,20 @@ These are single runs of `moves`, of 15 s on 128 million records, with 8 workers
 
 The simulated fleet now makes over twice what it did, but it had missed the chief cause of the first look's waits. So: do cuts come down to the bare messages' 10 to 15 ms, does the map hold still,
 and do locks with the read and a relay that finds its own pace gain on real machines? What is then the longest stage?
+
+The draw was like the first: 9 to 13% stolen from the median machine, and 25 to 57% from the worst eight. Single runs of 15 or 20 s on 128 million records, in this order but for the first row, which came last.
+
+| Commit | Window | M moves/s | Move p50 / p99, ms | Read | Queue, lock, post, commit, ms | A cut, ms |
+|---|--:|--:|---|---|---|--:|
+| b1e808a7 | 1,024 | 1.78 | 181 / 1,082 | 36 / 111 | | |
+| cf8b26db | 1,024 | 3.34 | 101 / 193 | 34 / 104 | 8, 10, 46, 41 | 20 |
+| cf8b26db | 2,048 | 5.54 | 120 / 235 | 37 / 114 | 11, 13, 46, 54 | 26 |
+| the same, with no locks reserved | 2,048 | 5.83 | 117 / 220 | 35 / 98 | 7, 27, 39, 46 | 23 |
+| cf8b26db | 4,096 | 8.05 | 160 / 289 | 50 / 136 | 15, 19, 49, 78 | 47 |
+| with the first relay that found its own pace | 2,048 | 5.39 | 127 / 245 | 34 / 117 | 11, 13, 43, 64 | 33 |
+
+- The map changed once in three minutes, to choose the witnesses. The combiner was idle.
+- **Reserving locks gained nothing**, where the simulator had said 9%. The lock's stage halved and all the others grew. The rate drifts by 12% either way within one run, so one pair cannot settle it.
+- **Nor did a quicker relay.** It found 4,300 to 8,500 writes a second. Trips were 1 to 3 ms shorter, and cuts 7 ms longer.
+- **A cut's time grows with the load**, so applying it now counts, though the machines are half idle. A commit takes about two cuts.
+- A move still put 1,050 bytes between machines. From 10 to 17% of the moves were refused, and their reads count in that.
