@@ -24,6 +24,10 @@ typedef struct FarlineClient FarlineClient;
 // One field of one table. It lasts as long as the table's handle.
 typedef struct FarlineField FarlineField;
 
+// Some fields of one table, for reads that fetch no others. Their values for one record make a row, which
+// is laid out as a struct with just those members would be. Threads and clients may share the handle.
+typedef struct FarlineFields FarlineFields;
+
 // One worker's side of a group that survives the loss of its members. docs/groups.md explains it.
 //
 // Give all its calls the client that does the work, since that is the one that gets fenced. All members must
@@ -59,6 +63,9 @@ typedef struct FarlineUpdates FarlineUpdates;
 // Every error but FARLINE_UNKNOWN, FARLINE_PARTIAL, FARLINE_GROUP_CHANGED and FARLINE_BUG means that nothing has
 // changed, and nothing will.
 typedef int32_t FarlineError;
+
+// Takes a piece of an export.
+typedef int32_t (*FarlineSink)(void *context, uint64_t first_id, const void *records, size_t records_bytes);
 
 // How a client's requests reach the nodes.
 typedef uint32_t FarlineRoute;
@@ -154,6 +161,13 @@ typedef struct FarlineCompletion {
   struct FarlineOutcome outcome;
 } FarlineCompletion;
 
+// One committed state, which any client of the cluster can read for as long as the nodes keep it. It
+// needs no freeing, and may be sent to another process as it is.
+typedef struct FarlineSnapshot {
+  // They mean nothing to the caller.
+  uint8_t bytes[48];
+} FarlineSnapshot;
+
 // What becomes of a group that has begun, when its members change.
 typedef uint32_t FarlinePolicy;
 
@@ -245,13 +259,6 @@ typedef struct FarlineRecordId {
   // The record's id in it.
   uint64_t id;
 } FarlineRecordId;
-
-// One committed state, which any client of the cluster can read for as long as the nodes keep it. It
-// needs no freeing, and may be sent to another process as it is.
-typedef struct FarlineSnapshot {
-  // They mean nothing to the caller.
-  uint8_t bytes[48];
-} FarlineSnapshot;
 
 // What a field holds.
 typedef uint32_t FarlineType;
@@ -460,11 +467,16 @@ FarlineError farline_load_scattered(const struct FarlineClient *client,
 // aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
 FarlineError farline_export(const struct FarlineClient *client,
                             const struct FarlineTable *table,
-                            int32_t (*sink)(void *context,
-                                            uint64_t first_id,
-                                            const void *records,
-                                            size_t records_bytes),
+                            FarlineSink sink,
                             void *context);
+
+// As farline_export, for the ids from `first_id` to one below `end_id`. `sink` is handed rows of `fields`.
+FarlineError farline_export_fields(const struct FarlineClient *client,
+                                   const struct FarlineFields *fields,
+                                   uint64_t first_id,
+                                   uint64_t end_id,
+                                   FarlineSink sink,
+                                   void *context);
 
 // The options that farline_connect uses.
 struct FarlineOptions farline_default_options(void);
@@ -603,6 +615,50 @@ FarlineError farline_submit_read_each(const struct FarlineClient *client,
 
 // What this thread's last error was. The text lasts until its next error.
 const char *farline_last_error(void);
+
+// Selects the fields with these names, in this order.
+FarlineError farline_table_select(const struct FarlineTable *table,
+                                  const char *const *names,
+                                  size_t count,
+                                  struct FarlineFields **fields);
+
+// Selects all the fields, so that a row is the whole record.
+FarlineError farline_table_select_all(const struct FarlineTable *table, struct FarlineFields **fields);
+
+// Frees a selection.
+void farline_fields_free(struct FarlineFields *fields);
+
+// Reads some fields of records from one committed state: that of the optional `snapshot`, or else the latest.
+FarlineError farline_read_fields(const struct FarlineClient *client,
+                                 const struct FarlineFields *fields,
+                                 const struct FarlineSnapshot *snapshot,
+                                 const uint64_t *ids,
+                                 size_t count,
+                                 struct FarlineRecords **records);
+
+// As farline_read_fields, for the ids from `first_id` to one below `end_id`.
+FarlineError farline_read_range(const struct FarlineClient *client,
+                                const struct FarlineFields *fields,
+                                const struct FarlineSnapshot *snapshot,
+                                uint64_t first_id,
+                                uint64_t end_id,
+                                struct FarlineRecords **records);
+
+// Queues what farline_read_fields does. Unless this fails, one completion with `tag` will follow.
+FarlineError farline_submit_read_fields(const struct FarlineClient *client,
+                                        uint64_t tag,
+                                        const struct FarlineFields *fields,
+                                        const struct FarlineSnapshot *snapshot,
+                                        const uint64_t *ids,
+                                        size_t count);
+
+// Copies out a row of `fields` for each of `count` records from `index` on, as into an array of structs.
+FarlineError farline_records_rows(const struct FarlineRecords *records,
+                                  const struct FarlineFields *fields,
+                                  size_t index,
+                                  size_t count,
+                                  void *into,
+                                  size_t into_bytes);
 
 // One member at first, 10 minutes to start, 10 s of silence, windows of 256 KiB, and FARLINE_POLICY_REPLACE.
 struct FarlinePlan farline_default_plan(uint32_t partitions);

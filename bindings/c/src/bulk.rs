@@ -3,6 +3,7 @@
 use crate::arguments::{array, bytes, given, invalid};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, guard, stopped};
+use crate::fields::FarlineFields;
 use crate::table::FarlineTable;
 use std::ffi::c_void;
 
@@ -52,23 +53,44 @@ pub unsafe extern "C" fn farline_load_scattered(
 pub extern "C" fn farline_export(
     client: Option<&FarlineClient>,
     table: Option<&FarlineTable>,
-    sink: Option<
-        extern "C" fn(
-            context: *mut c_void,
-            first_id: u64,
-            records: *const c_void,
-            records_bytes: usize,
-        ) -> i32,
-    >,
+    sink: FarlineSink,
     context: *mut c_void,
 ) -> FarlineError {
     guard(|| {
-        let sink = given("sink", sink)?;
-        enter(client)?.export(&given("table", table)?.table, |first_id, records| {
-            match sink(context, first_id, records.as_ptr().cast(), records.len()) {
-                0 => Ok(()),
-                code => Err(stopped("sink", code)),
-            }
-        })
+        let sink = calling(sink, context)?;
+        enter(client)?.export(&given("table", table)?.table, sink)
+    })
+}
+
+/// As farline_export, for the ids from `first_id` to one below `end_id`. `sink` is handed rows of `fields`.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_export_fields(
+    client: Option<&FarlineClient>,
+    fields: Option<&FarlineFields>,
+    first_id: u64,
+    end_id: u64,
+    sink: FarlineSink,
+    context: *mut c_void,
+) -> FarlineError {
+    guard(|| {
+        enter(client)?.export_fields(&given("fields", fields)?.0, first_id..end_id, calling(sink, context)?)
+    })
+}
+
+/// Takes a piece of an export.
+pub type FarlineSink = Option<
+    extern "C" fn(context: *mut c_void, first_id: u64, records: *const c_void, records_bytes: usize) -> i32,
+>;
+
+fn calling(
+    sink: FarlineSink,
+    context: *mut c_void,
+) -> farline::Result<impl FnMut(u64, &[u8]) -> std::io::Result<()>> {
+    let sink = given("sink", sink)?;
+    Ok(move |first_id, records: &[u8]| {
+        match sink(context, first_id, records.as_ptr().cast(), records.len()) {
+            0 => Ok(()),
+            code => Err(stopped("sink", code)),
+        }
     })
 }

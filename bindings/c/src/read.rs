@@ -159,7 +159,9 @@ pub unsafe extern "C" fn farline_records_get(
     guard(|| {
         let (records, field) = (within(records, index, 1)?, given("field", field)?.field);
         if !records.has_field(index, field) {
-            return invalid(format!("record {index} is not in the table of this field"));
+            return invalid(format!(
+                "record {index} is not in the table of this field, or was read without it"
+            ));
         }
         // SAFETY: by the header's rules it has that many bytes.
         unsafe { room("value", value, value_bytes, field.range().len()) }?
@@ -179,6 +181,9 @@ pub unsafe extern "C" fn farline_records_bytes(
 ) -> FarlineError {
     guard(|| {
         let records = within(records, index, count)?;
+        if let Some(partial) = (index..index + count).find(|&index| !records.is_whole(index)) {
+            return invalid(format!("only some fields of record {partial} were read"));
+        }
         let wanted = (index..index + count).map(|index| records.bytes(index));
         // SAFETY: by the header's rules it has that many bytes.
         unsafe { room("into", into, into_bytes, wanted.clone().map(<[u8]>::len).sum()) }
@@ -198,7 +203,7 @@ pub extern "C" fn farline_records_free(records: Option<Box<FarlineRecords>>) {
     drop(records);
 }
 
-fn within(records: Option<&FarlineRecords>, index: usize, count: usize) -> Result<&Records> {
+pub(crate) fn within(records: Option<&FarlineRecords>, index: usize, count: usize) -> Result<&Records> {
     let records = &given("records", records)?.0;
     if index.checked_add(count).is_none_or(|end| end > records.len()) {
         return invalid(format!("{count} from index {index} are out of range: {} were read", records.len()));

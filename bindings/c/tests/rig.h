@@ -39,4 +39,5 @@ void test_abilities(Bank *bank);
 void test_bad_input(Bank *bank);
 void test_columns(Bank *bank);
 void test_faults(Bank *bank);
+void test_fields(Bank *bank);
 void test_group(Bank *bank);

@@ -10,7 +10,7 @@ use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
 use crate::steps::{ArrayStep, Given};
-use crate::table::{Declaration, Table, schema};
+use crate::table::{Declaration, Fields, Table, schema};
 use crate::transaction;
 use farline::{Error, Options, Result, Update};
 use farline_admin::{Admin, Progress};
@@ -220,7 +220,25 @@ impl Client {
         let parts = parts.iter().map(|(table, ids)| Ok((&table.get().0, ids.as_slice()?)));
         let parts = parts.collect::<PyResult<Vec<_>>>()?;
         let records = parts.iter().flat_map(|(table, ids)| ids.iter().map(|&id| table.record(id)));
-        self.fly(python, |flights| flights.submit_read(snapshot.map(|snapshot| snapshot.0), records))
+        self.fly(python, |flights| {
+            flights.submit_read(|client, tag| match snapshot {
+                Some(snapshot) => client.submit_read_at(tag, snapshot.0, records),
+                None => client.submit_read(tag, records),
+            })
+        })
+    }
+
+    fn submit_read_fields(
+        &self,
+        python: Python<'_>,
+        snapshot: Option<&Snapshot>,
+        fields: &Fields,
+        ids: PyReadonlyArray1<'_, u64>,
+    ) -> PyResult<Read> {
+        let (at, ids) = (snapshot.map(|snapshot| snapshot.0), ids.as_slice()?.iter().copied());
+        self.fly(python, |flights| {
+            flights.submit_read(|client, tag| client.submit_read_fields(tag, &fields.0, at, ids))
+        })
     }
 
     fn await_read(&self, python: Python<'_>, read: &Read) -> PyResult<()> {
@@ -321,14 +339,14 @@ impl Client {
         })
     }
 
-    fn export(&self, python: Python<'_>, table: &Table, sink: Py<PyAny>) -> PyResult<()> {
+    fn export(&self, python: Python<'_>, fields: &Fields, ids: (u64, u64), sink: Py<PyAny>) -> PyResult<()> {
         let hand_over = |first_id: u64, bytes: &[u8]| {
             call_back(|python| {
                 call(&sink, &(first_id, PyArray1::from_slice(python, bytes)).into_pyobject(python)?).map(drop)
             })
             .map_err(std::io::Error::other)
         };
-        self.call(python, |client| client.export(&table.0, hand_over))
+        self.call(python, |client| client.export_fields(&fields.0, ids.0..ids.1, hand_over))
     }
 
     fn status(&self, python: Python<'_>) -> PyResult<String> {

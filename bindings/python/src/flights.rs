@@ -5,7 +5,8 @@ use crate::client::Snapshot;
 use crate::error::{UpdateId, exception_like};
 use crate::read_array::{ReadArray, indexes};
 use crate::steps::ArrayStep;
-use farline::{Error, Feed, Outcome, RecordId, Records, Result, Table, Updates};
+use crate::table::Fields;
+use farline::{Error, Feed, Outcome, Records, Result, Table, Updates};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -59,6 +60,15 @@ impl Read {
     ) -> PyResult<Bound<'py, PyArray1<u8>>> {
         let records = self.records()?;
         Ok(PyArray1::from_vec(python, python.detach(|| concatenate(records, start..end))))
+    }
+
+    /// A row of these fields for each record.
+    fn rows<'py>(&self, python: Python<'py>, fields: &Fields) -> PyResult<Bound<'py, PyArray1<u8>>> {
+        let (records, mut rows) = (self.records()?, Vec::new());
+        python
+            .detach(|| fields.0.append_rows(records, 0..records.len(), &mut rows))
+            .map_err(crate::error::exception)?;
+        Ok(PyArray1::from_vec(python, rows))
     }
 
     fn snapshot(&self) -> PyResult<Snapshot> {
@@ -173,17 +183,14 @@ impl Flights {
         Flights { client, next_tag: 0, board }
     }
 
+    /// `submit` is given the tag to use.
     pub fn submit_read(
         &mut self,
-        snapshot: Option<farline::Snapshot>,
-        records: impl Iterator<Item = RecordId>,
+        submit: impl FnOnce(&mut farline::Client, u64) -> Result<()>,
     ) -> Result<Read> {
         let (tag, read) = (self.take_tags(1), Read::default());
         let mut board = self.board.lock();
-        match snapshot {
-            Some(snapshot) => self.client.submit_read_at(tag, snapshot, records)?,
-            None => self.client.submit_read(tag, records)?,
-        }
+        submit(&mut self.client, tag)?;
         board.reads.insert(tag, read.clone());
         Ok(read)
     }

@@ -34,7 +34,7 @@ mod _native {
         preparation::Preparation,
         read_array::ReadArray,
         receipt::Receipt,
-        table::{Field, Table},
+        table::{Field, Fields, Table},
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
     };

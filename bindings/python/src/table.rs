@@ -38,6 +38,13 @@ fn format(kind: Type) -> String {
     number.map_or_else(|| format!("|S{}", kind.bytes()), |&(_, format)| format.into())
 }
 
+fn declarations(schema: &Schema) -> Vec<(Declaration, usize)> {
+    schema
+        .fields()
+        .map(|(spec, offset)| ((spec.name.clone(), format(spec.kind), spec.counter), offset))
+        .collect()
+}
+
 #[pyclass(frozen, module = "farline._native")]
 pub struct Table(pub farline::Table);
 
@@ -57,8 +64,11 @@ impl Table {
 
     /// Each with its offset.
     fn declarations(&self) -> Vec<(Declaration, usize)> {
-        let fields = self.0.schema().fields();
-        fields.map(|(spec, offset)| ((spec.name.clone(), format(spec.kind), spec.counter), offset)).collect()
+        declarations(self.0.schema())
+    }
+
+    fn select(&self, names: Vec<String>) -> PyResult<Fields> {
+        self.0.select(names).map(Fields).map_err(exception)
     }
 
     fn field(&self, name: &str) -> PyResult<Field> {
@@ -68,3 +78,18 @@ impl Table {
 
 #[pyclass(frozen, module = "farline._native")]
 pub struct Field(pub farline::Field<Untyped>);
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Fields(pub farline::Fields);
+
+#[pymethods]
+impl Fields {
+    fn record_bytes(&self) -> usize {
+        self.0.row_bytes()
+    }
+
+    /// Each with its offset in a row.
+    fn declarations(&self) -> Vec<(Declaration, usize)> {
+        declarations(self.0.schema())
+    }
+}

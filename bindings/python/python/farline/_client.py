@@ -5,7 +5,7 @@ from __future__ import annotations
 import inspect
 import json
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing
 from typing import NoReturn, TypeAlias, TypeVar, cast
 
@@ -27,6 +27,7 @@ from ._update import Update
 from .errors import ForkedError, InvalidError
 
 T = TypeVar("T")
+Sink: TypeAlias = Callable[[int, Array], object]
 Observer: TypeAlias = Callable[[str, int, int], object]
 """Is told the stage, the bytes that are done, and the bytes in all."""
 
@@ -197,22 +198,26 @@ class Client(Reader):
                 _nothing,
             )
 
-    def export(self, table: Table) -> Array:
-        """The whole table from one committed state. Updates go on meanwhile."""
-        records = np.empty(table.record_count, table.dtype)
+    def export(self, table: Table, *, ids: range | None = None, fields: Sequence[str] | None = None) -> Array:
+        """The table, or a range of `ids` and some `fields`, from one committed state. Updates go on."""
+        start, stop = table._bounds(ids)
+        records = np.empty(stop - start, table._select(fields)[1])
 
         def keep(first_id: int, piece: Array) -> None:
-            _arrays.raw(records[first_id : first_id + len(piece)])[:] = _arrays.raw(piece)
+            _arrays.raw(records[first_id - start :][: len(piece)])[:] = _arrays.raw(piece)
 
-        self._export(table, keep)
+        self._export(table, keep, ids, fields)
         return records
 
-    def export_to(self, table: Table, sink: Callable[[int, Array], object]) -> None:
+    def export_to(
+        self, table: Table, sink: Sink, *, ids: range | None = None, fields: Sequence[str] | None = None
+    ) -> None:
         """As `export`, in order and in pieces: `sink` is given the first id of each, and its records."""
-        self._export(table, in_turn(sink))
+        self._export(table, in_turn(sink), ids, fields)
 
-    def _export(self, table: Table, sink: Callable[[int, Array], object]) -> None:
-        self._client.export(table._native, lambda first_id, piece: sink(first_id, piece.view(table.dtype)))
+    def _export(self, table: Table, sink: Sink, ids: range | None, names: Sequence[str] | None) -> None:
+        fields, dtype = table._select(names)
+        self._client.export(fields, table._bounds(ids), lambda first, piece: sink(first, piece.view(dtype)))
 
     def status(self) -> Status:
         """Asks the cluster how it is."""

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import ArrayLike
 
@@ -15,12 +17,23 @@ class PendingRead:
     """A read in flight. See `Client.submit_read`."""
 
     def __init__(
-        self, client: _native.Client, at: _native.Snapshot | None, *parts: tuple[Table, ArrayLike]
+        self,
+        client: _native.Client,
+        at: _native.Snapshot | None,
+        *parts: tuple[Table, ArrayLike],
+        fields: Sequence[str] | None = None,
     ) -> None:
         checked = [(table, table._ids(ids)) for table, ids in parts]
         self._client = client
-        self._parts = [(table.dtype, ids.shape, ids.size) for table, ids in checked]
-        self._read = client.submit_read(at, [(table._native, ids.reshape(-1)) for table, ids in checked])
+        self._fields: _native.Fields | None = None
+        if fields is None:
+            self._parts = [(table.dtype, ids.shape, ids.size) for table, ids in checked]
+            self._read = client.submit_read(at, [(table._native, ids.reshape(-1)) for table, ids in checked])
+        else:
+            ((table, ids),) = checked
+            self._fields, dtype = table._select(fields)
+            self._parts = [(dtype, ids.shape, ids.size)]
+            self._read = client.submit_read_fields(at, self._fields, ids.reshape(-1))
 
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
@@ -48,7 +61,8 @@ class PendingRead:
         self._wait()
         arrays, start = [], 0
         for dtype, shape, count in self._parts:
-            records = self._read.bytes(start, start + count).view(dtype)
+            raw = self._read.rows(self._fields) if self._fields else self._read.bytes(start, start + count)
+            records = raw.view(dtype)
             arrays.append(records if shape else records[0])
             start += count
         return arrays
@@ -94,17 +108,20 @@ class Reader:
     def _state(self) -> _native.Snapshot | None:
         return None
 
-    def read(self, table: Table, ids: ArrayLike) -> Array:
-        """Records of `table.dtype` from one committed state, in the order of `ids`. One id gives one."""
-        return self.submit_read(table, ids).result()
+    def read(self, table: Table, ids: ArrayLike, fields: Sequence[str] | None = None) -> Array:
+        """Records of `table.dtype` from one committed state, in the order of `ids`. One id gives one.
+
+        `ids` may be a `range`. With a list of `fields`, only those are fetched, and the records have no more.
+        """
+        return self.submit_read(table, ids, fields).result()
 
     def read_set(self, *parts: tuple[Table, ArrayLike]) -> list[Array]:
         """An array for each pair of a table and ids, all from one committed state."""
         return PendingRead(self._client, self._state(), *parts)._results()
 
-    def submit_read(self, table: Table, ids: ArrayLike) -> PendingRead:
+    def submit_read(self, table: Table, ids: ArrayLike, fields: Sequence[str] | None = None) -> PendingRead:
         """Queues a read, which goes on while the program does other things."""
-        return PendingRead(self._client, self._state(), (table, ids))
+        return PendingRead(self._client, self._state(), (table, ids), fields=fields)
 
 
 class Snapshot(Reader):

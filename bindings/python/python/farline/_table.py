@@ -1,5 +1,6 @@
 """Handles on tables and fields. Any client of the same cluster may use them, in a forked process too."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -8,6 +9,19 @@ from numpy.typing import ArrayLike, NDArray
 from . import _arrays, _native
 from ._given import Array, flat
 from .errors import InvalidError
+
+
+def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
+    fields = layout.declarations()
+    return np.dtype(
+        {
+            "names": [name for (name, _, _), _ in fields],
+            "formats": [kind for (_, kind, _), _ in fields],
+            "offsets": [offset for _, offset in fields],
+            "itemsize": layout.record_bytes(),
+            "aligned": True,
+        }
+    )
 
 
 class Table:
@@ -22,15 +36,8 @@ class Table:
         self.record_count = native.record_count()
         fields = native.declarations()
         self.counters = tuple(name for (name, _, counter), _ in fields if counter)
-        self.dtype: np.dtype[np.void] = np.dtype(
-            {
-                "names": [name for (name, _, _), _ in fields],
-                "formats": [kind for (_, kind, _), _ in fields],
-                "offsets": [offset for _, offset in fields],
-                "itemsize": native.record_bytes(),
-                "aligned": True,
-            }
-        )
+        self.dtype = dtype_of(native)
+        self._selections: dict[tuple[str, ...], tuple[_native.Fields, np.dtype[np.void]]] = {}
 
     def field(self, name: str) -> "Field":
         """The field called `name`, for updates and transactions."""
@@ -39,9 +46,32 @@ class Table:
     def __repr__(self) -> str:
         return f"<farline.Table {self.name!r}: {self.record_count} records of {self.dtype}>"
 
+    def _select(self, names: Sequence[str] | None) -> tuple[_native.Fields, np.dtype[np.void]]:
+        """These fields, or else all, and the type of a record that has no others."""
+        if names is None:
+            names = self.dtype.names
+        if not isinstance(names, list | tuple) or not all(isinstance(name, str) for name in names):
+            raise InvalidError(f"fields must be a list of names, not {names!r}")
+        if (key := tuple(names)) not in self._selections:
+            fields = self._native.select(list(key))
+            self._selections[key] = fields, dtype_of(fields)
+        return self._selections[key]
+
+    def _bounds(self, ids: range | None) -> tuple[int, int]:
+        """Where these consecutive ids, or else all, start and stop."""
+        if ids is None:
+            return 0, self.record_count
+        if not isinstance(ids, range) or ids.step != 1 or not 0 <= ids.start <= ids.stop <= self.record_count:
+            raise InvalidError(f"ids must be a range of step 1 in range({self.record_count}), not {ids!r}")
+        return ids.start, ids.stop
+
     def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
         """A copy, so that the ids that were checked are the ids that are used."""
         what = f"ids of table {self.name!r}"
+        if isinstance(given, range) and given[1:]:
+            # NumPy would take it item by item, however far out of range it reaches.
+            self._ids([given[0], given[-1]])
+            return (given.start + given.step * np.arange(len(given))).view(np.uint64)
         ids = flat(given, what)
         _arrays.check_integers(ids, 0, self.record_count - 1, what)
         return ids.astype(np.uint64, order="C")
