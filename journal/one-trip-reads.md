@@ -47,7 +47,17 @@ With steady witnesses, reserved locks and the simulator's corrected cost of head
 | that, and a later closed cut | 2.6 + 24.8 + 7.5 | 30.7 / 83 | 3.09 |
 | **that, and second requests leave without waiting for the last members** | 2.6 + 25.4 + 4.9 | 31.3 / 77 | 3.09 |
 
-So reads are quicker, and moves are not. In the second table leaving early may even cost 4% of the rate, and the time in the combiner rose from 12 to 19 ms. That was not traced.
+**What it costs.** Reads are quicker, and moves are not. Four draws at cf8b26db, with early leaving and its early second requests and without:
+
+| | read p50 / p99 | move p50 / p99 | M moves/s | bytes a move |
+| --- | --- | --- | --: | --: |
+| with | 28.2 / 70 | 82 / 259 | 3.91 | 561 |
+| without | 33.9 / 87 | 77 / 206 | 3.88 | 553 |
+
+The window is fixed, so what a read saves, its move mostly waits in the writer. Updates that come in smaller bunches probably make more batches, but that was not traced.
+
+**Real processes.** Sixteen nodes that kept being stopped, on four cores of a crowded machine, gave a median read of 7.4 ms at b1e808a7, 3.6 at 47490b07 and 2.7 at badb8023, which has other changes too. That is one run each,
+and earlier runs of one build differed by a factor of two. On 64 machines cf8b26db had reads of 34 / 104 ms at 3.3 M moves a second, where 47490b07 had 35 / 112 at 1.6 M on another draw.
 
 Reads leave once the witnesses and three quarters of the requests have answered, since before that few sets of seven are complete. Their records are copied, and the round keeps its buffer.
 The bound on the state is by then a closed cut that will do, even if later answers lower it for the rest.

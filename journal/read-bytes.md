@@ -14,6 +14,7 @@ The runs used five nodes and two workers on four cores of a crowded machine. CPU
 Links can be left out because a second trip starts from the slot again, and the agent follows them. A request for one or two slots is still a plain READ, whose heading is shorter.
 
 **What is left.** A packed record of the benchmark takes 60 bytes, its two stamps 6 and its offset 4. With refused moves that is about 520 bytes a move before any heading, so reads alone cannot bring a move to 700.
+On 64 machines cf8b26db still sent 1,050, against 1,060 before. It had also begun to reserve locks beside its reads.
 
 ## What gave nothing
 
