@@ -7,7 +7,7 @@ use crate::lookup::{Found, Lookup};
 use crate::opening::Opening;
 use crate::results::Results;
 use crate::{CommitStep, Handover, Options, Route, random};
-use farline_config::{ClusterName, host_name};
+use farline_config::ClusterName;
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
@@ -36,6 +36,7 @@ pub(crate) struct Driver {
     attendant: Arc<Attendant>,
     attendance: Attendance,
     route: Route,
+    machine: String,
     timeout_skips_stops: bool,
     on_commit_step: Option<Box<dyn FnMut(CommitStep) + Send>>,
     /// A request to the configuration store that has yet to be answered.
@@ -59,7 +60,7 @@ impl Driver {
         attendant: Arc<Attendant>,
     ) -> Driver {
         let mut engine = ClientEngine::new(random::draw())
-            .on_machine(host_name())
+            .on_machine(opening.machine.clone())
             .backing_off_with(machine_back_off(&secret).counting_from(attendant.clock().origin()))
             .resending_after_pause(options.resend_after_pause);
         opening.cluster.into_iter().for_each(|cluster| engine.expect_cluster(cluster));
@@ -78,6 +79,7 @@ impl Driver {
             attendant,
             attendance: Attendance::default(),
             route: options.route,
+            machine: opening.machine,
             timeout_skips_stops: options.timeout_skips_stops,
             on_commit_step: options.on_commit_step.take(),
             lookup: opening.lookup,
@@ -142,7 +144,7 @@ impl Driver {
         };
         self.lookup = None;
         self.config_store_failure = match found {
-            Found::Members { cluster, addresses } => {
+            Found::Members { cluster, addresses, .. } => {
                 if self.is_connecting && self.engine.description().is_some_and(|it| it.map.cluster != cluster)
                 {
                     self.engine.forget_cluster();
@@ -165,7 +167,7 @@ impl Driver {
         if let Some(map) = self.engine.description().map(|description| &description.map)
             && self.routed_epoch.replace(map.epoch) != Some(map.epoch)
         {
-            let machine = host_name();
+            let machine = self.machine.clone();
             self.endpoint.set_neighbours(map.neighbours_of(&machine));
             let active: Vec<_> = map.active().map(|member| map.members[member.index()].clone()).collect();
             let local_node = active.iter().find(|member| member.machine == machine);

@@ -1,6 +1,7 @@
 //! Asks the configuration store where the nodes are, on a thread of its own, so that a slow store holds nothing up.
 
-use farline_config::{ClusterName, ConfigStore};
+use crate::route::machine_name;
+use farline_config::{ClusterName, ConfigStore, Presence, host_name};
 use farline_protocol::map::{COPIES, Configuration, Member};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -10,8 +11,8 @@ const KNOCK_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the configuration store said.
 pub(crate) enum Found {
-    /// A map has opened, and these are its cluster's number and its members.
-    Members { cluster: u64, addresses: Vec<SocketAddr> },
+    /// A map has opened, and these are its cluster's number, its members, and their name for this machine.
+    Members { cluster: u64, addresses: Vec<SocketAddr>, machine: String },
     /// None has, and so many nodes wait for the first.
     Founders(usize),
     /// It holds something else than a map of this version, as this explains.
@@ -53,7 +54,9 @@ fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
         Ok(Some(Ok(configuration))) => match configuration.map() {
             Some(map) => {
                 name.remember_addresses(&configuration.addresses());
-                Found::Members { cluster: map.cluster, addresses: configuration.addresses() }
+                let machine =
+                    machine_name(&map.members, host_name(), |member| Presence::is_shown(member.id.0));
+                Found::Members { cluster: map.cluster, addresses: configuration.addresses(), machine }
             }
             None => without_map(name, &configuration.founders),
         },

@@ -5,7 +5,7 @@ use crate::clock::Clock;
 use crate::driver::STOP_MIN;
 use crate::interrupt::Interrupt;
 use crate::lookup::{Found, Lookup};
-use farline_config::ClusterName;
+use farline_config::{ClusterName, host_name};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 /// Where the nodes are said to be.
 pub(crate) struct Opening {
     pub addresses: Vec<SocketAddr>,
+    /// The name by which they know this machine.
+    pub machine: String,
     /// The cluster's number, if the store has named it.
     pub cluster: Option<u64>,
     /// Why the nodes are looked for where they were last seen, if they are.
@@ -41,13 +43,17 @@ impl Opening {
         let remembered = name.remembered_addresses();
         let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
         let (mut took, mut last_turn) = (Duration::ZERO, asked);
+        let mut machine = host_name();
         let turn_max = if options.timeout_skips_stops { STOP_MIN } else { Duration::MAX };
         let (addresses, cluster, config_store_failure, lookup) = loop {
             let (found, now) = (lookup.on_response(LOOK_INTERVAL), clock.now());
             took += (now - std::mem::replace(&mut last_turn, now)).min(turn_max);
             let is_answered = found.is_some();
             match found {
-                Some(Found::Members { cluster, addresses }) => break (addresses, Some(cluster), None, None),
+                Some(Found::Members { cluster, addresses, machine: named }) => {
+                    machine = named;
+                    break (addresses, Some(cluster), None, None);
+                }
                 Some(Found::Founders(0)) => reason = "none of its nodes has started".into(),
                 Some(Found::Founders(count)) => reason = format!("only {count} of its nodes have started"),
                 Some(Found::Garbage(error)) => return Err(error),
@@ -65,6 +71,6 @@ impl Opening {
                 asked = clock.now();
             }
         };
-        Ok(Opening { addresses, cluster, config_store_failure, lookup, took })
+        Ok(Opening { addresses, machine, cluster, config_store_failure, lookup, took })
     }
 }

@@ -15,7 +15,7 @@ pub const ROUTE_VARIABLE: &str = "FARLINE_ROUTE";
 /// How a client's requests reach the nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Route {
-    /// As `FARLINE_ROUTE` says. Without that, shared if a member bears this machine's host name, and
+    /// As `FARLINE_ROUTE` says. Without that, shared if a member runs on this machine or bears its host name, and
     /// otherwise direct. If that member is left out of the map, its agent is used for as long as it works.
     #[default]
     Auto,
@@ -53,14 +53,28 @@ impl Route {
     }
 }
 
+/// The name by which the members know the machine with this host name. Another counts if exactly those that `run_here` bear it,
+/// unless they are on loopback: the nodes of a local cluster each stand for a machine of their own.
+pub(crate) fn machine_name(members: &[Member], host: String, run_here: impl Fn(&Member) -> bool) -> String {
+    if members.iter().any(|member| member.machine == host) {
+        return host;
+    }
+    let is_here = Vec::from_iter(members.iter().map(|it| !it.address.ip().is_loopback() && run_here(it)));
+    let all = || members.iter().zip(&is_here);
+    let first = all().find(|it| *it.1).map(|(member, _)| &member.machine);
+    first
+        .filter(|&name| all().all(|(member, &is_here)| is_here == (member.machine == *name)))
+        .cloned()
+        .unwrap_or(host)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use farline_protocol::model::ids::NodeId;
 
-    #[test]
-    fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {
-        let members = [(1, "a"), (2, "b")].map(|(port, machine)| Member {
+    fn members() -> [Member; 2] {
+        [(1, "a"), (2, "b")].map(|(port, machine)| Member {
             pid: 1,
             network: 0,
             draining: false,
@@ -68,7 +82,26 @@ mod tests {
             address: ([127, 0, 0, 1], port).into(),
             machine: machine.into(),
             memory_bytes: 0,
-        });
+        })
+    }
+
+    #[test]
+    fn a_client_takes_the_machine_of_the_nodes_that_run_beside_it() {
+        let mut members = members();
+        let second = |member: &Member| member.id == NodeId(2);
+        assert_eq!(machine_name(&members, "host".into(), second), "host");
+        members.iter_mut().for_each(|member| member.address.set_ip([10, 0, 0, 1].into()));
+        assert_eq!(machine_name(&members, "host".into(), second), "b");
+        assert_eq!(machine_name(&members, "a".into(), second), "a");
+        assert_eq!(machine_name(&members, "host".into(), |_| true), "host");
+        assert_eq!(machine_name(&members, "host".into(), |_| false), "host");
+        members[0].machine = "b".into();
+        assert_eq!(machine_name(&members, "host".into(), second), "host", "another host has that name too");
+    }
+
+    #[test]
+    fn a_client_goes_through_its_own_machine_and_elsewhere_only_if_told() {
+        let members = members();
         let port = |route: Route, machine| route.relay(&members, machine).map(|address| address.port());
         assert_eq!(
             [Route::Auto, Route::Shared, Route::Direct].map(|route| port(route, "b")),
