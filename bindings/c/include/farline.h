@@ -814,6 +814,13 @@ FarlineError farline_submit_read_at(const struct FarlineClient *client,
                                     const struct FarlineRecordId *set,
                                     size_t count);
 
+// Says that an update of these records' plain fields is likely to follow a read. Their locks are then taken beside
+// that read, which saves the update a round trip. Call it just before a blocking read, or just after submitting
+// reads. It is only a hint, so the update still needs its conditions.
+FarlineError farline_reserve(const struct FarlineClient *client,
+                             const struct FarlineRecordId *set,
+                             size_t count);
+
 // Queues a copy of an update. Unless this fails, one completion with `tag` will follow.
 FarlineError farline_submit_update(const struct FarlineClient *client,
                                    uint64_t tag,

@@ -84,6 +84,19 @@ pub unsafe extern "C" fn farline_submit_read_at(
     })
 }
 
+/// Says that an update of these records' plain fields is likely to follow a read. Their locks are then taken beside
+/// that read, which saves the update a round trip. Call it just before a blocking read, or just after submitting
+/// reads. It is only a hint, so the update still needs its conditions.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_reserve(
+    client: Option<&FarlineClient>,
+    set: *const FarlineRecordId,
+    count: usize,
+) -> FarlineError {
+    // SAFETY: by the header's rules it is an array of that length.
+    guard(|| enter(client)?.reserve(unsafe { record_set(set, count) }?))
+}
+
 /// Queues a copy of an update. Unless this fails, one completion with `tag` will follow.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_submit_update(

@@ -23,6 +23,8 @@ void test_columns(Bank *bank) {
 
     const uint64_t ids[] = {3, 9, 6, 7};
     Account found[4];
+    INVALID(farline_reserve(bank->client, &(FarlineRecordId){bank->table, ACCOUNTS}, 1), "out of range");
+    OK(farline_reserve(bank->client, &(FarlineRecordId){bank->table, 9}, 1));
     INVALID(farline_read_each(bank->client, bank->table, ids, 4, lengths, 1, found, sizeof found), "add up");
     INVALID(farline_read_each(bank->client, bank->table, ids, 4, lengths, ROWS, found, 1), "`into`");
     OK(farline_read_each(bank->client, bank->table, ids, 4, lengths, ROWS, found, sizeof found));

@@ -256,6 +256,11 @@ impl Client {
         self.fly(python, |flights| flights.submit_sets(&table.0, ids, bounds))
     }
 
+    fn reserve(&self, python: Python<'_>, table: &Table, ids: PyReadonlyArray1<'_, u64>) -> PyResult<()> {
+        let ids = ids.as_slice()?;
+        self.call(python, |client| client.reserve(ids.iter().map(|&id| table.0.record(id))))
+    }
+
     fn await_sets(&self, python: Python<'_>, array: &ReadArray) -> PyResult<()> {
         self.wait_until(python, || array.is_over())
     }

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from conftest import VERTICES, stopped
+from conftest import VERTICES, moves, stopped
 
 import farline
 
@@ -70,6 +70,15 @@ def test_lengths_that_do_not_fit_are_refused(client, graph, lengths):
         client.read_each(graph, [1, 2, 3], lengths)
     with pytest.raises(farline.InvalidError, match="lengths"):
         farline.Update().add([1, 2, 3], graph.field("total"), 1).with_lengths(lengths)
+
+
+def test_a_reservation_changes_no_outcome(client, graph):
+    client.reserve(graph, [1, 2])
+    found = client.read(graph, [1, 3])
+    assert list(client.update_each(moves(graph, [1, 2], found, 9))["committed"]) == [True, False]
+    client.drop_table(graph)
+    with pytest.raises(farline.NoSuchTableError):
+        client.reserve(graph, 1)
 
 
 def test_sets_end_at_their_deadline(name):

@@ -128,6 +128,14 @@ class Client(Reader):
         """As `read_each`, but returns as soon as the last set is queued. Sets can be taken as they come."""
         return PendingReads(self._client, table, ids, lengths)
 
+    def reserve(self, table: Table, ids: ArrayLike) -> None:
+        """Says that an update of these records' plain fields is likely to follow a read.
+
+        Their locks are then taken beside that read, which saves the update a round trip. Call it just before
+        a blocking read, or just after submitting reads. It is only a hint, so keep the update's conditions.
+        """
+        self._client.reserve(table._native, table._ids(ids).reshape(-1))
+
     def update(self, update: Update) -> Outcome:
         """Carries out the whole of `update` as one step, however long its arrays are."""
         return carry_out(
