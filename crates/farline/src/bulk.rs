@@ -1,8 +1,9 @@
 //! Loading and exporting whole tables.
 
+use crate::overwriting::Overwriting;
 use crate::process::Process;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Fields, Handover, Result, Snapshot, Table, Update};
+use crate::{Client, Error, Fields, Handover, Result, Snapshot, Table};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 use std::io;
@@ -84,7 +85,7 @@ impl Client {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
-        let mut is_in_doubt = false;
+        let (mut is_in_doubt, mut step) = (false, Overwriting::default());
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
@@ -99,12 +100,9 @@ impl Client {
                 {
                     break;
                 }
-                let (token, mut update) = (self.awaited_token(), Update::new());
-                records
-                    .by_ref()
-                    .take(step_records)
-                    .for_each(|(id, record)| _ = update.set_record(table, id, record));
-                match self.start_update(token, Some(handover), &update) {
+                let (token, update) =
+                    (self.awaited_token(), step.fill(table, records.by_ref().take(step_records)));
+                match self.start_filled(token, handover, update) {
                     Ok(()) => in_flight.push_back((token, ids)),
                     Err(error) => failure = Some(error),
                 }

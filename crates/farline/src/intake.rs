@@ -51,15 +51,22 @@ impl Intake<'_> {
         self.driver.engine.update_guarded(token, self.time.clone(), &steps, self.guard.place());
     }
 
+    #[inline]
+    fn take_filled(&mut self, token: Token, update: Filled) {
+        if self.guard.is_due(self.now) {
+            return self.take_steps(token, &Vec::from_iter(update.steps()));
+        }
+        self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
+    }
+
     fn take_rows(&mut self, checked: &Checked, rows: impl Iterator<Item = (usize, Token)>) {
         let Checked { updates, form } = checked;
         let mut places = vec![Place::default(); form.as_ref().map_or(0, |form| form.records())];
         let (mut operands, mut steps) = (vec![0; updates.sample.len()], Vec::new());
         for (row, token) in rows {
-            if let Some(form) = form.as_ref().filter(|_| !self.guard.is_due(self.now)) {
+            if let Some(form) = form {
                 updates.fill(row, &mut places, &mut operands);
-                let update = Filled { form, places: &places, operands: &operands };
-                self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
+                self.take_filled(token, Filled { form, places: &places, operands: &operands });
             } else {
                 updates.spell_out(row, &mut steps);
                 self.take_steps(token, &steps);
@@ -147,6 +154,13 @@ impl Client {
         check_length(update.len())?;
         self.check_places(update.steps.iter().map(|step| step.place))?;
         self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps))
+    }
+
+    /// As [`start_update`](Self::start_update), for one whose form is known.
+    pub(crate) fn start_filled(&mut self, token: Token, handover: Handover, update: Filled) -> Result<()> {
+        let lifetime = self.lifetime(is_awaited(token));
+        self.check_places(update.places.iter().copied())?;
+        self.take_in(lifetime, Some(handover), |intake| intake.take_filled(token, update))
     }
 
     pub(crate) fn check_updates<'a>(&mut self, updates: &'a Updates) -> Result<Checked<'a>> {

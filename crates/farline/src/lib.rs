@@ -48,6 +48,7 @@ mod lookup;
 mod lost;
 mod opening;
 mod options;
+mod overwriting;
 mod pieces;
 mod process;
 mod random;

@@ -1,0 +1,37 @@
+//! The updates of a load. Each overwrites many whole records, and all but the last have the same form.
+
+use crate::update::operand;
+use crate::{Table, Update};
+use farline_protocol::model::form::{Filled, Form};
+use farline_protocol::model::table::{Place, Shape};
+use farline_protocol::model::update::Step;
+use std::sync::Arc;
+
+/// It serves one table.
+#[derive(Debug, Default)]
+pub(crate) struct Overwriting {
+    form: Arc<Form>,
+    places: Vec<Place>,
+    operands: Vec<u64>,
+}
+
+impl Overwriting {
+    /// The update that sets these records, which must have the table's size.
+    pub fn fill<'a>(&mut self, table: &Table, records: impl Iterator<Item = (u64, &'a [u8])>) -> Filled<'_> {
+        self.places.clear();
+        self.operands.clear();
+        let shape = table.shape();
+        for (id, record) in records {
+            self.places.push(shape.place(id));
+            self.operands.extend(record.chunks(8).map(operand));
+        }
+        if self.form.records() != self.places.len() {
+            let (mut one, roomy) = (Update::new(), Shape { record_count: self.places.len() as u64, ..shape });
+            one.set_record(table, 0, &vec![0; table.record_bytes()]);
+            let steps_at = |place| one.steps.iter().map(move |&step| Step { place, ..step });
+            let steps = Vec::from_iter((0..roomy.record_count).map(|id| roomy.place(id)).flat_map(steps_at));
+            self.form = Arc::new(Form::of(&steps, &mut Vec::new()));
+        }
+        Filled { form: &self.form, places: &self.places, operands: &self.operands }
+    }
+}
