@@ -16,7 +16,7 @@ use farline_workers::{eprintln, interruption, println};
 
 use crate::arguments::TableFile;
 use crate::files::{Doubts, Format};
-use crate::progress;
+use crate::{loaders, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -44,8 +44,13 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     let (format, TableFile { cluster, table, file, .. }) = (source.input_format()?, source);
     // Signals end the load with an error, and not the process, so that it can say how far it came.
     let interrupted = interruption::by_any_signal()?;
-    let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;
-    let table = client.open_table(&table)?;
+    let connect = || cluster.connect_with(interruption::ending_calls(&interrupted));
+    let mut clients = vec![connect()?];
+    let table = clients[0].open_table(&table)?;
+    // A client that connected after the check could not find a hidden pause in it.
+    for _ in 1..loaders::useful(&table) {
+        clients.push(connect()?);
+    }
     let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
     let bar = progress::records("checking", limit);
 
@@ -77,7 +82,7 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     };
     let nothing_loaded = || format!("nothing was loaded from {}", file.display());
     let (rows, first_id) = (check().with_context(nothing_loaded)?, first_id.unwrap_or(0));
-    let mut lost_ids = client.lost_ids(&table).with_context(nothing_loaded)?;
+    let mut lost_ids = clients[0].lost_ids(&table).with_context(nothing_loaded)?;
     if let Some(id) = lost_ids.find(|&id| id >= first_id).filter(|&id| id < first_id + rows) {
         return Err(Error::Lost { table: name.into(), id }).with_context(nothing_loaded);
     }
@@ -90,7 +95,7 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
             hashes.pop_front() == Some(blake3::hash(records)),
             "the file has changed since it was checked"
         );
-        client.load_part(work.handover(), &table, first_id + bar.position(), records)?;
+        loaders::load(&mut clients, work.handover(), &table, first_id + bar.position(), records)?;
         bar.inc(count);
         Ok(())
     });

@@ -14,6 +14,7 @@ mod files;
 mod get;
 mod load;
 mod load_by_id;
+mod loaders;
 mod louvain;
 mod node;
 mod progress;

@@ -17,7 +17,13 @@ pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
     let &[rows] = header.shape() else {
         bail!("its shape is {:?}, and not one row for each record", header.shape())
     };
-    let (columns, row_bytes) = lay_out(header.dtype(), schema)?;
+    let (mut columns, row_bytes) = lay_out(header.dtype(), schema)?;
+    // Those that are neighbours both in a row and in a record are copied as one.
+    columns.dedup_by(|(next, next_offset), (run, offset)| {
+        let follows = next.range.start == run.range.end && *next_offset == *offset + run.range.len();
+        run.range.end = if follows { next.range.end } else { run.range.end };
+        follows
+    });
     let found_bytes = file_bytes - reader.stream_position()?;
     ensure!(
         rows.checked_mul(row_bytes as u64) == Some(found_bytes),
