@@ -85,3 +85,9 @@ About one simulated run in 300, of those that replace every node, then ended an 
 All the witnesses could have joined since the writer's last reading, so a member now inherits the witnesses' bounds on former clocks.
 And a node that was restarted at a witness's address answered for that with a bound, which a slow trip had loosened by 0.4 s, and the writer took it for the clock itself. A bound is now a different response.
 Asking the eldest member as well mended one seed and not the next, and was removed.
+
+## Still open: a pause that nobody can rule out
+
+New seeds of the simulator showed `Paused` in workers that were never stopped: 5007160097, 7007160179 and 5007165148, of 900 in those two ranges.
+The first two pass since new members inherit the bounds on former witnesses' clocks. The third is `checks/known/no-clock-is-known.ron`.
+One of its three nodes is cut off, and the other two are rebooted 0.14 s apart. The error comes 3 ms after the cut has healed. Its cause was inferred from the script, and not traced.
