@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 
 use farline_workers::output::{self, Destination};
 
@@ -12,6 +13,7 @@ fn run_with_fault(scene: &Scene, shim: &str, meanwhile: impl FnOnce()) -> (Optio
     scene.make_shim(shim);
     let [first, faulty, last] = [0, 1, 2].map(|part| {
         scene.write(&format!("out{part}"), "old");
+        fs::set_permissions(scene.sandbox.path(&format!("out{part}")), fs::Permissions::from_mode(0o640)).unwrap();
         let arguments =
             format!("louvain --vertices 9000 --workers 1 --run test --parts 3 --part {part} --out out{part}");
         if part == 1 { scene.start_with_shim(&arguments) } else { scene.start(&arguments) }
@@ -24,6 +26,7 @@ fn run_with_fault(scene: &Scene, shim: &str, meanwhile: impl FnOnce()) -> (Optio
         joined.lines().count() == 9000
             && ["out0", "out2"].iter().all(|it| scene.read_by_manifest(it) == joined)
     );
+    assert_eq!(scene.sandbox.path(".out0.manifest").metadata().unwrap().permissions().mode() & 0o777, 0o640);
     assert!(!scene.sandbox.path(".out1.manifest").exists());
     assert_eq!(scene.tables(), [""; 0]);
     (faulty.status.code(), String::from_utf8(faulty.stderr).unwrap())

@@ -205,7 +205,7 @@ fn an_unfinished_run_is_listed_and_is_resumed_by_no_other_command_until_it_is_di
     let mut run = scene.start_stepped("louvain graph --workers 1 --run kept");
     run.lead_to(3).unwrap();
     send(run.part.id(), Signal::INT);
-    fail(run.part, "farline discard kept");
+    fail(run.part, "`farline discard kept` drops it\nfarline: interrupted");
     for command in ["status", "top --interval 0.1"] {
         let runs = &common::json(&mut scene.command(command))["runs"];
         assert!(runs[0]["run"] == "kept" && runs[0]["level"] == 0, "{runs}");
@@ -228,16 +228,17 @@ fn an_unfinished_run_is_listed_and_is_resumed_by_no_other_command_until_it_is_di
 fn a_second_copy_of_a_living_part_is_refused_and_one_with_no_name_is_a_run_of_its_own() {
     let scene = Scene::new();
     scene.make_shim(include_str!("waits_at_a_gate.c"));
-    for name in [" --run test", ""] {
+    for name in [" --run test --parts 2 --part 0", ""] {
         let command = format!("louvain {GENERATED} --workers 1 --out out{name}");
-        let first = scene.start_with_shim(&command);
+        let sibling = command.replace("part 0", "part 1").replace("--out out", "--out other");
+        let (first, second) = (scene.start_with_shim(&command), (!name.is_empty()).then(|| scene.start(&sibling)));
         common::wait_until("it is at the gate", || scene.sandbox.path("gate").exists());
         match name {
             "" => drop(succeed(scene.start(&command))),
-            _ => fail(scene.start(&command), "is running already"),
+            _ => [&command, &sibling].into_iter().for_each(|it| fail(scene.start(it), "is running already")),
         }
         std::fs::remove_dir(scene.sandbox.path("gate")).unwrap();
-        succeed(first);
+        second.into_iter().chain([first]).for_each(|part| drop(succeed(part)));
     }
 }
 

@@ -45,7 +45,8 @@ pub fn write(file: &Path, run: &str, summary: &Summary, files: &[Written]) -> Re
     let manifest = serde_json::json!({
         "run": run, "vertices": vertices, "communities": communities, "modularity": modularity, "files": files,
     });
-    let draft = Destination::check(&beside(file))?.draft()?;
+    let draft = Destination::check(&beside(file))?.private_draft()?;
+    draft.copy_access_of(file);
     draft.file().write_all(format!("{manifest:#}\n").as_bytes())?;
     draft.publish()
 }

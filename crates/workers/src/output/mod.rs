@@ -105,6 +105,11 @@ impl Draft {
         Ok(self.renaming.as_ref().map_or(Ok(()), |_| self.file.sync_all())?)
     }
 
+    /// Lets in those who may read another file, if this one is new.
+    pub fn copy_access_of(&self, other: &Path) {
+        access::copy(other, &self.file);
+    }
+
     /// Where other processes can add to it, unless it is a stream.
     pub fn path(&self) -> Option<&Path> {
         self.renaming.as_ref().map(|(draft, _)| draft.path())
