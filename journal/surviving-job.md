@@ -36,3 +36,56 @@ Now workers do all that, and a parent only holds its part's place and restarts w
 No rename can switch files on several machines. Files with the run's name in theirs, and a manifest as the only switch, would be the cleanest, but scripts expect the lines in `--out`.
 So the survivors write theirs again with the lost lines, and the manifest says which files count. It is a hidden file, or `cat out*` would take it for communities.
 `--levels` is off for the same scripts' sake.
+
+## Reading in parallel
+
+| option | verdict |
+| --- | --- |
+| Ranges of bytes | They cannot cut gzip, UTF-16 or a quoted line break, and lose the lines' numbers. |
+| **Every worker goes through all lines, and parses only its turns of 4,096 rows** | Every file works as before. Passing over the others' rows is about 1% of a whole run's CPU with four workers. Each worker unpacks a gzipped file again, so with a file for each worker they take whole files. |
+| Taking integer ids as they are | It would save the names' exchange. But ids may be sparse, and it would be a second path. Not built. |
+
+The doubts about a file used to look at all its names. Now each worker surveys its own for the few that are in question. Names that are nearly the same hash to one home, which can so still warn of them.
+
+From 27 million edges to labels on four cores, the time before the clustering fell from about 13 s to 7.8 s. On soc-slashdot it rose from 0.21 s to 0.37 s, which we have not traced. Keeping the graph in the store is new work there.
+
+## Memory
+
+Each worker has 250,000 vertices and 1.25 million edges in every row. The figures are the peaks of resident memory in MiB, from one run each.
+
+| workers, vertices | from a file before: parent, largest worker | from a file now | generated now |
+| --- | --- | --- | --- |
+| 2, 0.5 M | 109, 120 | 13, 107 | 13, 90 |
+| 16, 4 M | 718, 127 | 13, 119 | 14, 112 |
+
+Three workers with 3.9 million vertices each, which is the share of one of 512 at two billion, took 555 MiB while dealing, 650 on the upper levels and 940 in the last step. That run took 128 s, and read 13.7 records an edge.
+So a machine of the customer's needs about 7.5 GiB for workers, 12 for the tables and 3.4 for its node (A).
+
+A first measurement showed a worker of 625 MiB among 16. It was a node of the temporary cluster, which is the command's child too.
+
+Hubs are only half solved. Contraction and the last step read a long row in pieces, but a move still reads it whole, and it lies with one worker.
+
+## Leiden
+
+Cells must stay connected although moves overlap. Conditions on the target would take a lock on every hub, and splitting the cells afterwards would cost the last step's many meetings on each level. Neither was built.
+Instead the vertices are visited in eight rounds, and none joins a lone neighbour of its own round.
+
+Modularity was recomputed by igraph 1.0 from the output, and no community of any run was disconnected. Our cells are the range of four runs with one worker and four with four. igraph's are ten runs of its default two iterations.
+
+| | soc-slashdot | email-enron | astro-ph |
+| --- | --- | --- | --- |
+| igraph's Leiden | 0.3517 to 0.3583, median 0.3536 | 0.6215 to 0.6297, median 0.6248 | 0.7376 to 0.7412, median 0.7394 |
+| always two passes | 0.3519 to 0.3617 | 0.6195 to 0.6309 | 0.7382 to 0.7436 |
+| **passes until one gains under 0.2%** | 0.3550 to 0.3630 | 0.6189 to 0.6310 | 0.7381 to 0.7427 |
+
+So the worst run has 99.1% of igraph's median, and 98.3% of its best. These small graphs take 1.4 to 8 s, since each pass has about eight levels.
+
+## Faults at random
+
+Three parts of two workers ran astro-ph 18 times, while workers were killed or stopped and parts ended and restarted, 9 to 21 times a run. 17 runs gave a whole output with the printed modularity, from 0.7345 to 0.7421.
+In the other, a part ended before the group had begun, and a worker was killed five times while the rest waited for it, so its part gave up as it should.
+While looking into that we saw in the code that the others waited 3 s for a worker that died in the midst of a change. Reporting a death now reopens the change.
+
+## The time left
+
+It is a fixed curve over the stages, scaled by the time so far. In the run of 128 s above, level 0 had settled at 63% of the time, level 1 at 77%, and level 0 again at 86%. The curve says 56%, 73% and 90%.

@@ -132,10 +132,12 @@ pub fn run(method: Method, arguments: Arguments) -> Result<()> {
         ensure!(path.exists(), "there is no file {}", path.display());
     }
 
+    let is_temporary = cluster.named().is_none();
     let cluster = cluster.open_or_temporary()?;
     let half_the_cores = std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2);
     let options = Options {
         cluster: cluster.name().to_owned(),
+        is_temporary,
         run: parts.run,
         method,
         resolution,

@@ -70,6 +70,8 @@ impl std::fmt::Display for Method {
 pub struct Options {
     /// The cluster's name.
     pub cluster: String,
+    /// Whether the cluster ends with this process, so that the run cannot be resumed.
+    pub is_temporary: bool,
     /// The same in all parts of a run and in no other run. With one part, it may be left to follow from the other options.
     pub run: Option<String>,
     /// The algorithm.

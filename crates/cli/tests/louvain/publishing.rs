@@ -13,7 +13,8 @@ fn run_with_fault(scene: &Scene, shim: &str, meanwhile: impl FnOnce()) -> (Optio
     scene.make_shim(shim);
     let [first, faulty, last] = [0, 1, 2].map(|part| {
         scene.write(&format!("out{part}"), "old");
-        fs::set_permissions(scene.sandbox.path(&format!("out{part}")), fs::Permissions::from_mode(0o640)).unwrap();
+        fs::set_permissions(scene.sandbox.path(&format!("out{part}")), fs::Permissions::from_mode(0o640))
+            .unwrap();
         let arguments =
             format!("louvain --vertices 9000 --workers 1 --run test --parts 3 --part {part} --out out{part}");
         if part == 1 { scene.start_with_shim(&arguments) } else { scene.start(&arguments) }

@@ -231,7 +231,8 @@ fn a_second_copy_of_a_living_part_is_refused_and_one_with_no_name_is_a_run_of_it
     for name in [" --run test --parts 2 --part 0", ""] {
         let command = format!("louvain {GENERATED} --workers 1 --out out{name}");
         let sibling = command.replace("part 0", "part 1").replace("--out out", "--out other");
-        let (first, second) = (scene.start_with_shim(&command), (!name.is_empty()).then(|| scene.start(&sibling)));
+        let (first, second) =
+            (scene.start_with_shim(&command), (!name.is_empty()).then(|| scene.start(&sibling)));
         common::wait_until("it is at the gate", || scene.sandbox.path("gate").exists());
         match name {
             "" => drop(succeed(scene.start(&command))),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use farline::{Client, Completion, Outcome};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, Fetch, VisitState};
@@ -21,6 +21,8 @@ use crate::crew::Crew;
 
 /// This many links of each vertex join up nearly all of a community. Only the time depends on it.
 const SAMPLED_LINKS: usize = 3;
+/// In so many rounds, every vertex that is alone may ask to move.
+const FULL_ROUNDS: u32 = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 4096;
 
 /// Fills `pieces` with a community for each piece of a community of `level`.
@@ -113,7 +115,7 @@ impl Wish {
 /// Moves each vertex that is alone to the community that suits it best, and returns how many all workers moved.
 /// Every community must be connected, and labelled with one of its members.
 ///
-/// A community's owner admits the vertices in turn, while they still gain, and none if the sole member asks to leave.
+/// A community's owner admits the vertices in turn, while they still gain, and none if the sole member may leave.
 /// So communities stay connected.
 pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -> Result<u64> {
     let mut random = fastrand::Rng::with_seed(seed.wrapping_add(crew.rank as u64));
@@ -121,13 +123,13 @@ pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -
     let own =
         share.owners.vertices().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
     let mut loners: Vec<u32> = own.map(|(vertex, _)| vertex).collect();
-    let (mut moves, mut is_first_round) = (0, true);
+    let (mut moves, mut round) = (0, 0);
     loop {
         let mut wishes = wishes(crew, level, share, &loners)?;
         loners = wishes.iter().map(|wish| wish.vertex).collect();
-        // Two that wish to join each other are both refused, until one of them keeps still.
-        wishes.retain(|_| is_first_round || random.bool());
-        is_first_round = false;
+        // Three or more whose wishes form a ring are all refused, until one of them keeps still.
+        wishes.retain(|_| round < FULL_ROUNDS || random.bool());
+        round += 1;
         let mut messages = vec![(loners.len(), Vec::new()); crew.size];
         wishes.iter().for_each(|&wish| messages[share.owners.owner(wish.to)].1.push(wish));
         let received = crew.exchange(messages)?;
@@ -135,12 +137,14 @@ pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -
             return Ok(moves);
         }
 
-        let leaving = HashSet::from_iter(wishes.iter().map(|wish| wish.vertex));
+        let leaving = HashMap::from_iter(wishes.iter().map(|wish| (wish.vertex, wish.to)));
         let mut totals = HashMap::default();
         let mut granted: Vec<Wish> = received.into_iter().flat_map(|(_, wishes)| wishes).collect();
         granted.retain(|wish| {
             let total = totals.entry(wish.to).or_insert(wish.total);
-            let is_granted = !leaving.contains(&wish.to) && wish.gains(*total, share);
+            // Of two that wish to join each other, the lower is refused, and so stays.
+            let stays = leaving.get(&wish.to).is_none_or(|&to| to == wish.vertex && wish.to < wish.vertex);
+            let is_granted = stays && wish.gains(*total, share);
             *total += if is_granted { wish.degree } else { 0 };
             is_granted
         });

@@ -83,7 +83,7 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
             Ok(summary)
         }
         Err(error) => {
-            withdraw(&mut client, &place, &order, error.is::<Refusal>());
+            withdraw(&mut client, &place, &order, error.is::<Refusal>(), options.is_temporary);
             // What the store says of one update is of no concern to the user.
             let error = anyhow!("{error:#}");
             Err(if has_replaced { error.context(InDoubt) } else { error })
@@ -148,7 +148,7 @@ fn discard(client: &mut Client, place: &Place) {
 }
 
 /// For a part that has failed, and whose workers have ended. The run is kept, unless it has nothing to go on from.
-fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool) {
+fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool, is_temporary: bool) {
     let (name, is_only_part) = (place.run.name(), place.charter.settings.parts == 1);
     let mut is_kept = || {
         let is_held = place.run.place(client, order.part()).map(|(token, _)| token == place.token);
@@ -156,6 +156,9 @@ fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool)
             return Ok(false);
         }
         output::remove_drafts(order, u32::MAX);
+        if is_temporary {
+            return Ok(false);
+        }
         is_held?;
         if (is_refused || is_only_part) && place.group.committed(client)?.0 == 0 {
             discard(client, place);
