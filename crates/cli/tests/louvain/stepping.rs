@@ -60,14 +60,23 @@ impl Stepped {
         Some(Group::open(&mut self.client, &name, None).ok()?.committed(&mut self.client).ok()?.0)
     }
 
-    /// Returns a worker that is stopped at the start of this stage, unless the run has fewer.
+    /// Returns the first worker that stops once this stage has been committed, unless the part ends first.
+    ///
+    /// That is in this stage or at the start of the next, since a commit may travel with the first worker's next meeting.
+    /// If that worker is in another part, it can commit twice between two looks.
     pub fn lead_to(&mut self, stage: u64) -> Option<u32> {
         loop {
             match self.next_stop()? {
-                (worker, reached) if reached == stage => return Some(worker),
+                (worker, reached) if reached >= stage => return Some(worker),
                 (worker, _) => send(worker, Signal::CONT),
             }
         }
+    }
+
+    /// The name of the group's guard table, which is new in each generation.
+    pub fn guard(&mut self) -> Option<String> {
+        let names = self.client.tables().unwrap().into_iter().map(|table| table.name().to_owned());
+        names.rev().find(|name| name.starts_with(&self.prefix) && name.contains("/guard-"))
     }
 
     pub fn lead_to_the_end(mut self) -> Child {

@@ -96,7 +96,10 @@ fn a_part_is_killed_or_stopped_for_good_and_the_other_finishes_in_time() {
         };
         let (mut lost, survivor) =
             (scene.start_stepped(&arguments(victim)), scene.start(&arguments(1 - victim)));
-        let_begin(lost.lead_to(STAGES[case]).unwrap(), STAGES[case]);
+        let Some(worker) = lost.lead_to(STAGES[case]) else {
+            panic!("case {case} ended before its fault: {:?}", lost.part.wait_with_output())
+        };
+        let_begin(worker, STAGES[case]);
         let processes = [vec![lost.part.id()], common::children(&lost.part)].concat();
         processes.into_iter().for_each(|pid| send(pid, if is_killed { Signal::KILL } else { Signal::STOP }));
         assert_as_good(
@@ -150,7 +153,9 @@ fn a_part_that_was_taken_for_lost_or_is_started_again_rejoins() {
     let sleeper = common::children(&first)[0];
     common::stop(sleeper);
     second.lead_to(6).unwrap();
+    let without = second.guard().unwrap();
     send(sleeper, Signal::CONT);
+    common::wait_until("it has asked to join", || second.guard().is_some_and(|guard| guard != without));
     let found = modularity(second.lead_to_the_end());
     assert_eq!(modularity(first), found);
     assert_as_good(&expected, found, &scene.read_by_manifest("out1"));
