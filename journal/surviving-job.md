@@ -89,3 +89,19 @@ While looking into that we saw in the code that the others waited 3 s for a work
 ## The time left
 
 It is a fixed curve over the stages, scaled by the time so far. In the run of 128 s above, level 0 had settled at 63% of the time, level 1 at 77%, and level 0 again at 86%. The curve says 56%, 73% and 90%.
+
+## Speed
+
+These are medians of seven alternating runs of `louvain` on soc-slashdot with three workers. Single runs differ by more than the rows do.
+
+| | `seconds` | the least | the whole command |
+| --- | --- | --- | --- |
+| b1e808a7, which does not connect its communities | 1.38 | 1.20 | 1.68 |
+| in stages | 1.41 | 1.25 | 1.81 |
+| and reading only labels or totals, moves as columns, no tally for a vertex that surely stays, and commits that ride on the next meeting | 1.50 | 1.20 | 1.91 |
+
+So those four changes gained nothing that shows on this graph, and they were not timed one by one. The first is kept for the bytes that it saves between machines. Connecting still takes about 0.2 s.
+The last made a test miss the stage that it was waiting for, since the committed number could now rise twice between two of its looks.
+
+On 2 million vertices and 27 million edges with power laws, on four cores and once each, NetworKit's PLM clustered in 10.6 s and we in 18.1 s, at a modularity of 0.6637 and 0.6638.
+The whole commands took 39.4 s, which includes PLM's measuring of its result, and 27.1 s. The profile is flat, with nothing over 8%.
