@@ -37,6 +37,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 
 - [measured-runs.md](measured-runs.md): every run behind the figures of docs/performance.md, and the earlier ones.
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
+- [columns.md](columns.md): forms, calls that take many rows, a quicker load, and the speed of every interface.
 - [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
