@@ -23,6 +23,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
+- [locks.md](locks.md): each update waits only for its own locks, a read may reserve them, and most refusals need no cut.
 - [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.
 - [read-bytes.md](read-bytes.md): what a read no longer sends, and reading only some fields.
 - [steady-witnesses.md](steady-witnesses.md): who steps aside, who has the roles that everybody waits for, and what a change of map costs.

@@ -15,7 +15,7 @@ Setting the slow ones aside does not cure that: the map changed 39 times in unde
 | 4. locks take no trip of their own | 3.3 | 22 / 74 | 69 / 148 | 5.4 |
 | 5. each update waits for its own posts | 2.9 | 22 / 74 | 51 / 114 | 6.7 |
 
-This entry is about step 2. It was built before step 1, because it changes what "late" should mean, and so what step 1 has to judge. The others are not built.
+This entry is about step 2. It was built before step 1, because it changes what "late" should mean, and so what step 1 has to judge. [locks.md](locks.md) has steps 3 and 4.
 
 ## Before it: the split, and the stages
 
