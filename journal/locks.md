@@ -51,6 +51,9 @@ The lock fell from 27 ms to 13, and the queue, the post and the commit took that
 | `bounded`, thousands | 106, 113 | | 113, 112 |
 | `louvain` of soc-slashdot, s | 2.05, 2.07, 2.29 | 2.14, 2.50, 2.34 | |
 
+**Words, not lines, behind the CAS.** A move tests one word, and fetched two lines for it. A GATHER of that word and its stamp took `moves` from 1,298 bytes a move to 1,153 on one machine. Any change of CPU was lost in the noise.
+A reservation cannot know its update, so it fetches the words that earlier updates have needed of that table.
+
 ## What went wrong
 
 - **The first fleet run was half as fast as before.** The fleet charged every byte eight times, cuts and ready lines too, so more batches saturated the sequencer's machine. At `--scale 2` the loss was 4%. Only the bytes of records are scaled now.

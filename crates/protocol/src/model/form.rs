@@ -5,10 +5,14 @@
 use crate::index::Index;
 use crate::model::ids::TableId;
 use crate::model::lines::Lines;
+use crate::model::slot;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Span, Step, is_a_race, load_bytes};
 use std::ops::Range;
 use std::sync::Arc;
+
+/// Stands for every word of a slot, however long that is.
+pub const ALL_WORDS: u64 = u64::MAX;
 
 /// A step, less its place and its operand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +34,8 @@ pub struct Locked {
     pub lines: Lines,
     /// Whether some step needs what they hold, and does not only overwrite it.
     pub is_read: bool,
+    /// Which words of the slot those steps need, a bit for each. If any lies beyond those, it is [`ALL_WORDS`].
+    pub read_words: u64,
 }
 
 /// A step that changes its record.
@@ -97,11 +103,15 @@ impl Form {
             let position = &mut positions[record as usize];
             if *position == u32::MAX {
                 *position = self.locked.len() as u32;
-                self.locked.push(Locked { record, lines: Lines::default(), is_read: false });
+                self.locked.push(Locked { record, lines: Lines::default(), is_read: false, read_words: 0 });
             }
             let locked = &mut self.locked[*position as usize];
             locked.lines.add(step.span);
-            locked.is_read |= step.action != Action::Plain(Change::Set);
+            if step.action != Action::Plain(Change::Set) {
+                locked.is_read = true;
+                locked.read_words |=
+                    1_u64.checked_shl(slot::position(step.span.word()) as u32).unwrap_or(ALL_WORDS);
+            }
         }
     }
 

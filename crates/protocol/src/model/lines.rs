@@ -61,6 +61,16 @@ impl Lines {
         other.0 & !self.0 == 0
     }
 
+    /// Where the word at this `position` of the slot is in the copies, if its line is among them.
+    #[inline]
+    pub fn position_in_copies(self, position: usize) -> Option<usize> {
+        let line = 1 << (position / LINE_WORDS);
+        (self.0 & line != 0).then(|| match !self.0 & (line - 1) {
+            0 => position,
+            left_out => position - Lines(left_out).words(),
+        })
+    }
+
     /// Where `span`, whose line it has, is in the copies if those are taken for a slot.
     #[inline]
     pub fn locate(self, span: Span) -> Span {

@@ -4,7 +4,8 @@
 //! its hold, which ends when the last of them has been decided. `waves` sends the requests.
 
 use crate::client::operation::PREFETCH_AHEAD;
-use crate::model::ids::{BatchNumber, CutNumber, WaveNumber};
+use crate::model::form::ALL_WORDS;
+use crate::model::ids::{BatchNumber, CutNumber, TableId, WaveNumber};
 use crate::model::lines::Lines;
 use crate::model::slot::{Lock, STAMP_WORD};
 use crate::model::table::Place;
@@ -21,6 +22,7 @@ const KEPT_WORDS_MAX: usize = 4 * LINE_WORDS;
 const BUCKETS_PER_HOLD: usize = 4;
 /// Those of four cache lines, which come in order in about the time of one that is missed.
 const BUCKETS_PER_SEARCH_MAX: usize = 64;
+const TABLES_KNOWN_MAX: usize = 8;
 const END: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +51,8 @@ pub struct Hold {
     pub spent_by: BatchNumber,
     /// The undecided updates that need it.
     pub users: u32,
-    /// Whether some step needs what the lines hold, and does not only overwrite it.
-    pub is_read: bool,
+    /// The words that some step needs, and does not only overwrite, as in a form. The copy may lack all others.
+    pub read_words: u64,
     /// For one that was lost, R13: whether it was known, as its wave left, that no update which holds a lock is overdue.
     pub is_assured: bool,
     /// And if the copy is of one version, the last cut that its primary had applied before that.
@@ -65,6 +67,11 @@ pub struct Hold {
 }
 
 impl Hold {
+    #[inline]
+    pub fn is_read(&self) -> bool {
+        self.read_words != 0
+    }
+
     #[inline]
     pub fn is_answered(&self) -> bool {
         matches!(self.state, State::Won | State::Lost(_))
@@ -86,13 +93,13 @@ impl Hold {
         CutNumber(self.copy.chunks_exact(LINE_WORDS).map(|line| line[STAMP_WORD]).max().unwrap_or(0))
     }
 
-    /// Whether one more update, which needs these lines, can share it.
+    /// Whether one more update, which needs these lines and words, can share it.
     #[inline]
-    fn serves(&self, lines: Lines, is_read: bool) -> bool {
+    fn serves(&self, lines: Lines, read_words: u64) -> bool {
         match self.state {
             State::Unsent => true,
             State::Asked | State::Won => {
-                !self.is_spent() && self.lines.has_all(lines) && (self.is_read || !is_read)
+                !self.is_spent() && self.lines.has_all(lines) && read_words & !self.read_words == 0
             }
             State::Lost(_) | State::Vacant => false,
         }
@@ -114,6 +121,8 @@ pub struct Holds {
     buckets: Vec<u32>,
     all: Vec<Hold>,
     vacant: Vec<HoldIndex>,
+    /// The words that updates have needed of each table. A reservation fetches those, and an update that needs more asks again.
+    read_lately: Vec<(TableId, u64)>,
     pub unsent: Vec<HoldIndex>,
     pub endings: Vec<(Place, Ending)>,
 }
@@ -125,8 +134,15 @@ impl Holds {
 
     /// Adds a user to the hold of a record, or to a new one if that does not serve.
     #[inline]
-    pub fn join(&mut self, place: Place, lines: Lines, is_read: bool) -> HoldIndex {
-        let index = self.find_or_make(place, lines, is_read);
+    pub fn join(&mut self, place: Place, lines: Lines, read_words: u64) -> HoldIndex {
+        match self.read_lately.iter().position(|it| it.0 == place.table) {
+            Some(position) => self.read_lately[position].1 |= read_words,
+            None if self.read_lately.len() < TABLES_KNOWN_MAX => {
+                self.read_lately.push((place.table, read_words))
+            }
+            None => {}
+        }
+        let index = self.find_or_make(place, lines, read_words);
         let hold = &mut self[index];
         (hold.users, hold.is_reserved) = (hold.users + 1, false);
         index
@@ -135,7 +151,8 @@ impl Holds {
     /// Makes a hold for an update that is yet to come, unless there is one that would serve it.
     #[inline]
     pub fn reserve(&mut self, place: Place, lines: Lines) -> Option<HoldIndex> {
-        let index = self.find_or_make(place, lines, true);
+        let read_words = self.read_lately.iter().find(|it| it.0 == place.table).map_or(ALL_WORDS, |it| it.1);
+        let index = self.find_or_make(place, lines, read_words);
         let hold = &mut self[index];
         (hold.state == State::Unsent && hold.users == 0).then(|| {
             hold.is_reserved = true;
@@ -154,7 +171,7 @@ impl Holds {
     }
 
     #[inline]
-    fn find_or_make(&mut self, place: Place, lines: Lines, is_read: bool) -> HoldIndex {
+    fn find_or_make(&mut self, place: Place, lines: Lines, read_words: u64) -> HoldIndex {
         if BUCKETS_PER_HOLD * self.count() >= self.buckets.len() {
             self.grow();
         }
@@ -162,9 +179,9 @@ impl Holds {
         let mut next = self.buckets[bucket];
         while let Some(hold) = self.all.get_mut(next as usize) {
             let index = HoldIndex(std::mem::replace(&mut next, hold.next));
-            if hold.place == place && hold.serves(lines, is_read) {
+            if hold.place == place && hold.serves(lines, read_words) {
                 hold.lines.add_all(lines);
-                hold.is_read |= is_read;
+                hold.read_words |= read_words;
                 return index;
             } else if hold.place == place {
                 // It lives on for its own users, and would only be in the way for any to come.
@@ -179,7 +196,7 @@ impl Holds {
         });
         let hold = &mut self.all[new.0 as usize];
         assert_eq!(hold.state, State::Vacant, "two records would share one hold");
-        (hold.place, hold.state, hold.lines, hold.is_read) = (place, State::Unsent, lines, is_read);
+        (hold.place, hold.state, hold.lines, hold.read_words) = (place, State::Unsent, lines, read_words);
         (hold.wave, hold.spent_by, hold.applied) = (WaveNumber(0), BatchNumber(0), None);
         hold.next = std::mem::replace(&mut self.buckets[bucket], new.0);
         self.unsent.push(new);

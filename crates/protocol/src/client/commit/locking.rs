@@ -44,7 +44,8 @@ impl Locking {
         let (pending, mut is_answered) = (&mut *boxed, true);
         pending.holds.clear();
         for locked in pending.form.locked() {
-            let index = self.holds.join(pending.places[locked.record as usize], locked.lines, locked.is_read);
+            let index =
+                self.holds.join(pending.places[locked.record as usize], locked.lines, locked.read_words);
             is_answered &= self.holds[index].state == State::Won;
             pending.holds.push(index);
         }

@@ -10,6 +10,7 @@
 mod acknowledgement;
 mod batch;
 mod closing;
+mod copies;
 mod deadlines;
 mod decision;
 mod floors;

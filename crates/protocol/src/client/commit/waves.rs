@@ -1,8 +1,9 @@
 //! The requests for locks. Those that leave together are a *wave*, and several waves may be under way.
 //!
-//! A request CASes some lock words at their primary, and READs the lines that are needed of each record behind that (L1).
+//! A request CASes some lock words at their primary, and fetches what is needed of each record behind that (L1).
 //! It never waits for a lock.
 
+use super::copies::Fetch;
 use super::floors::Floors;
 use super::holds::{HoldIndex, Holds, State};
 use super::policy::{STRAGGLERS_ONE_IN, STRAGGLING_MARGIN, USUAL_TRIPS_AWAITED, WAVES_MAX};
@@ -13,10 +14,9 @@ use crate::client::closed_bound::ClosedBound;
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::ids::{CutNumber, MemberIndex, WaveNumber};
-use crate::model::slot::{self, LOCK_OFFSET, Lock};
-use crate::wire::fanout::Fanout;
+use crate::model::slot::{LOCK_OFFSET, Lock};
+use crate::wire::fanout::{Fanout, Part};
 use crate::wire::layout::{self, CONTROL, control};
-use farline_verbs::LINE_WORDS;
 use farline_verbs::rules::Rule;
 
 #[derive(Debug, Default)]
@@ -30,6 +30,8 @@ struct Wave {
     /// D4: where members may lag, the sequencer, and a cut with all that was acknowledged before the wave left.
     lagging: Option<(MemberIndex, ClosedBound)>,
     fanout: Fanout,
+    /// For each of its parts.
+    fetches: Vec<Fetch>,
     unanswered: usize,
     /// Whether its trip has been timed.
     is_timed: bool,
@@ -103,6 +105,10 @@ impl Waves {
             wave.fanout.push(view.map().primary(hold.place.shard), hold.place, hold.place.offset, index.0);
         }
         holds.unsent = unsent;
+        let read_words =
+            |part: &Part| part.items.iter().fold(0, |all, &item| all | holds[HoldIndex(item)].read_words);
+        wave.fetches.clear();
+        wave.fetches.extend(wave.fanout.parts().iter().map(|part| Fetch::of(read_words(part))));
         wave.unanswered = wave.fanout.parts().len();
         (0..wave.unanswered).for_each(|index| wave.request(sender, holds, Kind::Lock(index)));
         // The primaries may be too few to show how far they should be. That matters only once a lock has been missed.
@@ -185,19 +191,16 @@ impl Wave {
         if self.lagging.is_some() {
             request.read(CONTROL, 2, [control::APPLIED]).fence();
         }
-        let read = || part.items.iter().map(|&item| &holds[HoldIndex(item)]).filter(|hold| hold.is_read);
-        let Some(lines) = read().next().map(|hold| hold.lines) else { return };
-        // The response is the same either way, but usually one offset for each record will do.
-        if let Some(first) = lines.unbroken_from().filter(|_| read().all(|hold| hold.lines == lines)) {
-            request.read(region, lines.words(), read().map(|hold| hold.place.offset + first));
-        } else {
-            let offsets = read().flat_map(|it| it.lines.offsets().map(|offset| it.place.offset + offset));
-            request.read(region, LINE_WORDS, offsets);
-        }
+        self.fetches[index].request(
+            &mut request,
+            region,
+            part.items.iter().map(|&item| &holds[HoldIndex(item)]),
+        );
     }
 
     fn take_answers(&mut self, holds: &mut Holds, index: usize, words: &[u64]) -> usize {
         let part = &self.fanout.parts()[index];
+        let fetch = self.fetches[index];
         let (found, mut rest) = words.split_at(part.items.len());
         let (mut applied, mut users) = (CutNumber::END, 0);
         if let Some((sequencer, bound)) = &mut self.lagging {
@@ -217,20 +220,13 @@ impl Wave {
                 (State::Asked, self.number),
                 "a hold lasts until it is answered"
             );
-            hold.copy.clear();
-            if hold.is_read {
-                hold.copy.extend_from_slice(
-                    rest.split_off(..hold.lines.words()).expect("a response has what was asked for"),
-                );
-            } else {
-                hold.copy.resize(hold.lines.words(), 0);
-            }
+            let is_untorn = fetch.take(hold, &mut rest);
             // A CAS that is repeated may find that the first one had landed. By L2, no other puts that word there.
             if Lock(found) == Lock::FREE || Lock(found).wanted() == self.lock.wanted() {
                 hold.state = State::Won;
             } else {
                 (hold.state, hold.is_assured) = (State::Lost(Lock(found)), self.is_assured);
-                hold.applied = (hold.is_read && slot::stamp(&hold.copy).is_some()).then_some(applied);
+                hold.applied = is_untorn.then_some(applied);
             }
             users += hold.users as usize;
             holds.end_if_unused(index);

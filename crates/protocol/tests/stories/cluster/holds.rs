@@ -179,6 +179,23 @@ fn a_client_that_is_about_to_end_gives_its_reserved_lock_back_at_once() {
     assert_eq!(story.lock_word(story.id), Lock::FREE);
 }
 
+/// The reservation fetches only the word that updates have needed so far.
+#[test]
+fn an_update_that_needs_more_words_than_were_reserved_finds_them_all() {
+    for offset in [16, 64] {
+        let mut story = story_of(5, RECORDS);
+        let step =
+            Step { place: story.table.place(story.id), operand: 9, span: Span::new(offset, 8), action: SET };
+        story.rig.client.update(TOKEN, story.rig.client_now()..Time::MAX, &[step]);
+        story.rig.await_commit();
+        story.time_an_addition();
+        story.read_to_update();
+        story.rig.client.update(TOKEN, story.rig.client_now()..Time::MAX, &[Step { action: EQUALS, ..step }]);
+        story.rig.await_commit();
+        assert_eq!(story.rig.client.counters().lock_conflicts, 0);
+    }
+}
+
 #[test]
 fn a_client_that_leaves_its_reservations_unused_seldom_holds_the_lock() {
     let mut story = story_of(5, RECORDS);
