@@ -93,6 +93,7 @@ const FINGERPRINTS: &[&str] = &[
     "1e8ee1413455eb23",
     "5cc803ebd4b67b42",
     "f4e43747a99a7750",
+    "bde91a7c212c6c60",
 ];
 
 #[test]
