@@ -52,3 +52,7 @@ The draw was like the first: 9 to 13% stolen from the median machine, and 25 to 
 - **Nor did a quicker relay.** It found 4,300 to 8,500 writes a second. Trips were 1 to 3 ms shorter, and cuts 7 ms longer.
 - **A cut's time grows with the load**, so applying it now counts, though the machines are half idle. A commit takes about two cuts.
 - A move still put 1,050 bytes between machines. From 10 to 17% of the moves were refused, and their reads count in that.
+
+## Third look: the customer's size
+
+With 2 billion records, fewer moves are refused, and the applier misses more pages. Neither shows at 128 million. So: does the rate hold for five minutes at the real size, and what do two destroyed machines cost there?
