@@ -22,6 +22,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [stalled-links.md](stalled-links.md): telling a stalled link from a stalled node, and leaving a slow relay.
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
+- [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
 - [locks.md](locks.md): each update waits only for its own locks, a read may reserve them, and most refusals need no cut.
 - [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.
