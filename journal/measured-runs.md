@@ -416,3 +416,27 @@ A lone read took 1.4 ms there, and a lone move 6.8.
 
 `farline louvain --vertices 64000000 --edges 1000000000 --parts 32 --part I --workers 4 --run NAME` on 32 machines took
 **76 s** for a billion edges, at modularity 0.700, with 8,314 M records read and 94 M moves.
+
+## Design D on one machine
+
+Two commits ran in turn with b1e808a7, three times each, on 32 cores with a busy host. Runs took 1 to 4 s, and none had a violation. The last column is the time for which the host kept the cores waiting during each turn of all the workloads.
+
+| Commit | `moves`, M/s | CPU a move, µs | By the relay, M/s | Bytes, direct and relayed | `lone` | `louvain` on soc-slashdot, s | Kept waiting, s |
+|---|---|---|---|---|---|---|---|
+| b1e808a7 | 2.21, 2.58, 1.97 | 9.7, 9.1, 10.4 | 1.43, 1.44, 1.29 | 1,430, 845 | 719, 679, 618 | 1.08, 0.98, 1.06 | 8, 3, 12 |
+| 34e7eaa1 | 2.75, 2.42, 2.08 | 9.1, 9.9, 10.9 | 1.61, 1.45, 1.42 | 1,320, 832 | 877, 755, 719 | 0.91, 1.08, 1.03 | 5, 14, 15 |
+| b1e808a7 | 2.15, 2.23, 2.17 | 9.5, 9.4, 9.5 | 1.40, 1.50, 1.35 | 1,430, 842 | 658, 664, 691 | 1.03, 1.04, 1.40 | 13, 8, 13 |
+| 25128238 | 2.35, 1.52, 1.64 | 9.1, 10.6, 10.8 | 1.64, 1.65, 1.00 | 1,046, 625 | 692, 731, 562 | 0.98, 1.01, 2.47 | 16, 33, 88 |
+
+Bytes fell by a quarter. **CPU a move did not fall**, though forms, columns and grouped entries were meant to halve it. The last commit's two slow runs met a much busier host, so they neither show a loss nor rule one out.
+
+These commits are in the history, but their code is not in the store.
+
+| Commit | What it is | What it lacks |
+|---|---|---|
+| ed5fe301, 397d63c0 | A relay that finds its own pace, and its journal | [Twice that pace](sixty-four.md) gained nothing, and this one has not run on real machines. |
+| 1af6db50 | Shared memory between a worker and its node. An idle relayed trip took 39 to 111 µs, against 153 to 174. | Only the transport's tests have run. |
+| 275a7825 | [Guarded entries](guarded-entries.md) | Tests, and the race. |
+| dece122e | Members of a large cluster plan a slow cut while the witnesses store it. | A measurement. |
+| 62b11e6b | Four short rounds on their first trips. A simulated read queued for 0.8 ms, against 2.6. | Most tests have not run. |
+| 0db2e4eb | Every spare fetches ahead. | A gain: three draws gave +13, +8 and -8%. |

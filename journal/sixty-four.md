@@ -56,3 +56,12 @@ The draw was like the first: 9 to 13% stolen from the median machine, and 25 to 
 ## Third look: the customer's size
 
 With 2 billion records, fewer moves are refused, and the applier misses more pages. Neither shows at 128 million. So: does the rate hold for five minutes at the real size, and what do two destroyed machines cost there?
+
+The build was 4089a52d, which adds grouped entries and cheaper packing to the second look's. The median machine lost 11% of its time, and the worst eight 37 to 61%.
+
+**It made 3.45 M moves a second for 300 s, with a move at 215 / 642 ms and a read at 38 / 220.** The longest wait was 4.9 s, though no fault was injected. No answer was wrong, 5% of the moves were refused, and a move took 860 bytes.
+The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not run on these machines.
+
+- **One machine seems to have held every post up.** It lost 39% of its time to its host, had little idle, and answered the sequencer in 176 ms when the next worst took 60. Reads and cuts went round it, but posts cannot.
+  It was never set aside in those five minutes. The detector now counts a delay by its share of a move ([steady-witnesses.md](steady-witnesses.md)), which suits hiccups, but a steady delay should add up without limit. No wrong guess of this work cost more.
+- Another machine fell behind while the table was first touched, and was replaced. That rebuild ran through the first 170 s, and made all four changes of map. Several machines' workers waited 4.4 s across one of them.
