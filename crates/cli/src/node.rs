@@ -67,6 +67,12 @@ pub struct Arguments {
     /// How many threads serve remote reads and writes [default: a third of this machine's cores]
     #[arg(long, value_name = "COUNT")]
     agent_threads: Option<std::num::NonZeroUsize>,
+    // The best fixed pace gained at most a few percent in the simulator, and twice that pace lost a third of the rate
+    // (journal/pacing.md). It is unset because the best depends on the network and the load. Give it to compare, or
+    // where the network is shared and its messages are rationed.
+    /// How many messages a second the relay may send for this machine's workers [default: what it finds the network to take]
+    #[arg(long, value_name = "COUNT", env = "FARLINE_RELAY_PACE", value_parser = clap::value_parser!(u32).range(1000..))]
+    relay_pace: Option<u32>,
     #[command(flatten)]
     tuning: Tuning,
     // It lets a node outlive `farline up`, which alone gives it. It is off so that a service manager or Ctrl-C can
@@ -118,6 +124,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         history_bytes: arguments.tuning.history,
         log_bytes: arguments.tuning.log,
         agent_threads: arguments.agent_threads.map(usize::from),
+        relay_pace: arguments.relay_pace.and_then(std::num::NonZeroU32::new),
         disorder: arguments.tuning.disorder,
         data: arguments.data,
         metrics: arguments.metrics,

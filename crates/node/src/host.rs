@@ -23,6 +23,7 @@ use farline_transport::{
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -58,6 +59,8 @@ pub struct Options {
     pub log_bytes: Option<u64>,
     /// How many threads the agent serves on, and the applier may use. The default is a third of the cores.
     pub agent_threads: Option<usize>,
+    /// The writes a second that its relay may make. By default it finds what the network takes.
+    pub relay_pace: Option<NonZeroU32>,
     /// How freely the agent reorders and holds back.
     pub disorder: Disorder,
     /// Where it keeps its part of checkpoints. Without one, the cluster can take none.
@@ -142,6 +145,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.applier_lanes = threads.min(LANES_MAX);
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
+    agent.fix_relay_pace(options.relay_pace);
     endpoint.take_ferries_at(&agent);
     let host = Host {
         agent,
@@ -243,7 +247,7 @@ impl Host {
             let now = origin.elapsed();
             if self.metrics.as_ref().is_some_and(|metrics| metrics.is_due(now)) {
                 let report = self.report();
-                self.metrics.as_mut().expect("it is due").publish(now, report);
+                self.metrics.as_mut().expect("it is due").publish(now, report, self.agent.counters());
             }
             trailing_log.write_if_due(now, &mut self.node);
             let longest = if has_more_rpcs { Duration::ZERO } else { Duration::from_secs(1) };

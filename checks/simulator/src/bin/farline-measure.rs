@@ -58,6 +58,9 @@ fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> R
     println!();
     all.counts.iter().for_each(|(what, times)| println!("{times:>14}  {what}"));
     println!("\nreads, {}\nmoves, {}", all.stages.read_means(), all.stages.update_means());
+    all.paces.sort();
+    let paces = [0, 10, 50, 90, 100].map(|percent| all.paces[(all.paces.len() - 1) * percent / 100]);
+    println!("relays' writes a second, at 0, 10, 50, 90 and 100%: {paces:?}");
     println!("\n    {}\n all{all}", Figures::HEADING);
     Ok(())
 }

@@ -61,6 +61,8 @@ pub struct Figures {
     pub changes_of_map: u64,
     /// What was counted and logged meanwhile.
     pub counts: Counts,
+    /// The writes a second that each relay had found its network to take, at the end.
+    pub paces: Vec<u64>,
 }
 
 impl MovesSetup {
@@ -114,6 +116,7 @@ impl Fleet {
                 / 2,
             stages: self.movers.values().fold(StageTimes::default(), |sum, it| sum + it.engine.stage_times()),
             counts: self.stage.diary.take_counts(),
+            paces: self.network.paces(),
             tally,
         }
     }
@@ -130,6 +133,7 @@ impl Figures {
     /// Takes in another draw, as if it had followed.
     pub fn add(&mut self, other: Figures) {
         self.tally.add(other.tally);
+        self.paces.extend(other.paces);
         self.seconds += other.seconds;
         self.moves += other.moves;
         self.bytes += other.bytes;

@@ -1,5 +1,5 @@
 //! A node's relay. It gathers its machine's requests on one uplink to each agent, and writes them when the
-//! shipped [`Pacer`] says so. It stops when its process does.
+//! shipped [`Sweeps`] say so. It stops when its process does.
 
 use super::link::{Homeward, Link, LinkId, Outward, Purpose, Request};
 use super::queue::QueueId;
@@ -7,9 +7,7 @@ use super::{LinkEvent, Network};
 use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_transport::ALIVE_INTERVAL;
-use farline_transport::pacing::{
-    AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND,
-};
+use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, Sweeps, Tempo};
 use farline_verbs::Fault;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -18,7 +16,7 @@ use std::net::SocketAddr;
 pub struct Relay {
     uplinks: BTreeMap<SocketAddr, Uplink>,
     clients: BTreeMap<LinkId, Client>,
-    uplink_pacer: Pacer,
+    sweeps: Sweeps,
     response_pacer: Pacer,
     /// When its next turn is on the agenda.
     due: Time,
@@ -31,8 +29,7 @@ struct Uplink {
     link: LinkId,
     unsent: Vec<Outward>,
     unsent_words: usize,
-    is_pressing: bool,
-    written: Time,
+    tempo: Tempo,
 }
 
 #[derive(Debug)]
@@ -41,7 +38,17 @@ struct Client {
     last_told: Time,
 }
 
+/// How many bytes a body stands for.
+fn real_bytes(stage: &Stage, body: &[u64]) -> usize {
+    size_of_val(body) * stage.site.as_ref().map_or(1, |site| site.scale as usize)
+}
+
 impl Network {
+    /// The writes a second that each relay has found its network to take.
+    pub fn paces(&self) -> Vec<u64> {
+        self.relays.values().map(|relay| relay.sweeps.found_writes_per_second()).collect()
+    }
+
     fn relay(&mut self, node: ProcessId) -> &mut Relay {
         self.relays.get_mut(&node).expect("a relay starts with its first request")
     }
@@ -51,7 +58,7 @@ impl Network {
         let relay = self.relays.entry(node).or_insert_with(|| Relay {
             uplinks: BTreeMap::new(),
             clients: BTreeMap::new(),
-            uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, stage.instant()),
+            sweeps: Sweeps::new(stage.instant()),
             response_pacer: Pacer::new(RESPONSE_WRITES_PER_SECOND, stage.instant()),
             due: Time::MAX,
             uplinks_due: Time::MAX,
@@ -70,10 +77,9 @@ impl Network {
             link,
             unsent: Vec::new(),
             unsent_words: 0,
-            is_pressing: false,
-            written: stage.now,
+            tempo: Tempo::new(stage.instant()),
         });
-        uplink.is_pressing |= request.is_pressing;
+        uplink.tempo.gather(real_bytes(stage, &request.body), request.is_pressing);
         let frame = Outward::Request(request);
         uplink.unsent_words += frame.words();
         uplink.unsent.push(frame);
@@ -97,11 +103,18 @@ impl Network {
         id: QueueId,
         outcome: Result<Vec<u64>, Fault>,
     ) {
-        let node = self.links[uplink].caller;
+        let Link { caller: node, address, .. } = self.links[uplink];
         let queue = &mut self.queues[id];
         if !queue.is_revoked {
             queue.set_forwarded(&mut self.links, queue.forwarded - 1);
-            self.relay(node).uplink_pacer.count_responses(1, stage.instant());
+            let Relay { uplinks, sweeps, .. } = self.relay(node);
+            if let Some(Uplink { tempo, .. }) = uplinks.get_mut(&address).filter(|it| it.link == uplink) {
+                sweeps.take_response(
+                    tempo,
+                    real_bytes(stage, outcome.as_deref().unwrap_or_default()),
+                    stage.instant(),
+                );
+            }
             self.tell_client(stage, node, id, Homeward::Response(id, outcome));
         }
     }
@@ -157,27 +170,23 @@ impl Network {
         if relay.uplinks_due > stage.now {
             return relay.uplinks_due;
         }
-        let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
+        let now = stage.instant();
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         for uplink in relay.uplinks.values_mut().filter(|uplink| !uplink.unsent.is_empty()) {
-            let due = if uplink.is_pressing { sweep.min(uplink.written + PRESSING_GAP) } else { sweep };
-            if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
-                (uplink.is_pressing, uplink.written, uplink.unsent_words) = (false, now, 0);
+            let delay = relay.sweeps.delay(&uplink.tempo, 8 * uplink.unsent_words, now);
+            if delay.is_zero() {
+                uplink.tempo.write(now);
+                uplink.unsent_words = 0;
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {
                 waiting += 1;
-                next = next.min(due);
+                next = next.min(stage.now + delay);
             }
         }
         relay.uplinks_due = next;
         stage.diary.add("relay: requests wait for a sweep", waiting);
-        if sweep == now && !writes.is_empty() {
-            let outstanding =
-                self.relays[&node].uplinks.values().map(|uplink| self.links[uplink.link].forwarded).sum();
-            let relay = self.relay(node);
-            relay.uplink_pacer.record(writes.len() as u32, stage.instant());
-            relay.uplink_pacer.time(outstanding, stage.instant());
-        }
+        relay.sweeps.order(&mut writes);
+        relay.sweeps.record(writes.len() as u32, relay.uplinks.len(), now, now);
         for (link, frames) in writes {
             frames.into_iter().for_each(|frame| self.dispatch(stage, link, frame));
             self.reset_if_unsteady(stage, link);

@@ -4,6 +4,7 @@ use crate::log_queue;
 use farline_protocol::map::Cause;
 use farline_protocol::model::activity::{Activity, Eviction, Observation, Waits};
 use farline_protocol::wire::message::Report;
+use farline_transport::AgentCounters;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -14,9 +15,9 @@ use std::fmt;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(report: &Report, healthy: bool) -> String {
+pub fn render(report: &Report, agent: AgentCounters, healthy: bool) -> String {
     let (mut registry, mut text) = (Registry::with_prefix("farline"), String::new());
-    registry.register_collector(Box::new(Scrape { report: report.clone(), healthy }));
+    registry.register_collector(Box::new(Scrape { report: report.clone(), agent, healthy }));
     text::encode(&mut text, &registry).expect("a string takes anything");
     text
 }
@@ -24,6 +25,7 @@ pub fn render(report: &Report, healthy: bool) -> String {
 #[derive(Debug)]
 struct Scrape {
     report: Report,
+    agent: AgentCounters,
     healthy: bool,
 }
 
@@ -45,12 +47,19 @@ impl Collector for Scrape {
             ("log_bytes", "The log that it keeps for replicas which are behind.", activity.log_bytes),
             ("table_bytes", "The memory that its shards take.", activity.table_bytes),
             ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),
+            (
+                "relay_pace",
+                "The writes a second that its relay has found the network to take.",
+                self.agent.uplink_pace,
+            ),
         ] {
             single(encoder, name, help, ConstGauge::new(value as i64))?;
         }
         for (name, help, value) in [
             ("lines_read", "Lines that its agent fetched for READs.", report.lines_read),
             ("wire_bytes", "Bytes that its agent received and sent.", report.wire_bytes),
+            ("relay_requests", "Requests that its relay forwarded.", self.agent.relayed_requests),
+            ("relay_writes", "The writes in which those left.", self.agent.uplink_writes),
             ("keys_rejected", "Requests of evicted writers or old epochs.", report.keys_rejected),
             ("links_denied", "Connections that did not know the secret.", report.links_denied),
             ("frames_damaged", "Frames to or from it whose checksum was wrong.", report.frames_damaged),

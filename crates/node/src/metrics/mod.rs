@@ -9,6 +9,7 @@ mod http;
 use crate::predecessor;
 use anyhow::Context;
 use farline_protocol::wire::message::Report;
+use farline_transport::AgentCounters;
 use http::Response;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -18,7 +19,7 @@ const PUBLISH_INTERVAL: Duration = Duration::from_millis(200);
 /// Longer than the node ever sleeps, and than its peers wait before they go on without it.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
-type Published = Mutex<(Instant, Arc<Report>)>;
+type Published = Mutex<(Instant, Arc<(Report, AgentCounters)>)>;
 
 pub struct Metrics {
     pub address: SocketAddr,
@@ -44,21 +45,22 @@ impl Metrics {
         now >= self.next_report
     }
 
-    pub fn publish(&mut self, now: Duration, report: Report) {
+    pub fn publish(&mut self, now: Duration, report: Report, agent: AgentCounters) {
         self.next_report = now + PUBLISH_INTERVAL;
         if let Ok(mut published) = self.published.try_lock() {
-            *published = (Instant::now(), Arc::new(report));
+            *published = (Instant::now(), Arc::new((report, agent)));
         }
     }
 }
 
 fn respond(published: &Published, path: &str) -> Response {
-    let (moment, report) = published.lock().expect("nobody panics with this lock").clone();
-    match (path, ailment(moment.elapsed(), &report)) {
+    let (moment, latest) = published.lock().expect("nobody panics with this lock").clone();
+    let (report, agent) = &*latest;
+    match (path, ailment(moment.elapsed(), report)) {
         ("/metrics", ailment) => Response {
             status: "200 OK",
             content_type: exposition::CONTENT_TYPE,
-            body: exposition::render(report.as_ref(), ailment.is_none()),
+            body: exposition::render(report, *agent, ailment.is_none()),
         },
         ("/health", None) => Response::text("200 OK", "serving"),
         ("/health", Some(ailment)) => Response::text("503 Service Unavailable", &ailment),

@@ -32,6 +32,8 @@ pub struct AgentCounters {
     pub relayed_requests: u64,
     /// The writes in which they left.
     pub uplink_writes: u64,
+    /// Not a total: the writes a second that the relay has found its network to take.
+    pub uplink_pace: u64,
 }
 
 impl AgentCounters {

@@ -22,8 +22,8 @@ use crate::ferry::Offers;
 use crate::machine::CallPacer;
 use crate::path_finder::PathFinder;
 use crate::paths::Neighbours;
-use crate::relay::Relay;
 use crate::relay::knocks::Findings;
+use crate::relay::{Orders, Relay};
 use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
@@ -34,6 +34,7 @@ use rpc::Rpcs;
 use server::{Server, ServerHandle};
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 
@@ -68,8 +69,7 @@ struct Shared {
     rpcs: Mutex<Rpcs>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
-    /// Those that the relay has yet to take over.
-    neighbours: Mutex<Option<Neighbours>>,
+    relay_orders: Mutex<Orders>,
     offers: Offers,
     findings: Arc<Mutex<Findings>>,
     reverse_connections: Waiting,
@@ -97,7 +97,7 @@ impl Agent {
             lineages: Lineages::default(),
             rpcs: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
-            neighbours: Mutex::default(),
+            relay_orders: Mutex::default(),
             offers: Offers::default(),
             findings: Arc::default(),
             reverse_connections: Waiting::default(),
@@ -123,7 +123,7 @@ impl Agent {
             &shared.relay_mailbox.waker,
         )?;
         agent.spawn("agent-relay".into(), move || {
-            relay.run(&shared.relay_mailbox, &shared.neighbours, &shared.counters);
+            relay.run(&shared.relay_mailbox, &shared.relay_orders, &shared.counters);
         })?;
         Ok(agent)
     }
@@ -140,7 +140,12 @@ impl Agent {
 
     /// Lets its relay reach one of these over another, when the uplink to it is down.
     pub fn set_neighbours(&self, neighbours: Neighbours) {
-        *lock(&self.shared.neighbours) = Some(neighbours);
+        lock(&self.shared.relay_orders).neighbours = Some(neighbours);
+    }
+
+    /// Has its relay make at most so many writes a second, in place of finding what the network takes.
+    pub fn fix_relay_pace(&self, writes_per_second: Option<NonZeroU32>) {
+        lock(&self.shared.relay_orders).fixed_pace = writes_per_second;
     }
 
     /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.

@@ -29,6 +29,7 @@ use clients::Clients;
 use farline_verbs::Fault;
 use knocks::{Findings, Knocks};
 use std::io;
+use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use uplinks::Uplinks;
@@ -36,6 +37,14 @@ use uplinks::Uplinks;
 /// A client or uplink with this much unsent is dropped. To stop reading instead would let one paused
 /// process hold up all who share a link with it.
 const UNSENT_BYTES_MAX: usize = 128 << 20;
+
+/// What its node has told it.
+#[derive(Debug, Default)]
+pub struct Orders {
+    /// Those that it has yet to take over.
+    pub neighbours: Option<Neighbours>,
+    pub fixed_pace: Option<NonZeroU32>,
+}
 
 pub struct Relay {
     poller: Poller,
@@ -64,20 +73,18 @@ impl Relay {
         })
     }
 
-    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `neighbours`.
+    /// Serves the clients that come through `mailbox` until it is closed, and takes each change of `orders`.
     pub fn run(
         mut self,
         mailbox: &Mailbox<Connection>,
-        neighbours: &Mutex<Option<Neighbours>>,
+        orders: &Mutex<Orders>,
         totals: &Mutex<AgentCounters>,
     ) {
-        let mut timeout = Duration::MAX;
+        let mut timeout = Duration::ZERO;
         loop {
             let looked = Instant::now();
             self.wait(timeout, looked);
-            if let Some(neighbours) = lock(neighbours).take() {
-                self.uplinks.finder.table.neighbours = neighbours;
-            }
+            self.take_orders(&mut lock(orders));
             if self.poller.was_woken() {
                 let Some(connections) = mailbox.take() else { return };
                 // They have a turn at once, since their first frames may have been read with the end of TLS's handshake.
@@ -85,8 +92,17 @@ impl Relay {
             }
             self.receive(looked);
             timeout = self.send();
-            *lock(totals) += std::mem::take(&mut self.counters);
+            let mut totals = lock(totals);
+            *totals += std::mem::take(&mut self.counters);
+            totals.uplink_pace = self.uplinks.sweeps.found_writes_per_second();
         }
+    }
+
+    fn take_orders(&mut self, orders: &mut Orders) {
+        if let Some(neighbours) = orders.neighbours.take() {
+            self.uplinks.finder.table.neighbours = neighbours;
+        }
+        self.uplinks.sweeps.fixed = orders.fixed_pace;
     }
 
     fn wait(&mut self, timeout: Duration, now: Instant) {

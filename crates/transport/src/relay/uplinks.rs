@@ -1,7 +1,7 @@
 //! The relay's side towards the agents: one uplink to each, and the sweeps in which they are written.
 
 use super::UNSENT_BYTES_MAX;
-use super::pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
+use super::pacing::{Sweeps, Tempo};
 use crate::AgentCounters;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
@@ -14,6 +14,7 @@ use crate::waker::Readiness;
 use farline_verbs::Fault;
 use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -30,7 +31,7 @@ pub struct Uplinks {
     open: HashMap<SocketAddr, Uplink>,
     /// Uplinks that have failed, whose clients are yet to be told.
     failed: Vec<(SocketAddr, Fault)>,
-    pacer: Pacer,
+    pub sweeps: Sweeps,
 }
 
 pub struct Uplink {
@@ -40,15 +41,12 @@ pub struct Uplink {
     requests_forwarded: u64,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
-    /// Whether a pressing request is among those not yet written.
-    is_pressing: bool,
-    written: Instant,
+    tempo: Tempo,
 }
 
 impl Uplinks {
     pub fn new(finder: PathFinder) -> Uplinks {
-        let pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now());
-        Uplinks { finder, open: HashMap::default(), failed: Vec::new(), pacer }
+        Uplinks { finder, open: HashMap::default(), failed: Vec::new(), sweeps: Sweeps::new(Instant::now()) }
     }
 
     /// All that are to be waited on, the probes included.
@@ -59,14 +57,13 @@ impl Uplinks {
 
     /// Passes responses back.
     pub fn turn(&mut self, poller: &Poller, looked: Instant, clients: &mut impl Askers) {
-        let outstanding = self.outstanding();
         for (&address, uplink) in &mut self.open {
-            let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients);
+            let turned =
+                uplink.turn(poller.found(uplink.link.connection()), looked, &mut self.sweeps, clients);
             if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
                 self.failed.push((address, fault));
             }
         }
-        self.pacer.count_responses(outstanding - self.outstanding(), Instant::now());
     }
 
     /// Breaks the queues of those that have failed, and goes on with their successors, if they have any.
@@ -83,34 +80,27 @@ impl Uplinks {
     /// Writes the uplinks whose time has come, and returns how long the relay may then wait.
     pub fn send(&mut self, counters: &mut AgentCounters) -> Duration {
         let now = Instant::now();
-        let (delay, mut writes) = (self.pacer.delay(now), 0);
+        let mut writes = 0;
         let is_idle = self.open.is_empty() && !self.finder.table.is_searching();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
-        for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
-            let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
-            if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
+        let mut waiting: SmallVec<[_; 64]> = self.open.values_mut().filter(|it| it.link.can_send()).collect();
+        self.sweeps.order(&mut waiting);
+        for uplink in waiting {
+            let delay = self.sweeps.delay(&uplink.tempo, uplink.link.outbound().unsent_bytes(), now);
+            if delay.is_zero() {
                 uplink.link.send();
-                uplink.is_pressing = false;
-                uplink.written = now;
+                uplink.tempo.write(now);
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
             }
         }
         counters.uplink_writes += u64::from(writes);
-        if delay.is_zero() && writes > 0 {
-            self.pacer.record(writes, now);
-            self.pacer.time(self.outstanding(), now);
-        }
+        self.sweeps.record(writes, self.open.len(), now, Instant::now());
         timeout
-    }
-
-    fn outstanding(&self) -> usize {
-        self.open.values().map(|uplink| uplink.askers.len()).sum()
     }
 
     /// The uplink to `address`, opened if need be, unless that has just failed.
@@ -135,8 +125,7 @@ impl Uplink {
             askers: HashMap::default(),
             requests_forwarded: 0,
             queue: None,
-            is_pressing: false,
-            written: Instant::now(),
+            tempo: Tempo::new(Instant::now()),
         }
     }
 
@@ -147,7 +136,7 @@ impl Uplink {
         self.requests_forwarded += 1;
         self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
         self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
-        self.is_pressing |= header.tag & Tag::PRESSING != 0;
+        self.tempo.gather(size_of_val(body), header.tag & Tag::PRESSING != 0);
     }
 
     /// Passes responses back. An error breaks the uplink.
@@ -155,14 +144,21 @@ impl Uplink {
         &mut self,
         readiness: Readiness,
         looked: Instant,
+        sweeps: &mut Sweeps,
         clients: &mut impl Askers,
     ) -> Result<(), Fault> {
+        let mut arrived = None;
         self.link.turn(readiness, |header, body| {
             if header.kind == frame::ALIVE {
                 return Ok(());
             }
             let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
             let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
+            sweeps.take_response(
+                &mut self.tempo,
+                size_of_val(body),
+                *arrived.get_or_insert_with(Instant::now),
+            );
             clients.answer(asker, Some((Header { tag, ..header }, body)));
             Ok(())
         })?;
@@ -196,7 +192,7 @@ mod tests {
         while !uplink.askers.is_empty() {
             let looked = Instant::now();
             let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
-            uplink.turn(readiness, looked, &mut Clients::new()).unwrap();
+            uplink.turn(readiness, looked, &mut Sweeps::new(looked), &mut Clients::new()).unwrap();
         }
     }
 
@@ -214,12 +210,12 @@ mod tests {
         await_responses(relay.to(address).unwrap());
 
         // Each time is set so that no delay of the test's own can change the outcome.
-        relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
+        relay.sweeps = Sweeps::new(Instant::now() + HOUR);
         let mut leaves_if_written = |written, tag| {
-            relay.to(address).unwrap().written = written;
+            relay.to(address).unwrap().tempo.written = written;
             leaves(&mut relay, address, tag)
         };
-        let gap_ago = Instant::now() - PRESSING_GAP;
+        let gap_ago = Instant::now() - Duration::from_millis(7);
         assert!(!leaves_if_written(gap_ago, 2));
         assert!(leaves_if_written(gap_ago, 3 | Tag::PRESSING));
         assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");

@@ -13,6 +13,7 @@ mod handshake;
 mod holding;
 mod links;
 mod ordering;
+mod pacing;
 mod paths;
 mod proxy;
 mod rejection;
