@@ -67,9 +67,8 @@ pub struct Arguments {
     /// How many threads serve remote reads and writes [default: a third of this machine's cores]
     #[arg(long, value_name = "COUNT")]
     agent_threads: Option<std::num::NonZeroUsize>,
-    // The best fixed pace gained at most a few percent in the simulator, and twice that pace lost a third of the rate
-    // (journal/pacing.md). It is unset because the best depends on the network and the load. Give it to compare, or
-    // where the network is shared and its messages are rationed.
+    // On 64 shared machines, a fixed 3,500 did as well as the pace that was found (journal/pacing.md). It is unset because
+    // the best depends on the network and the load. Give it to compare, or where a network's messages are rationed.
     /// How many messages a second the relay may send for this machine's workers [default: what it finds the network to take]
     #[arg(long, value_name = "COUNT", env = "FARLINE_RELAY_PACE", value_parser = clap::value_parser!(u32).range(1000..))]
     relay_pace: Option<u32>,
