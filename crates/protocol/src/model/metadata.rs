@@ -122,6 +122,17 @@ pub struct Advance {
     pub outcomes_taken: u64,
 }
 
+/// The guarded updates of one batch that do not happen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voids {
+    /// The writer.
+    pub writer_id: WriterId,
+    /// The batch.
+    pub batch: BatchNumber,
+    /// Their guards, in rising order.
+    pub guards: Vec<u16>,
+}
+
 /// A numbered list of batches and events, which every node applies in the same order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
@@ -131,6 +142,8 @@ pub struct Cut {
     pub settled: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
+    /// By writer and batch. They are no events, since the configuration store may leave those out.
+    pub voids: Vec<Voids>,
     /// What else happens in it.
     pub events: Vec<Event>,
 }
@@ -147,7 +160,8 @@ impl Cut {
     pub(crate) fn entries(&self) -> usize {
         let outcomes =
             |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
-        self.advances.len() + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
+        let voids: usize = self.voids.iter().map(|it| 1 + it.guards.len() / 3).sum();
+        self.advances.len() + voids + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
     }
 }
 

@@ -14,7 +14,10 @@ pub const PLACE_BYTES: u64 = 384 << 10;
 pub const LARGE_PLACES: usize = 6;
 /// The room in each of those.
 pub const LARGE_PLACE_BYTES: u64 = 6 << 20;
-const INBOX_BYTES: u64 = PLACES as u64 * PLACE_BYTES + LARGE_PLACES as u64 * LARGE_PLACE_BYTES;
+/// On the sequencer, the room for the names of each batch's void updates.
+pub const VOIDS_BYTES: u64 = 4 << 10;
+const INBOX_BYTES: u64 =
+    PLACES as u64 * (PLACE_BYTES + VOIDS_BYTES) + LARGE_PLACES as u64 * LARGE_PLACE_BYTES;
 
 /// Small words by which nodes and writers tell each other how far they have come. See [`control`].
 pub const CONTROL: RegionId = RegionId(0);
@@ -39,6 +42,11 @@ pub fn table_region(table: TableId) -> RegionId {
 /// A batch's place in [`INBOXES`].
 pub fn batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
     inbox_range(writer_id).start + (batch.index() % PLACES) as u64 * PLACE_BYTES
+}
+
+/// The place for the names of its void updates.
+pub fn voids_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
+    inbox_range(writer_id).start + PLACES as u64 * PLACE_BYTES + (batch.index() % PLACES) as u64 * VOIDS_BYTES
 }
 
 /// Its large place.

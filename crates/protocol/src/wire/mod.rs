@@ -15,3 +15,4 @@ pub(crate) mod fanout;
 pub(crate) mod heartbeat;
 pub(crate) mod inbox;
 pub(crate) mod tags;
+pub(crate) mod voids;

@@ -22,7 +22,7 @@ use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
 use crate::wire::occupancy::Occupancy;
-use crate::wire::tags;
+use crate::wire::{tags, voids};
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
 
@@ -53,6 +53,8 @@ pub struct Acknowledgements {
     pub ready_bytes: usize,
     /// The last batch whose cut has closed.
     pub closed: BatchNumber,
+    /// The guards of the void updates in each batch that is ready, until it has closed.
+    pub voids: Vec<(BatchNumber, Vec<u16>)>,
     pub occupancy: Occupancy,
     pub statistics: Statistics,
     outcomes_issued: u64,
@@ -226,6 +228,9 @@ impl Acknowledgements {
         };
         let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part);
         let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
+        // A line with no news repeats them all, in case some were lost.
+        let named = if self.ready > self.told_ready && part == TELL { self.told_ready } else { self.closed };
+        self.voids.retain(|(batch, _)| *batch > self.closed);
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
         let line = self.statistics.ready_line(
@@ -235,6 +240,9 @@ impl Acknowledgements {
             heartbeat.to_words(),
         );
         let mut request = outbox.request(sequencer, key, tag);
+        for (batch, guards) in self.voids.iter().filter(|(batch, _)| *batch > named) {
+            voids::write(&mut request, session, *batch, guards);
+        }
         if shared.now >= self.told_stages.0 + STAGES_INTERVAL {
             let (_, told) = std::mem::replace(&mut self.told_stages, (shared.now, shared.stage_times));
             request.write(

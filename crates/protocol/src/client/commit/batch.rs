@@ -1,6 +1,7 @@
-//! One batch, from its post to its report. Its updates have all been decided.
+//! One batch, from its post to its report. Its updates have been decided, but for the guarded ones.
 
-use super::pending::{self, Boxed};
+use super::holds::Holds;
+use super::pending::{self, Boxed, Pending};
 use super::queues::Queues;
 use super::request::{Kind, Sender};
 use crate::Time;
@@ -41,6 +42,9 @@ pub struct Batch {
     pub is_ready: bool,
     unanswered: usize,
     decided: Vec<Decided>,
+    /// The updates that it has posted and has yet to decide, with their guards, and the guards of those that do not happen.
+    pub guarded: Vec<(u16, Boxed)>,
+    pub voids: Vec<u16>,
     /// How many of its updates were refused, including those that have been reported.
     refused: u64,
     vouchers: SmallVec<[Voucher; 3]>,
@@ -57,6 +61,7 @@ impl Batch {
         (self.number, self.is_ready, self.unanswered, self.refused, self.closed) =
             (number, false, 0, 0, None);
         self.vouchers.clear();
+        self.voids.clear();
         self.forwarding.clear();
     }
 
@@ -67,15 +72,18 @@ impl Batch {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.decided.is_empty() && self.forwarding.is_empty()
+        self.updates() == 0 && self.forwarding.is_empty()
     }
 
     pub fn updates(&self) -> usize {
-        self.decided.len()
+        self.decided.len() + self.guarded.len()
     }
 
     pub fn pending(&mut self) -> impl Iterator<Item = &mut Boxed> {
-        self.decided.iter_mut().map(|update| &mut update.pending)
+        self.decided
+            .iter_mut()
+            .map(|update| &mut update.pending)
+            .chain(self.guarded.iter_mut().map(|(_, it)| it))
     }
 
     /// When each of its updates was handed over.
@@ -84,7 +92,7 @@ impl Batch {
     }
 
     pub fn is_answered(&self) -> bool {
-        self.unanswered == 0
+        self.unanswered == 0 && self.guarded.is_empty()
     }
 
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
@@ -152,7 +160,20 @@ impl Batch {
         }
     }
 
-    pub fn expire(&mut self, shared: &mut Shared) {
+    /// G3: the applier will not free its locks, so they are to be given back.
+    pub fn make_void(&mut self, guard: u16, pending: &Pending, holds: &mut Holds) {
+        self.voids.push(guard);
+        pending.holds.iter().for_each(|&index| holds[index].spent_by = BatchNumber(0));
+    }
+
+    pub fn expire(&mut self, shared: &mut Shared, holds: &mut Holds) {
+        for (guard, pending) in
+            Vec::from_iter(self.guarded.extract_if(.., |(_, it)| it.deadline <= shared.passed))
+        {
+            self.make_void(guard, &pending, holds);
+            pending.holds.iter().for_each(|&index| holds.leave(index));
+            pending.fail(shared, Failure::TimedOut);
+        }
         self.decided.retain_mut(|Decided { pending, outcome, .. }| {
             if pending.deadline > shared.passed {
                 return true;
@@ -176,6 +197,7 @@ impl Batch {
 
     /// The batch is in no cut, and never will be.
     pub fn undo(&mut self, shared: &mut Shared, queues: &mut Queues) {
+        self.guarded.drain(..).rev().for_each(|(_, pending)| queues.try_again(shared, pending));
         self.decided.drain(..).rev().for_each(|update| queues.try_again(shared, update.pending));
     }
 

@@ -42,6 +42,7 @@ impl Writer {
         for batch in posted.filter(|batch| !batch.is_ready) {
             assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
             (batch.is_ready, self.acknowledgements.ready) = (true, batch.number);
+            self.acknowledgements.voids.push((batch.number, std::mem::take(&mut batch.voids)));
             batch.add_statistics(&mut self.acknowledgements.statistics);
         }
     }

@@ -26,7 +26,7 @@ impl Writer {
         };
         self.queues.retain_unsent(&mut is_in_time);
         self.locking.retain(|pending| is_in_time(pending));
-        self.batches.iter_mut().for_each(|batch| batch.expire(shared));
+        self.batches.iter_mut().for_each(|batch| batch.expire(shared, &mut self.locking.holds));
         self.queues
             .forwarded
             .values_mut()

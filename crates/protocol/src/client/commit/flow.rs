@@ -5,6 +5,7 @@
 
 use super::Writer;
 use super::batch::Batch;
+use super::guarding::may_be_guarded;
 use super::pending;
 use super::policy::{
     GATHERING_MIN, GATHERINGS_PER_COMMIT, RESERVED_FOR_COMMITS, RESERVED_FOR_MAX, RESERVED_FOR_MIN,
@@ -66,6 +67,16 @@ impl Writer {
         updates > 0
             && self.has_place_for_a_batch()
             && self.have_gathered(shared, updates, self.last_decided, 1)
+    }
+
+    /// Whether a batch should leave with the wave, for the updates that need not wait for its answers.
+    pub(super) fn is_guarded_batch_due(&self, shared: &mut Shared, have_gathered: bool) -> bool {
+        let guarded =
+            self.locking.updates.iter().filter(|it| may_be_guarded(it, &self.locking.holds)).count();
+        guarded > 0
+            && self.has_place_for_a_batch()
+            && (have_gathered
+                || self.have_gathered(shared, guarded + self.locking.news, self.last_decided, 0))
     }
 
     pub(super) fn is_admission_due(&self, shared: &mut Shared) -> bool {

@@ -44,6 +44,7 @@ impl Writer {
         if self.decide_answered(shared, &mut batch, &mut portion) {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
+        self.add_guarded(&mut batch, &mut portion);
         self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
         if batch.is_empty() {
             return self.spare_batches.push(batch);
@@ -89,7 +90,9 @@ impl Writer {
                     pending.first_missed =
                         if pending.losses == 0 { shared.now } else { pending.first_missed };
                     pending.losses = pending.losses.saturating_add(1);
-                    self.take_loser(shared, batch, pending, has_few);
+                    if let Some(pending) = self.take_loser(shared, pending, has_few) {
+                        self.queues.forward(shared, &mut batch.forwarding, pending);
+                    }
                     continue;
                 }
             };
@@ -103,7 +106,7 @@ impl Writer {
 
     /// An update that has missed a lock tries again after a rest, or goes to the combiner. It has put nothing in a batch, so it
     /// cannot happen twice.
-    fn take_loser(&mut self, shared: &mut Shared, batch: &mut Batch, pending: Boxed, has_few: bool) {
+    pub(super) fn take_loser(&mut self, shared: &mut Shared, pending: Boxed, has_few: bool) -> Option<Boxed> {
         shared.counters.lock_conflicts += 1;
         self.acknowledgements.statistics.lock_conflicts += 1;
         let is_short_of_time = has_few && shared.now > pending.tried + SLOW_TRIP;
@@ -117,8 +120,9 @@ impl Writer {
         }
         match next_try {
             Some(moment) => self.queues.rest(pending, moment),
-            None => self.queues.forward(shared, &mut batch.forwarding, pending),
+            None => return Some(pending),
         }
+        None
     }
 
     /// When a loser should try again, unless it should go to the combiner.

@@ -15,6 +15,7 @@ mod decision;
 mod floors;
 mod flow;
 mod forming;
+mod guarding;
 mod hidden;
 mod holds;
 mod hot;
@@ -230,17 +231,24 @@ impl Writer {
     }
 
     fn advance_updates(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
+        if self.decide_guarded(shared) {
+            lateness.compare_clocks(shared, sender.view, sender.outbox);
+        }
         // The updates that have their answers go first, or they would wait for the next wave too.
         if self.locking.news > 0 && self.is_batch_due(shared) {
             self.form_batch(shared, sender, lateness);
         }
         self.queues.end_rests(shared);
         // Where a wave leaves in any case, the waiting updates go with it.
-        if self.reserve(shared.now, sender) || self.is_admission_due(shared) {
+        let has_reserved = self.reserve(shared.now, sender);
+        if has_reserved || self.is_admission_due(shared) {
             self.admit(shared.now, sender);
             // What is given back goes before the CASes that may want it.
             self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
             self.locking.send_wave(shared, sender, lateness.until);
+            if self.is_guarded_batch_due(shared, !has_reserved) {
+                self.form_batch(shared, sender, lateness);
+            }
         }
         if self.is_batch_due(shared) {
             self.form_batch(shared, sender, lateness);

@@ -232,7 +232,7 @@ impl Wave {
                 (hold.state, hold.is_assured) = (State::Lost(Lock(found)), self.is_assured);
                 hold.applied = (hold.is_read && slot::stamp(&hold.copy).is_some()).then_some(applied);
             }
-            users += hold.users as usize;
+            users += if hold.spent_by.0 == 0 { hold.users as usize } else { 0 };
             holds.end_if_unused(index);
         }
         users

@@ -63,7 +63,7 @@ pub struct Applier {
     pub tail: Tail,
     preparation: Preparation,
     /// Those of its batches that concern this node.
-    batches: Vec<(Incarnation, Posted)>,
+    batches: Vec<(Incarnation, Posted, Vec<u16>)>,
     has_lost_a_batch: bool,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
@@ -166,11 +166,13 @@ impl Applier {
         self.tail.unapplied.push_front(cut);
     }
 
-    fn find_batches(&mut self, advances: &[Advance]) {
+    fn find_batches(&mut self, Cut { advances, voids, .. }: &Cut) {
         self.batches.clear();
         for (writer, batch) in batches(&self.metadata, advances) {
+            let named = voids.binary_search_by_key(&(writer.writer_id, batch), |it| (it.writer_id, it.batch));
+            let void_guards = named.map_or(Vec::new(), |index| voids[index].guards.clone());
             match Posted::find(&self.inboxes, writer, batch) {
-                Some(posted) => self.batches.push((writer.incarnation, posted)),
+                Some(posted) => self.batches.push((writer.incarnation, posted, void_guards)),
                 None => self.has_lost_a_batch |= Posted::is_overwritten(&self.inboxes, writer, batch),
             }
         }
@@ -256,7 +258,7 @@ impl Applier {
         }
         // No writer uses one of these places again before this cut has settled.
         let writers = self.metadata.sessions.len();
-        self.batches.iter().for_each(|(_, posted)| posted.discard_excess(&self.inboxes, writers));
+        self.batches.iter().for_each(|(_, posted, _)| posted.discard_excess(&self.inboxes, writers));
         cut.advances.iter().for_each(|&advance| self.metadata.advance(advance));
         for event in &cut.events {
             self.change_keys(role, event);
@@ -306,13 +308,13 @@ impl Applier {
     /// Has each lane plan the cut, unless it has done so, and apply so many of its records.
     fn step_lanes(&mut self, role: &Role, cut: &Cut, step_records: usize) {
         if std::mem::replace(&mut self.preparation, Preparation::Planned) != Preparation::Planned {
-            self.find_batches(&cut.advances);
+            self.find_batches(cut);
         }
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.tables.stores);
         let handover = self.tables.handover();
         let work = &CutWork { role, cut: cut.number, batches, inboxes, stores, handover, step_records };
         let is_large =
-            batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
+            batches.iter().map(|(_, posted, _)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
         match self.thread_pool.as_ref().filter(|_| is_large) {
             Some(thread_pool) => {

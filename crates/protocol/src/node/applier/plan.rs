@@ -26,8 +26,8 @@ pub fn lane_of(offset: u64, lanes: u64) -> u64 {
 pub struct CutWork<'a> {
     pub role: &'a Role,
     pub cut: CutNumber,
-    /// The batches that concern this node, in order.
-    pub batches: &'a [(Incarnation, Posted)],
+    /// The batches that concern this node, in order, with the guards of their void updates.
+    pub batches: &'a [(Incarnation, Posted, Vec<u16>)],
     pub inboxes: &'a Region,
     pub stores: &'a [Store],
     pub handover: Option<&'a Handover>,
@@ -164,7 +164,7 @@ impl Plan {
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
-        for &(writer, posted) in work.batches {
+        for &(writer, posted, ref voids) in work.batches {
             let range = posted.copy_entries(work.inboxes, &mut words);
             let bytes = words.as_bytes();
             for group in inbox::groups(bytes, range) {
@@ -173,7 +173,9 @@ impl Plan {
                 for entry in entries {
                     // A branch here would go wrong every other time.
                     mine[count] = entry;
-                    count += usize::from(lane_of(entry.offset, lanes) == lane);
+                    // G3: a void update frees no lock either.
+                    let is_void = voids.binary_search(&entry.guard).is_ok();
+                    count += usize::from((lane_of(entry.offset, lanes) == lane) & !is_void);
                 }
                 if count > 0 {
                     self.add_group(bytes, &group, &mine[..count], writer, work.stores);
@@ -201,7 +203,7 @@ impl Plan {
         let Some(store) = find_store(stores, group.table) else { return self.stray_writer = stray_writer };
         let (Store { shape, bounds, .. }, store) = (&stores[store], store as u16);
         let pattern = group.has_edits().then(|| self.check(bytes, group, store, shape.record_words()));
-        for &Entry { offset, operands } in entries {
+        for &Entry { offset, operands, .. } in entries {
             let Some(shard) = bounds.shard_of(offset) else {
                 self.stray_writer = stray_writer;
                 continue;

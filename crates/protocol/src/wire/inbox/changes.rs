@@ -25,6 +25,8 @@ pub(super) struct Touched {
     /// No edit so far reaches this word or a later one.
     untouched_from: u16,
     pub free_lock: bool,
+    /// The guarded update whose edits these are, or 0.
+    pub guard: u16,
 }
 
 /// The changes of one batch, summed for each record where that is exact.
@@ -49,12 +51,26 @@ impl Changes {
     /// The number by which this batch knows a record. They are given out from 0 up.
     #[inline]
     pub fn record(&mut self, place: Place) -> u32 {
-        self.index.find_or_note(&self.records, |touched| touched.place, place).unwrap_or_else(|| {
-            let touched =
-                Touched { place, first_edit: 0, edit_count: 0, untouched_from: 0, free_lock: false };
-            self.records.push(touched);
-            self.records.len() as u32 - 1
-        })
+        self.guarded_record(place, 0)
+    }
+
+    /// The same for one guarded update, whose edits stay apart. Such updates must be taken after all others.
+    #[inline]
+    pub fn guarded_record(&mut self, place: Place, guard: u16) -> u32 {
+        self.index.find_or_note(&self.records, |it| (it.place, it.guard), (place, guard)).unwrap_or_else(
+            || {
+                let touched = Touched {
+                    place,
+                    first_edit: 0,
+                    edit_count: 0,
+                    untouched_from: 0,
+                    free_lock: false,
+                    guard,
+                };
+                self.records.push(touched);
+                self.records.len() as u32 - 1
+            },
+        )
     }
 
     /// Has the applier free the record's lock, once its changes are in.
@@ -107,6 +123,11 @@ impl Changes {
         }
         touched.edit_count += 1;
         touched.untouched_from = touched.untouched_from.max(span.word() as u16 + 1);
+    }
+
+    /// What the highest guard takes.
+    pub(super) fn guard_bytes(&self) -> usize {
+        1 + usize::from(self.records.last().is_some_and(|touched| touched.guard > 255))
     }
 
     #[inline]

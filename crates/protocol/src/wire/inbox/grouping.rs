@@ -12,11 +12,23 @@ use std::hash::{Hash, Hasher};
 
 const END: u32 = u32::MAX;
 
+#[inline]
+fn guard_bytes(changes: &Changes, touched: &Touched) -> usize {
+    if touched.guard == 0 { 0 } else { changes.guard_bytes() }
+}
+
+/// The number with which a record's entry begins.
+#[inline]
+fn number(changes: &Changes, touched: &Touched) -> u64 {
+    (touched.place.offset / LINE_BYTES) << (8 * guard_bytes(changes, touched)) | u64::from(touched.guard)
+}
+
 /// What the records of a group have in common.
 #[derive(Clone, Copy)]
 struct Likeness<'a> {
     table: TableId,
     free_lock: bool,
+    guard_bytes: usize,
     /// But for their operands.
     edits: &'a [Edit],
 }
@@ -27,6 +39,7 @@ impl<'a> Likeness<'a> {
         Likeness {
             table: touched.place.table,
             free_lock: touched.free_lock,
+            guard_bytes: guard_bytes(changes, touched),
             edits: changes.edits_of(touched),
         }
     }
@@ -37,6 +50,7 @@ impl PartialEq for Likeness<'_> {
     fn eq(&self, other: &Self) -> bool {
         let is_alike = |(one, other): (&Edit, &Edit)| (one.span, one.change) == (other.span, other.change);
         (self.table, self.free_lock, self.edits.len()) == (other.table, other.free_lock, other.edits.len())
+            && self.guard_bytes == other.guard_bytes
             && self.edits.iter().zip(other.edits).all(is_alike)
     }
 }
@@ -95,7 +109,7 @@ impl Grouping {
                 columns.resize(first_column + 1 + edits.len(), 1);
                 first_column
             };
-            columns[first_column] |= touched.place.offset / LINE_BYTES;
+            columns[first_column] |= number(changes, touched);
             for (column, edit) in columns[first_column + 1..].iter_mut().zip(edits) {
                 let operand = edit.span.signed(edit.operand);
                 *column |= (operand ^ operand << 1) as u64;
@@ -132,7 +146,7 @@ impl<'a> Sorted<'a> {
 
     /// Writes its pattern, and returns its heading but for the bytes of entries.
     pub fn describe(self, pattern: &mut Vec<u8>) -> GroupHeading {
-        let Likeness { table, free_lock, edits } =
+        let Likeness { table, free_lock, guard_bytes, edits } =
             Likeness::of(self.changes, &self.changes.records[self.first_record as usize]);
         pattern.clear();
         for (column, edit) in (1..).zip(edits) {
@@ -144,7 +158,7 @@ impl<'a> Sorted<'a> {
             ));
         }
         let (number_bytes, has_edits) = (self.widths[0] as usize, !edits.is_empty());
-        GroupHeading { table, entry_bytes: 0, number_bytes, has_edits, frees_locks: free_lock }
+        GroupHeading { table, entry_bytes: 0, guard_bytes, number_bytes, has_edits, frees_locks: free_lock }
     }
 
     /// The length of each of its entries.
@@ -155,7 +169,7 @@ impl<'a> Sorted<'a> {
     /// Writes a record's entry to the start of `room`, which must have a word to spare.
     #[inline]
     pub fn write_entry(self, touched: &Touched, room: &mut [u8]) {
-        room[..8].copy_from_slice(&(touched.place.offset / LINE_BYTES).to_le_bytes());
+        room[..8].copy_from_slice(&number(self.changes, touched).to_le_bytes());
         let mut start = 0;
         for (edit, &width_before) in self.changes.edits_of(touched).iter().zip(self.widths) {
             start += width_before as usize;

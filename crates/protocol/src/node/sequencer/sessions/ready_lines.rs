@@ -5,13 +5,14 @@ use crate::Time;
 use crate::model::activity::{Statistics, Totals};
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
-use crate::model::metadata::{Advance, Event};
+use crate::model::metadata::{Advance, Event, Voids};
 use crate::model::stages::StageTimes;
 use crate::node::sequencer::draft::Draft;
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::control;
+use crate::wire::voids;
 use farline_verbs::rules::Rule;
 
 impl Sessions {
@@ -61,8 +62,14 @@ impl Sessions {
             watched.is_put_off = ready > session_outcome.last_batch.0
                 && (would_overtake || !self.room.take(writer_id, ready_bytes));
             let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
-            let batch =
-                BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
+            let mut batch = session_outcome.last_batch;
+            // G2: a batch goes in a cut only with the names of its void updates.
+            while batch.0 < ready.min(session_outcome.last_batch.0 + most)
+                && let Some(guards) = voids::read(&self.inboxes, writer, batch.next())
+            {
+                batch = batch.next();
+                draft.cut.voids.extend((!guards.is_empty()).then_some(Voids { writer_id, batch, guards }));
+            }
             if batch > session_outcome.last_batch {
                 self.settling.note(watched.counted_from());
                 let statistics = Statistics::from_line(line);
