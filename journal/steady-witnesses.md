@@ -38,6 +38,7 @@ With the pauses cut to a quarter, `b1e808a7` changed the map 5 times in both of 
 That is with all other changes since, on a crowded host.
 
 **The cost.** A machine that has stopped is noticed after 0.3 to 0.5 s in that weather, where the old limit comes to about 0.27.
+And in a story whose other machines have hiccups of 30 ms, one that was steadily 150 ms late was still active after 6 s. One that was 250 ms late went within 3.
 
 ## Who has which role
 
@@ -64,6 +65,9 @@ Before, the sequencer's machine was nearly 90% busy, and `Store` and `Apply` too
 
 **Our wrong guess** was that a steady machine stays so. In the recording it does, for its 42 s. On a later draw the worst eight were others from one minute to the next.
 To follow them would pay by the mean, but each change lengthens the slowest waits. So the roles move twice at will, and then once in 80 s. The fleet cannot show what is left of the gain there.
+
+**On 64 real machines**, with the later steps too, the map changed once in three minutes, for the roles. But a cut took 20, 26 and 47 ms at 3.3, 5.5 and 8 million moves a second, so applying binds there.
+The fleet charges nothing for planning a cut, and so cannot show what was lost when members stopped getting it early.
 
 ## A planned change of map
 

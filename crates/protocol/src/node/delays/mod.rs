@@ -246,3 +246,27 @@ impl Delays {
         self.gauges.iter_mut().for_each(|gauge| gauge.delay = Duration::ZERO);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_slowest_machine_is_charged_only_beyond_twice_the_wait_for_the_rest() {
+        for (slowest_ms, is_charged) in [(40, false), (60, true)] {
+            let times_ms = [2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 5, 10, 20, slowest_ms];
+            let names = Vec::from_iter((0..times_ms.len()).map(|it| it.to_string()));
+            let nodes = names.iter().map(|name| (Gauge::default(), Part::Active(name)));
+            let mut delays = Delays::new(Time::ZERO, Duration::ZERO, nodes);
+            for asked_ms in (0..10_000).step_by(100) {
+                delays.forgive();
+                for (gauge, took_ms) in delays.gauges.iter_mut().zip(times_ms) {
+                    gauge.ask(Time::from_millis(asked_ms));
+                    gauge.respond_after(Duration::from_millis(took_ms));
+                }
+                delays.charge(Time::from_millis(asked_ms + 100));
+            }
+            assert_eq!(!delays.gauges[15].delay.is_zero(), is_charged);
+        }
+    }
+}

@@ -33,7 +33,7 @@ fn weathered_cluster() -> (Rig, Shape, u16) {
 }
 
 #[test]
-fn the_slowest_machine_stays_unless_it_doubles_the_wait_for_all() {
+fn the_slowest_machine_stays_unless_it_is_far_slower_than_the_rest() {
     let (mut rig, table, slow) = weathered_cluster();
     weather(&mut rig, table, 6000, &[(slow, 45)]);
     assert_eq!(rig.ever_trailed(), [0u16; 0]);
