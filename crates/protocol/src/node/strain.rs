@@ -65,6 +65,10 @@ impl Strain {
         self.is_log_overdue = now >= self.excused_at + LOST_AFTER || now >= self.had_room_at + patience;
     }
 
+    pub fn last_cut(&self) -> Duration {
+        self.last_cut
+    }
+
     /// Whether the open cut is slow, or the last one was.
     pub fn are_cuts_slow(&self, now: Time) -> bool {
         self.last_cut >= SLOW_CUT || self.cut_made_at.is_some_and(|made| now >= made + SLOW_CUT)

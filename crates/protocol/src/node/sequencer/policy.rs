@@ -16,3 +16,8 @@ const INTERVAL_MAX: Duration = Duration::from_millis(20);
 pub fn least_cut_interval(writers: usize) -> Duration {
     (INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32).min(INTERVAL_MAX)
 }
+
+/// The members of a large cluster are sent a cut early only after one that took so long. That is 4,000 calls a second at most.
+pub fn least_cut_to_plan_ahead(members: usize) -> Duration {
+    Duration::from_micros(250) * members as u32
+}

@@ -6,6 +6,7 @@
 mod applying;
 mod storing;
 
+use super::policy::least_cut_to_plan_ahead;
 use crate::map::Opened;
 use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::metadata::Cut;
@@ -96,7 +97,10 @@ impl Spreading {
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, applier: &mut Applier, outbox: &mut Outbox) {
         if let Some((storing, (cut, _))) = self.storing.as_mut().zip(self.applying.get(self.closed)) {
-            let keeps_up = |member| self.applying.cuts_behind(member) <= 1;
+            // Slow cuts leave the sequencer the messages for that, and are the ones that gain by it.
+            let plans_ahead =
+                !role.is_large || shared.strain.last_cut() >= least_cut_to_plan_ahead(role.map.members.len());
+            let keeps_up = |member| plans_ahead && self.applying.cuts_behind(member) <= 1;
             if storing.drive(shared, role, applier, outbox, cut, keeps_up) {
                 // This node has the most to do, so it should not also wait for its own agent.
                 if role.map.makes_cuts() {

@@ -75,8 +75,7 @@ impl Storing {
         }
     }
 
-    /// Returns whether the cut can no longer be lost. In a small cluster, the members that `keep_up` are sent it
-    /// together with the witnesses.
+    /// Returns whether the cut can no longer be lost. The members that `keep_up` are sent it together with the witnesses.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
@@ -108,7 +107,7 @@ impl Storing {
         for (member, _) in self.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
             send(self.serial, member);
         }
-        if is_new && role.map.makes_cuts() && !role.is_large {
+        if is_new && role.map.makes_cuts() {
             // The others can plan the cut meanwhile. Nothing depends on that, so their responses are ignored.
             let serial = shared.serials.take(purpose::STORE);
             let others = role.map.active().filter(|member| !role.map.witnesses().contains(member));
