@@ -61,3 +61,13 @@ and earlier runs of one build differed by a factor of two. On 64 machines cf8b26
 
 Reads leave once the witnesses and three quarters of the requests have answered, since before that few sets of seven are complete. Their records are copied, and the round keeps its buffer.
 The bound on the state is by then a closed cut that will do, even if later answers lower it for the rest.
+
+## The wait before the first trip
+
+On 64 machines a read spent 5 to 6 ms in its queue, because only two short rounds could be on their first trips. Four simulated draws of one second gave:
+
+| | queue | read p50 / p99 | M moves/s | bytes a move |
+| --- | --: | --- | --: | --: |
+| two, at least 11 ms apart | 3.9 | 31.2 / 73 | 3.90 | 550 |
+| two, 6 ms apart | 2.6 | 28.6 / 71 | 3.94 | 558 |
+| four, and 16 rounds of any kind | 0.8 | 26.8 / 67 | 4.04 | 552 |

@@ -39,8 +39,8 @@ use outages::Outages;
 use pace::Pace;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS, LONG_TRIP,
-    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
-    STALLED_TRIP, pause_after,
+    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_ROUNDS_IN_FLIGHT, SPARE_BUFFER_WORDS_MAX,
+    SPARE_BUFFERS_MAX, STALLED_TRIP, pause_after,
 };
 use replicas::Replicas;
 use request::Read;
@@ -324,15 +324,15 @@ impl Reader {
     }
 
     /// While a short round is on its first trip, new reads of its state gather, so that messages stay large.
-    /// Only where trips are long is that wait worth a second round, and only where they stall is it worth more.
+    /// Only where trips are long is that wait worth a few rounds, and only where they stall is it worth more.
     fn may_start_round(&self, shared: &mut Shared) -> bool {
         let mut short =
             self.rounds.iter().rev().filter(|round| round.is_short_first_trip_for(&self.waiting[0]));
         self.rounds.len() + self.rounds_withheld < ALL_ROUNDS_IN_FLIGHT
             && self.rounds.iter().filter(|round| !round.is_light()).count() < ROUNDS_IN_FLIGHT
-            && match (short.next(), short.next()) {
+            && match (short.next(), short.nth(SHORT_ROUNDS_IN_FLIGHT - 2)) {
                 (None, _) => true,
-                (Some(round), None) => shared.is_due(round.state.started + LONG_TRIP),
+                (Some(latest), None) => shared.is_due(latest.state.started + LONG_TRIP),
                 (Some(latest), Some(_)) => shared.is_due(latest.state.started + STALLED_TRIP),
             }
     }

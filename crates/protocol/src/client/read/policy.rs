@@ -17,8 +17,10 @@ pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
 pub const SPARE_BUFFERS_MAX: usize = 16;
 /// A first trip that has taken this long no longer holds the next round back.
 pub const LONG_TRIP: Duration = Duration::from_millis(6);
+/// So many short rounds may be on such trips. With fewer, reads miss the relay's next sweep.
+pub const SHORT_ROUNDS_IN_FLIGHT: usize = 4;
 /// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
-/// Two long trips hold a third back no longer, or a read that was still gathering would miss that member's turn.
+/// Those hold another back no longer, or a read that was still gathering would miss that member's turn.
 pub const STALLED_TRIP: Duration = Duration::from_millis(150);
 pub const PAUSE_AFTER_FAULT: Duration = Duration::from_millis(5);
 /// A round that fails leaves its other requests under way. Repeated at full pace for seconds, they would bury
