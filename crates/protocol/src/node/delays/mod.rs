@@ -233,8 +233,8 @@ impl Delays {
             // A wait that is not over is expected to go on for as long again, and leaves nothing of a move to go on meanwhile.
             let allowed = self.allowed + self.slack.get(node).copied().unwrap_or_default();
             let open = gauge.silence(self.charged_at).saturating_sub(allowed);
-            let delay = if self.other_waits.is_zero() { delay } else { delay.max(open) };
-            delay > common + limit + two_changes.saturating_sub(open)
+            let open = if self.other_waits.is_zero() { open.min(delay) } else { open };
+            delay.max(open + open.min(two_changes)) > common + limit + two_changes
         };
         let late: Vec<_> = (0..self.gauges.len()).filter(is_late).collect();
         late.iter().for_each(|&node| self.gauges[node].delay = Duration::ZERO);
