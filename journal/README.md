@@ -23,6 +23,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
+- [steady-witnesses.md](steady-witnesses.md): who steps aside, who has the roles that everybody waits for, and what a change of map costs.
 - [failure-detector.md](failure-detector.md): one measure of lateness in place of 46 timers.
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 - [keeping-and-stopping.md](keeping-and-stopping.md): keeping two checkpoints, stopping without a loss, and what a salvage writes to files.
