@@ -1,4 +1,5 @@
-//! While its sources are slow, a spare fetches a record as soon as a batch that changes it lies in its inbox.
+//! While its sources are slow, a spare fetches a record as soon as a batch that changes it lies in its inbox. In a large
+//! cluster it always does, since a cut waits for the slowest of many fetches.
 //!
 //! The cut that takes the batch then waits for one trip less. What is fetched stays true until that cut, since no cut of
 //! this epoch changes a record before the spare has been told of it (C8), and that takes the record from here.
@@ -77,7 +78,7 @@ impl Foresight {
         (images, missing): (&Images, &BTreeSet<Position>),
         outbox: &mut Outbox,
     ) {
-        if shared.now >= self.until {
+        if shared.now >= self.until && !role.is_large {
             return self.records.clear();
         }
         if !shared.is_due(self.next_look) {
