@@ -152,10 +152,9 @@ fn shapes() -> String {
     serde_json::to_string(&registry).unwrap()
 }
 
-/// Only numbers go in, so that renaming something here needs no new version.
-fn layouts() -> Vec<String> {
-    let (writer_id, batch, writer) = (WriterId(3), BatchNumber(13), Incarnation(5));
-    let member = Member {
+/// A member for a sample of a map.
+pub fn member() -> Member {
+    Member {
         id: NodeId(1),
         address: ([10, 0, 0, 1], 7).into(),
         machine: "a".into(),
@@ -163,14 +162,19 @@ fn layouts() -> Vec<String> {
         network: 0,
         memory_bytes: 1 << 30,
         draining: false,
-    };
+    }
+}
+
+/// Only numbers go in, so that renaming something here needs no new version.
+fn layouts() -> Vec<String> {
+    let (writer_id, batch, writer) = (WriterId(3), BatchNumber(13), Incarnation(5));
     // By hand, since builds may place shards differently and still understand each other.
     let replicas = Placement {
         holders: [MemberIndex(0)][..].into(),
         since: [CutNumber(0)][..].into(),
         ..Placement::default()
     };
-    let map = Map { shards: vec![replicas; 64], ..Map::first(77, Epoch(2), vec![member]) };
+    let map = Map { shards: vec![replicas; 64], ..Map::first(77, Epoch(2), vec![member()]) };
     let shape = Shape {
         table: crate::model::limits::FIRST_TABLE,
         record_bytes: 96,
@@ -239,7 +243,7 @@ fn layouts() -> Vec<String> {
         CutNumber(9),
         (shape.table, 640),
         LastPins { pinned: Some(CutNumber(2)), lasting: Some(CutNumber(1)) },
-        [&[1, 2][..], &[3]].into_iter(),
+        |runs| runs.extend([1, 2, 3]),
     );
 
     let outcomes = [Outcome::Committed, Outcome::Refused { condition: 4 }];

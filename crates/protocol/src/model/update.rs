@@ -135,12 +135,12 @@ impl Span {
     }
 
     #[inline]
-    fn shift(self) -> u32 {
+    pub(crate) fn shift(self) -> u32 {
         u32::from(self.0 & 0o70)
     }
 
     #[inline]
-    fn mask(self) -> u64 {
+    pub(crate) fn mask(self) -> u64 {
         u64::MAX >> (64 - 8 * self.bytes()) << self.shift()
     }
 

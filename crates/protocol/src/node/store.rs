@@ -7,7 +7,7 @@ use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
 use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
 use crate::wire::layout;
-use farline_verbs::{LINE_BYTES, Memory, Region};
+use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,10 +18,35 @@ const HUGE_SHARD_BYTES_MIN: u64 = 2 << 20;
 /// Each shard with huge pages may split a region in two more mappings, of which a process has 65,530 by default.
 const HUGE_SHARDS_MAX: usize = 16 << 10;
 
+/// The sizes that a table's shape implies, worked out once.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub slot_words: usize,
+    shard_lines: u64,
+    shards: u64,
+}
+
+impl Bounds {
+    fn of(shape: Shape) -> Bounds {
+        let slot_words = shape.slot_bytes() as usize / 8;
+        Bounds { slot_words, shard_lines: shape.shard_bytes() / LINE_BYTES, shards: 1 << shape.shard_bits }
+    }
+
+    /// The shard in which a slot at `offset`, which came from the wire, lies wholly.
+    #[inline]
+    pub fn shard_of(self, offset: u64) -> Option<ShardId> {
+        let line = offset / LINE_BYTES;
+        let (shard, end) =
+            (line / self.shard_lines, line % self.shard_lines + (self.slot_words / LINE_WORDS) as u64);
+        (shard < self.shards && end <= self.shard_lines).then_some(ShardId(shard as u16))
+    }
+}
+
 /// One table's memory.
 #[derive(Debug)]
 pub struct Store {
     pub shape: Shape,
+    pub bounds: Bounds,
     pub region: Arc<Region>,
     pub pinned: LastPins,
     has_huge_pages: bool,
@@ -40,7 +65,7 @@ impl Store {
     #[inline]
     pub fn prefetch_to_change(&self, offset: u64) {
         self.region.prefetch_to_change(offset);
-        if self.shape.slot_bytes() > LINE_BYTES {
+        if self.bounds.slot_words > LINE_WORDS {
             self.region.prefetch_to_change(offset + LINE_BYTES);
         }
     }
@@ -108,7 +133,13 @@ impl Tables {
             let has_huge_pages = shape.shard_bytes() >= HUGE_SHARD_BYTES_MIN
                 && (huge_tables + 1) << shape.shard_bits <= HUGE_SHARDS_MAX;
             let region = Arc::new(Region::sparse(shape.reserved_bytes())?);
-            let store = Store { shape, region, pinned: LastPins::default(), has_huge_pages };
+            let store = Store {
+                shape,
+                bounds: Bounds::of(shape),
+                region,
+                pinned: LastPins::default(),
+                has_huge_pages,
+            };
             self.memory.register(layout::table_region(shape.table), Arc::clone(&store.region));
             role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard));
             self.stores.insert(index, store);
@@ -148,7 +179,7 @@ impl Tables {
 
     /// Marks a shard's memory for [`discard_some`](Self::discard_some).
     pub fn give_back(&mut self, shard: ShardId) {
-        for Store { shape, region, pinned, has_huge_pages } in &self.stores {
+        for Store { shape, region, pinned, has_huge_pages, .. } in &self.stores {
             // A salvage may put single records there.
             if *has_huge_pages {
                 region.forbid_huge_pages(shape.shard_range(shard));

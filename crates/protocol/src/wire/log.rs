@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! entry   line of the slot (42 bits), bytes of edits (38), age of the pin (24), age of the lasting pin (24),
-//!         table (32), then the edits as in an inbox
+//!         table (32), then a run for each batch that changed the record (see `edits`)
 //! ```
 //!
 //! A record has one entry for each cut that changed it. So replay can tell by a slot's stamp alone whether
@@ -120,12 +120,12 @@ pub(crate) struct Entry {
 
 /// Adds the entry of one record, whose edits come in several runs.
 #[inline]
-pub(crate) fn push_entry<'a>(
+pub(crate) fn push_entry(
     bytes: &mut Vec<u8>,
     cut: CutNumber,
     (table, offset): (TableId, u64),
     pins: LastPins,
-    runs: impl Iterator<Item = &'a [u8]>,
+    push_runs: impl FnOnce(&mut Vec<u8>),
 ) {
     // A pin that is too old to name passes for a later one, which saves more versions and never fewer.
     let age = |pin: Option<CutNumber>| {
@@ -134,7 +134,7 @@ pub(crate) fn push_entry<'a>(
     bytes.extend([0; 16]);
     bytes.extend(table.0.to_le_bytes());
     let start = bytes.len();
-    runs.for_each(|run| bytes.extend_from_slice(run));
+    push_runs(bytes);
     let length = (bytes.len() - start) as u128;
     let heading =
         u128::from(offset / LINE_BYTES) | length << 42 | age(pins.pinned) << 80 | age(pins.lasting) << 104;

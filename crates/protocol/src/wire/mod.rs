@@ -10,6 +10,7 @@ pub mod snapshot;
 pub mod version;
 
 pub(crate) mod checks;
+pub(crate) mod edits;
 pub(crate) mod fanout;
 pub(crate) mod heartbeat;
 pub(crate) mod inbox;

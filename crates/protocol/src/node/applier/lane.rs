@@ -5,7 +5,7 @@ use super::plan::{CutWork, Plan};
 use crate::model::ids::{Incarnation, ShardId};
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
-use crate::wire::{inbox, log};
+use crate::wire::log;
 
 /// A shard's part of a large cut is logged in chunks of about this size.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -71,13 +71,9 @@ impl Lane {
         if duty.logs && record.has_edits() {
             self.logged.resize_with(map.shards.len(), Vec::new);
             let bytes = &mut self.logged[record.shard.index()];
-            log::push_entry(
-                bytes,
-                work.cut,
-                (shape.table, record.offset),
-                *pinned,
-                self.plan.edits(record).map(|run| &self.plan.bytes()[run]),
-            );
+            log::push_entry(bytes, work.cut, (shape.table, record.offset), *pinned, |runs| {
+                self.plan.push_runs(record, runs)
+            });
             if bytes.len() >= CHUNK_BYTES {
                 self.full.push((record.shard, std::mem::take(bytes)));
             }
@@ -100,9 +96,7 @@ impl Lane {
         let _held_until_written =
             work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
         self.history.save((store, record.offset), slot, duty.is_read, *pinned, work.cut);
-        for edits in self.plan.edits(record) {
-            inbox::apply_edits(self.plan.bytes(), edits, record_words, slot);
-        }
+        self.plan.edit(record, slot);
         slot::set_stamp(slot, work.cut.0);
         // The line with the lock word goes last, so that the next holder finds the whole record.
         region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);

@@ -20,7 +20,8 @@ use crate::model::slot;
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
-use crate::wire::inbox::{self, Posted, Session};
+use crate::wire::edits;
+use crate::wire::inbox::{Entry, Group, Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
 use crate::wire::log::Chunk;
 use farline_verbs::rules::Rule;
@@ -32,7 +33,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use tail::Tail;
-use zerocopy::IntoBytes;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
@@ -177,23 +177,18 @@ impl Applier {
         self.lanes.iter_mut().for_each(|lane| lane.done = None);
     }
 
-    /// Shows `visit` all that has been posted to this node of the batches up to these, and the bytes that have its edits.
-    pub fn for_each_entry(&self, advances: &[Advance], visit: impl FnMut(&[u8], inbox::Entry)) {
-        self.for_each_entry_of(batches(&self.metadata, advances), visit);
+    /// Shows `visit` each entry with edits that this node has of the batches up to these.
+    pub fn for_each_change(&self, advances: &[Advance], visit: impl FnMut(&[u8], &Group, Entry)) {
+        self.for_each_change_of(batches(&self.metadata, advances), visit);
     }
 
-    fn for_each_entry_of(
+    fn for_each_change_of(
         &self,
         batches: impl Iterator<Item = (Session, BatchNumber)>,
-        mut visit: impl FnMut(&[u8], inbox::Entry),
+        mut visit: impl FnMut(&[u8], &Group, Entry),
     ) {
-        let mut words = Vec::new();
-        let posted = |(writer, batch)| Posted::find(&self.inboxes, writer, batch);
-        for posted in batches.filter_map(posted) {
-            words.clear();
-            let range = posted.copy_entries(&self.inboxes, &mut words);
-            inbox::entries(words.as_bytes(), range).for_each(|entry| visit(words.as_bytes(), entry));
-        }
+        let found = batches.filter_map(|(writer, batch)| Posted::find(&self.inboxes, writer, batch));
+        found.for_each(|posted| posted.for_each_change(&self.inboxes, &mut visit));
     }
 
     /// Takes each writer as far as it can have posted (D5).
@@ -213,19 +208,17 @@ impl Applier {
         let (furthest, mut slots) = (self.furthest_advances(), Vec::new());
         let later = batches(&self.metadata, &furthest)
             .filter(|(writer, batch)| Some(batch) > reached.get(&writer.writer_id));
-        self.for_each_entry_of(later, |_, entry| {
-            slots.extend((!entry.edits.is_empty()).then_some((entry.table, entry.offset)));
-        });
+        self.for_each_change_of(later, |_, group, entry| slots.push((group.table, entry.offset)));
         slots
     }
 
     /// What each entry for `place` that waits in its inboxes would make of a record of zeros.
     pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
         let mut records = Vec::new();
-        self.for_each_entry(&self.furthest_advances(), |bytes, entry| {
-            if (entry.table, entry.offset) == (place.table, place.offset) {
+        self.for_each_change(&self.furthest_advances(), |bytes, group, entry| {
+            if (group.table, entry.offset) == (place.table, place.offset) {
                 let (mut record, mut slot) = (vec![0; place.record_words()], vec![0; place.slot_words()]);
-                inbox::apply_edits(bytes, entry.edits, record.len(), &mut slot);
+                edits::apply(group.pattern(bytes).edits(record.len()), bytes, entry.operands, &mut slot);
                 slot::unpack(&slot, &mut record);
                 records.push(record);
             }

@@ -6,7 +6,8 @@ use crate::node::busiest;
 use crate::node::context::Role;
 use crate::node::scan::Handover;
 use crate::node::store::{Store, find_store};
-use crate::wire::inbox::{self, Entry, Posted};
+use crate::wire::edits::{self, Edit, Pattern};
+use crate::wire::inbox::{self, Entry, Group, Posted};
 use farline_verbs::Region;
 use std::ops::Range;
 use zerocopy::IntoBytes;
@@ -55,9 +56,19 @@ impl Planned {
 /// One batch's edits of one record.
 #[derive(Debug)]
 struct Run {
-    start: usize,
-    bytes: u32,
+    /// Where its operands begin among the plan's bytes.
+    operands: usize,
+    pattern: u32,
     next: u32,
+}
+
+/// A pattern that has been checked against a table.
+#[derive(Debug)]
+struct Checked {
+    store: u16,
+    /// Where it first came among the plan's bytes, and where it is among the plan's edits.
+    bytes: Range<usize>,
+    edits: Range<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -66,11 +77,14 @@ pub struct Plan {
     lane: (u64, u64),
     /// A copy of the entries.
     words: Vec<u64>,
-    /// Those of one batch that belong to this lane. Empty, and kept for its capacity.
+    /// Room for those of one group that belong to this lane.
     mine: Vec<Entry>,
     index: Index,
     records: Vec<Planned>,
     runs: Vec<Run>,
+    pattern_index: Index,
+    patterns: Vec<Checked>,
+    edits: Vec<Edit>,
     /// The table of each store, as they were before the cut's events.
     tables: Vec<TableId>,
     /// The records of a sample of the runs, and the runs of earlier cuts.
@@ -104,17 +118,34 @@ impl Plan {
         led.map(|record| (self.table(record), record.offset))
     }
 
-    pub fn bytes(&self) -> &[u8] {
-        self.words.as_bytes()
+    #[inline(always)]
+    fn for_each_run(&self, record: &Planned, mut visit: impl FnMut(&Checked, usize)) {
+        let mut next = record.first_run;
+        while let Some(run) = self.runs.get(next as usize) {
+            visit(&self.patterns[run.pattern as usize], run.operands);
+            next = run.next;
+        }
     }
 
-    /// Where the record's edits are in [`bytes`](Self::bytes), in order.
-    #[inline]
-    pub fn edits(&self, record: &Planned) -> impl Iterator<Item = Range<usize>> {
-        let runs = std::iter::successors(self.runs.get(record.first_run as usize), |run| {
-            self.runs.get(run.next as usize)
+    /// Carries out the record's edits on a copy of its slot.
+    #[inline(always)]
+    pub fn edit(&self, record: &Planned, slot: &mut [u64]) {
+        self.for_each_run(record, |pattern, operands| {
+            edits::apply(
+                self.edits[pattern.edits.clone()].iter().copied(),
+                self.words.as_bytes(),
+                operands,
+                slot,
+            );
         });
-        runs.map(|run| run.start..run.start + run.bytes as usize)
+    }
+
+    /// Appends the record's edits, as the log holds them.
+    pub fn push_runs(&self, record: &Planned, runs: &mut Vec<u8>) {
+        let bytes = self.words.as_bytes();
+        self.for_each_run(record, |it, operands| {
+            Pattern::at(bytes, &it.bytes).push_run(runs, &bytes[operands..])
+        });
     }
 
     pub fn clear(&mut self) {
@@ -123,6 +154,9 @@ impl Plan {
         self.earlier_runs = self.earlier_runs.wrapping_add(self.runs.len() as u32);
         self.sampled.clear();
         self.runs.clear();
+        self.pattern_index.reset(self.patterns.len());
+        self.patterns.clear();
+        self.edits.clear();
         self.tables.clear();
     }
 
@@ -135,16 +169,21 @@ impl Plan {
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
-        let is_mine = |entry: &Entry| lane_of(entry.offset, lanes) == lane;
         for &(writer, posted) in work.batches {
             let range = posted.copy_entries(work.inboxes, &mut words);
-            for entry in inbox::entries(words.as_bytes(), range) {
-                // Taking it back needs no branch, and one here would go wrong every other time.
-                let pinned = mine.len() + usize::from(is_mine(&entry));
-                mine.push(entry);
-                mine.truncate(pinned);
+            let bytes = words.as_bytes();
+            for group in inbox::groups(bytes, range) {
+                let (entries, mut count) = (group.entries(bytes), 0);
+                mine.resize(mine.len().max(entries.len()), Entry::default());
+                for entry in entries {
+                    // A branch here would go wrong every other time.
+                    mine[count] = entry;
+                    count += usize::from(lane_of(entry.offset, lanes) == lane);
+                }
+                if count > 0 {
+                    self.add_group(bytes, &group, &mine[..count], writer, work.stores);
+                }
             }
-            mine.drain(..).for_each(|entry| self.add(entry, writer, work.stores));
         }
         (self.words, self.mine) = (words, mine);
         // Only a broken client does this, and it must not bring a node down. Nor can the batch be left out, since
@@ -154,38 +193,30 @@ impl Plan {
         }
     }
 
-    #[inline]
-    fn add(&mut self, entry: Entry, writer: Incarnation, stores: &[Store]) {
-        let Some(store) = find_store(stores, entry.table)
-            .filter(|&store| stores[store].shape.contains(entry.shard, entry.offset))
-        else {
-            // The combiner may still be freeing the locks of a table that has been dropped.
-            self.stray_writer = self.stray_writer.or((!entry.edits.is_empty()).then_some(writer));
-            return;
-        };
-        let (offset, store, shard) = (entry.offset, store as u16, entry.shard);
-        let key = |offset: u64, store: u16| offset | u64::from(store) << 48;
-        let known = self.index.find_or_note(
-            &self.records,
-            |record| key(record.offset, record.store),
-            key(offset, store),
-        );
-        let index = known.unwrap_or_else(|| {
-            self.records.push(Planned {
-                offset,
-                lock_holder: None,
-                store,
-                shard,
-                first_run: END,
-                last_run: END,
-            });
-            self.records.len() as u32 - 1
-        });
-        let record = &mut self.records[index as usize];
-        if entry.free_lock {
-            record.lock_holder = Some(writer);
-        }
-        if !entry.edits.is_empty() {
+    fn add_group(
+        &mut self,
+        bytes: &[u8],
+        group: &Group,
+        entries: &[Entry],
+        writer: Incarnation,
+        stores: &[Store],
+    ) {
+        // The combiner may still be freeing the locks of a table that has been dropped.
+        let stray_writer = self.stray_writer.or(group.has_edits().then_some(writer));
+        let Some(store) = find_store(stores, group.table) else { return self.stray_writer = stray_writer };
+        let (Store { shape, bounds, .. }, store) = (&stores[store], store as u16);
+        let pattern = group.has_edits().then(|| self.check(bytes, group, store, shape.record_words()));
+        for &Entry { offset, operands } in entries {
+            let Some(shard) = bounds.shard_of(offset) else {
+                self.stray_writer = stray_writer;
+                continue;
+            };
+            let index = self.record(store, shard, offset);
+            let record = &mut self.records[index as usize];
+            if group.frees_locks {
+                record.lock_holder = Some(writer);
+            }
+            let Some(pattern) = pattern else { continue };
             let run = self.runs.len() as u32;
             match self.runs.get_mut(record.last_run as usize) {
                 Some(last) => last.next = run,
@@ -195,7 +226,40 @@ impl Plan {
             if busiest::is_sampled(self.earlier_runs.wrapping_add(run)) {
                 self.sampled.push(index);
             }
-            self.runs.push(Run { start: entry.edits.start, bytes: entry.edits.len() as u32, next: END });
+            self.runs.push(Run { operands, pattern, next: END });
         }
+    }
+
+    /// The number of a group's pattern, which is checked when the cut first has it.
+    fn check(&mut self, bytes: &[u8], group: &Group, store: u16, record_words: usize) -> u32 {
+        let (key_of, pattern) =
+            (|it: &Checked| (it.store, Pattern::at(bytes, &it.bytes)), group.pattern(bytes));
+        self.pattern_index.find_or_note(&self.patterns, key_of, (store, pattern)).unwrap_or_else(|| {
+            let first_edit = self.edits.len();
+            self.edits.extend(pattern.edits(record_words));
+            self.patterns.push(Checked {
+                store,
+                bytes: group.pattern_range.clone(),
+                edits: first_edit..self.edits.len(),
+            });
+            self.patterns.len() as u32 - 1
+        })
+    }
+
+    #[inline]
+    fn record(&mut self, store: u16, shard: ShardId, offset: u64) -> u32 {
+        let key = |offset: u64, store: u16| offset | u64::from(store) << 48;
+        let known = self.index.find_or_note(&self.records, |it| key(it.offset, it.store), key(offset, store));
+        known.unwrap_or_else(|| {
+            self.records.push(Planned {
+                offset,
+                lock_holder: None,
+                store,
+                shard,
+                first_run: END,
+                last_run: END,
+            });
+            self.records.len() as u32 - 1
+        })
     }
 }

@@ -10,7 +10,7 @@ use crate::map::Base;
 use crate::model::ids::ShardId;
 use crate::model::slot::{self, LOCK_WORD, Lock, STAMP_WORD};
 use crate::node::store::{Store, Tables};
-use crate::wire::inbox;
+use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry};
 
 /// So many slots are prefetched together, so that their misses in the cache overlap.
@@ -52,7 +52,7 @@ pub fn replay(
             }
             let _held_until_written = tables.handover().and_then(|it| it.offer(table, offset, &slot));
             history.save((store, offset), &mut slot, false, pinned, chunk.cut);
-            inbox::apply_edits(&chunk.bytes, edits, shape.record_words(), &mut slot);
+            apply_runs(&chunk.bytes, edits, shape.record_words(), &mut slot);
             slot::set_stamp(&mut slot, chunk.cut.0);
             region.write_around(offset, slot.as_chunks().0, LOCK_WORD, |_| Lock::FREE.0);
         }

@@ -68,8 +68,8 @@ impl Fetcher {
         }
         (self.cut, self.told_at) = (cut.number, now);
         self.missing.clear();
-        applier.for_each_entry(&cut.advances, |_, entry| {
-            let Some(at) = imaged(role, &applier.tables, &entry) else { return };
+        applier.for_each_change(&cut.advances, |_, group, entry| {
+            let Some(at) = imaged(role, &applier.tables, group.table, entry.offset) else { return };
             match (self.foresight.take(at), images.keep_for(cut.number, role.map.began, at)) {
                 (_, true) => {}
                 (Some(slot), false) => images.insert(cut.number, at, &slot),

@@ -7,20 +7,19 @@
 use super::images::Images;
 use crate::Time;
 use crate::map::Position;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
 use crate::node::store::Tables;
 use crate::timing::{RETRY_INTERVAL, SLOW_CUT};
-use crate::wire::inbox::{self, Posted, Session};
+use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout;
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Outbox, Tag};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use zerocopy::IntoBytes;
 
 /// The most that it keeps, or has asked for. Under a heavier load it is work that makes the cuts slow, and not distance.
 const KEPT_BYTES_MAX: u64 = 512 << 10;
@@ -91,16 +90,12 @@ impl Foresight {
         self.records.retain(|_, record| shared.now < record.asked_at + MEMORY);
         let mut room_bytes = KEPT_BYTES_MAX.saturating_sub(self.records.values().map(|it| it.bytes).sum());
         let mut wanted = BTreeMap::<MemberIndex, BTreeSet<Position>>::new();
-        let mut words = Vec::new();
         for posted in self.new_batches(applier) {
             if room_bytes == 0 || posted.entry_bytes as u64 > KEPT_BYTES_MAX {
                 continue;
             }
-            words.clear();
-            let range = posted.copy_entries(&applier.inboxes, &mut words);
-            for at in
-                inbox::entries(words.as_bytes(), range).filter_map(|it| imaged(role, &applier.tables, &it))
-            {
+            posted.for_each_change(&applier.inboxes, |_, group, entry| {
+                let Some(at) = imaged(role, &applier.tables, group.table, entry.offset) else { return };
                 // One that an open cut changes has an image, or is missing. So this one stands still.
                 let is_known = images.is_current(role.map.began, at) || missing.contains(&at);
                 if room_bytes > 0
@@ -110,7 +105,7 @@ impl Foresight {
                 {
                     room_bytes = room_bytes.saturating_sub(slot_bytes(&applier.tables, at));
                 }
-            }
+            });
         }
         for (member, slots) in wanted {
             let (serial, slots) = (shared.serials.take(purpose::FORESIGHT), Vec::from_iter(slots));
@@ -147,14 +142,9 @@ impl Foresight {
 }
 
 /// The record that an entry changes, if this node must have an image of it.
-pub fn imaged(role: &Role, tables: &Tables, entry: &inbox::Entry) -> Option<Position> {
-    let inbox::Entry { table, shard, offset, .. } = *entry;
-    let exists = tables.get(table).is_some_and(|store| store.shape.contains(shard, offset));
-    (exists && role.duty(shard).is_spare() && !entry.edits.is_empty()).then_some(Position {
-        shard,
-        table,
-        offset,
-    })
+pub fn imaged(role: &Role, tables: &Tables, table: TableId, offset: u64) -> Option<Position> {
+    let shard = tables.get(table)?.bounds.shard_of(offset)?;
+    role.duty(shard).is_spare().then_some(Position { shard, table, offset })
 }
 
 /// Asks a member for these slots, of tables that exist.

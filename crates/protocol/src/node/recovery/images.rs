@@ -15,7 +15,7 @@ use crate::model::rescued::SlotId;
 use crate::model::slot;
 use crate::node::context::Shared;
 use crate::node::store::{Store, Tables};
-use crate::wire::inbox;
+use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry, Image};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -146,7 +146,7 @@ impl Images {
             let held = held.get_mut(&(table, offset)).filter(|held| held.as_of.next() == chunk.cut);
             // The cut may also have dropped the table.
             if let Some((held, store)) = held.zip(tables.get(table)) {
-                inbox::apply_edits(&chunk.bytes, edits, store.shape.record_words(), &mut held.slot);
+                apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut held.slot);
                 slot::set_stamp(&mut held.slot, chunk.cut.0);
                 held.as_of = chunk.cut;
             }

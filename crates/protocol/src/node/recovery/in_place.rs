@@ -13,7 +13,7 @@ use crate::model::rescued::SlotId;
 use crate::model::slot::{self, STAMP_WORD};
 use crate::model::table::Shape;
 use crate::node::store::Tables;
-use crate::wire::inbox;
+use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry};
 use std::collections::BTreeMap;
 
@@ -99,7 +99,7 @@ impl Term {
             slot.resize(slot::words(store.shape.record_words()), 0);
             store.region.read_settled(offset, &mut slot);
             if slot[STAMP_WORD] < chunk.cut.0 {
-                inbox::apply_edits(&chunk.bytes, edits, store.shape.record_words(), &mut slot);
+                apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut slot);
                 slot::set_stamp(&mut slot, chunk.cut.0);
                 install(tables, store, offset, chunk.cut.0, &mut slot);
             }

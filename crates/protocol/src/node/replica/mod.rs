@@ -26,7 +26,7 @@ use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
 use crate::node::sequencer::Sequencer;
-use crate::wire::inbox;
+use crate::wire::edits::apply_runs;
 use crate::wire::layout::control;
 use crate::wire::log::{self, Chunk, LogRequest, LogResponse};
 use crate::wire::message::{ClientMetadata, Command, CutMessage, Fence, Rejection, Response, Version};
@@ -343,7 +343,7 @@ impl Replica {
         for chunk in self.membership.iter().flat_map(|membership| membership.log.chunks(place.shard)) {
             for log::Entry { table, offset, edits, .. } in chunk.entries() {
                 if (table, offset) == (place.table, place.offset) {
-                    inbox::apply_edits(&chunk.bytes, edits, place.record_words(), slot);
+                    apply_runs(&chunk.bytes, edits, place.record_words(), slot);
                 }
             }
         }

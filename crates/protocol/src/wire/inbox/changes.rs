@@ -4,26 +4,24 @@ use crate::index::Index;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Span, Step};
 
-pub(super) const NO_EDIT: u32 = u32::MAX;
 /// An edit is summed with an earlier one only if that is among the record's last so many. That only saves room, and
 /// with no limit one update could take time in the square of its steps.
 const EDITS_SEARCHED_MAX: usize = 32;
+/// A record's edits lie together. It gets room for so many, and then twice as much each time.
+const FIRST_ROOM: usize = 4;
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Edit {
     pub operand: u64,
     pub span: Span,
     pub change: Change,
-    /// Its neighbours among the edits of the record.
-    previous: u32,
-    pub next: u32,
 }
 
 #[derive(Debug)]
 pub(super) struct Touched {
     pub place: Place,
-    pub first_edit: u32,
-    last_edit: u32,
+    first_edit: u32,
+    edit_count: u32,
     /// No edit so far reaches this word or a later one.
     untouched_from: u16,
     pub free_lock: bool,
@@ -34,7 +32,7 @@ pub(super) struct Touched {
 pub struct Changes {
     index: Index,
     pub(super) records: Vec<Touched>,
-    pub(super) edits: Vec<Edit>,
+    edits: Vec<Edit>,
 }
 
 impl Changes {
@@ -52,13 +50,9 @@ impl Changes {
     #[inline]
     pub fn record(&mut self, place: Place) -> u32 {
         self.index.find_or_note(&self.records, |touched| touched.place, place).unwrap_or_else(|| {
-            self.records.push(Touched {
-                place,
-                first_edit: NO_EDIT,
-                last_edit: NO_EDIT,
-                untouched_from: 0,
-                free_lock: false,
-            });
+            let touched =
+                Touched { place, first_edit: 0, edit_count: 0, untouched_from: 0, free_lock: false };
+            self.records.push(touched);
             self.records.len() as u32 - 1
         })
     }
@@ -73,43 +67,59 @@ impl Changes {
     /// used only for a plain field.
     #[inline]
     pub fn take(&mut self, record: u32, step: &Step, slot: &mut [u64]) {
-        match step.action {
-            Action::Counter(change) => self.edit(record, step.span, change, step.operand),
+        let (change, operand) = match step.action {
+            Action::Counter(change) => (change, step.operand),
             Action::Plain(change) => {
                 change.apply(step.span, step.operand, slot);
-                self.edit(record, step.span, Change::Set, step.span.get(slot));
+                (Change::Set, step.span.get(slot))
             }
-            Action::Test(..) | Action::TestPrefix => {}
-        }
+            Action::Test(..) | Action::TestPrefix => return,
+        };
+        self.edit(record, step.span, change, operand);
     }
 
-    #[inline]
-    fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
-        let touched = &mut self.records[record as usize];
+    /// Takes a change of a counter, or the setting of a plain field to its result.
+    #[inline(always)]
+    pub fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
+        let (touched, new) = (&mut self.records[record as usize], Edit { operand, span, change });
+        let (first, count) = (touched.first_edit as usize, touched.edit_count as usize);
         if span.word() < touched.untouched_from.into() {
-            let previous =
-                |&index: &u32| Some(self.edits[index as usize].previous).filter(|&it| it != NO_EDIT);
-            let mut latest =
-                std::iter::successors(Some(touched.last_edit), previous).take(EDITS_SEARCHED_MAX);
-            let overlapping = latest.find(|&index| self.edits[index as usize].span.overlaps(span));
+            let mut latest = self.edits[first..][..count].iter_mut().rev().take(EDITS_SEARCHED_MAX);
             // Floats round at each addition, so a sum of two operands would leave what no order of them does.
-            let is_exact = |edit: &Edit| (edit.change, change) != (Change::AddFloat, Change::AddFloat);
-            if let Some(edit) = overlapping.map(|index| &mut self.edits[index as usize])
+            if let Some(edit) = latest.find(|edit| edit.span == span || edit.span.overlaps(span))
                 && edit.span == span
-                && is_exact(edit)
+                && (edit.change == Change::Set
+                    || change == Change::Set
+                    || (edit.change, change) == (Change::AddInteger, Change::AddInteger))
             {
                 edit.operand = change.result(span, edit.operand, operand);
                 edit.change = if change == Change::Set { change } else { edit.change };
                 return;
             }
         }
-        let new = self.edits.len() as u32;
-        match self.edits.get_mut(touched.last_edit as usize) {
-            Some(last) => last.next = new,
-            None => touched.first_edit = new,
+        if count == 0 {
+            touched.first_edit = self.edits.len() as u32;
+            self.edits.extend([new; FIRST_ROOM]);
+        } else if count < FIRST_ROOM || !count.is_power_of_two() {
+            self.edits[first + count] = new;
+        } else {
+            touched.first_edit = double_room(&mut self.edits, first, count, new);
         }
-        let previous = std::mem::replace(&mut touched.last_edit, new);
+        touched.edit_count += 1;
         touched.untouched_from = touched.untouched_from.max(span.word() as u16 + 1);
-        self.edits.push(Edit { operand, span, change, previous, next: NO_EDIT });
     }
+
+    #[inline]
+    pub(super) fn edits_of(&self, touched: &Touched) -> &[Edit] {
+        &self.edits[touched.first_edit as usize..][..touched.edit_count as usize]
+    }
+}
+
+/// Puts `new` behind a record's edits, which have filled their room, and returns where they begin now.
+fn double_room(edits: &mut Vec<Edit>, first: usize, count: usize, new: Edit) -> u32 {
+    if first + count < edits.len() {
+        edits.extend_from_within(first..first + count);
+    }
+    edits.resize(edits.len() + count, new);
+    (edits.len() - 2 * count) as u32
 }

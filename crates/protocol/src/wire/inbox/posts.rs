@@ -1,19 +1,29 @@
 //! Encodes a batch for each member that it concerns, and writes it to their inboxes.
 
-use super::changes::{Changes, Edit, NO_EDIT, Touched};
-use super::{ENTRY_BYTES, HEADING_BYTES};
+use super::changes::Changes;
+use super::entries::GroupHeading;
+use super::grouping::Grouping;
+use super::posted::HEADING_BYTES;
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES};
+use farline_verbs::WorkRequest;
 use farline_verbs::rules::Rule;
-use farline_verbs::{LINE_BYTES, WorkRequest};
 use zerocopy::IntoBytes;
+
+/// An entry up to this length is copied as if it had just that, which needs no call.
+const SHORT_ENTRY_BYTES: usize = 32;
 
 /// A batch, encoded for each member that it concerns.
 #[derive(Debug, Default)]
 pub struct Posts {
     by_member: Vec<Vec<u8>>,
+    grouping: Grouping,
+    pattern: Vec<u8>,
     entry: Vec<u8>,
+    /// The members that have entries of the group in hand, and for each member where that group's heading is, or 0.
+    concerned: Vec<MemberIndex>,
+    group_starts: Vec<usize>,
 }
 
 impl Posts {
@@ -31,20 +41,7 @@ impl Posts {
             bytes.clear();
             bytes.extend([0; HEADING_BYTES]);
         });
-        for touched in &changes.records {
-            // Only the primary has the lock word.
-            let placement = map.placement(touched.place.shard);
-            // C1: the spares get the changes too.
-            let replicas = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
-            let concerned =
-                if touched.first_edit != NO_EDIT { replicas } else { &replicas[..touched.free_lock.into()] };
-            if !concerned.is_empty() {
-                encode_entry(&mut self.entry, touched, &changes.edits);
-                concerned
-                    .iter()
-                    .for_each(|member| self.by_member[member.index()].extend_from_slice(&self.entry));
-            }
-        }
+        self.encode_groups(map, changes);
         for (member, bytes) in map.indexes().zip(&mut self.by_member) {
             let forwarding = if member == map.sequencer() { forwarding } else { &[] };
             let heading = [writer.0, batch.0, (bytes.len() - HEADING_BYTES) as u64, forwarding.len() as u64];
@@ -52,6 +49,50 @@ impl Posts {
             bytes.resize(bytes.len().next_multiple_of(8), 0);
             bytes.extend_from_slice(forwarding.as_bytes());
         }
+    }
+
+    fn encode_groups(&mut self, map: &Map, changes: &Changes) {
+        let Posts { by_member, grouping, pattern, entry, concerned, group_starts } = self;
+        group_starts.resize(by_member.len(), 0);
+        for group in grouping.sort(changes) {
+            let (heading, stride) = (group.describe(pattern), group.stride());
+            entry.resize(stride + SHORT_ENTRY_BYTES, 0);
+            for touched in group.records() {
+                let placement = map.placement(touched.place.shard);
+                // C1: the spares get the changes too.
+                let holders = if Rule::C1.holds() { &placement.holders } else { placement.serving() };
+                // Only the primary has the lock word.
+                let holders =
+                    if heading.has_edits { holders } else { &holders[..heading.frees_locks.into()] };
+                group.write_entry(touched, entry);
+                for &member in holders {
+                    let (bytes, start) = (&mut by_member[member.index()], &mut group_starts[member.index()]);
+                    if *start == 0 {
+                        *start = bytes.len();
+                        concerned.push(member);
+                        bytes.extend([0; 8]);
+                        bytes.extend_from_slice(pattern);
+                    }
+                    if stride <= SHORT_ENTRY_BYTES {
+                        bytes.extend_from_slice(&entry[..SHORT_ENTRY_BYTES]);
+                        bytes.truncate(bytes.len() - (SHORT_ENTRY_BYTES - stride));
+                    } else {
+                        bytes.extend_from_slice(&entry[..stride]);
+                    }
+                }
+            }
+            for member in concerned.drain(..) {
+                let bytes =
+                    &mut by_member[member.index()][std::mem::take(&mut group_starts[member.index()])..];
+                let entry_bytes = bytes.len() - 8 - pattern.len();
+                bytes[..8].copy_from_slice(&GroupHeading { entry_bytes, ..heading }.to_bytes());
+            }
+        }
+    }
+
+    /// A member's part.
+    pub(super) fn bytes(&self, member: MemberIndex) -> &[u8] {
+        &self.by_member[member.index()]
     }
 
     /// The members that the batch concerns.
@@ -76,7 +117,7 @@ impl Posts {
         batch: BatchNumber,
         request: &mut WorkRequest,
     ) {
-        let mut bytes = &self.by_member[member.index()][..];
+        let mut bytes = self.bytes(member);
         assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
         if bytes.len() as u64 > PLACE_BYTES {
             request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch), bytes);
@@ -84,24 +125,4 @@ impl Posts {
         }
         request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
     }
-}
-
-#[inline]
-fn encode_entry(bytes: &mut Vec<u8>, touched: &Touched, edits: &[Edit]) {
-    bytes.clear();
-    bytes.extend([0; 8]);
-    bytes.extend(touched.place.table.0.to_le_bytes());
-    bytes.extend((touched.place.shard.0 << 1 | u16::from(touched.free_lock)).to_le_bytes());
-    let mut next = touched.first_edit;
-    while let Some(edit) = edits.get(next as usize) {
-        let operand = edit.span.signed(edit.operand);
-        let operand_bytes = (72 - (operand ^ (operand >> 63)).leading_zeros() as usize) / 8;
-        let [low, high] = edit.span.0.to_le_bytes();
-        bytes.extend([low, high, (edit.change as u8) << 4 | operand_bytes as u8]);
-        bytes.extend(operand.to_le_bytes());
-        bytes.truncate(bytes.len() - (8 - operand_bytes));
-        next = edit.next;
-    }
-    let first = (touched.place.offset / LINE_BYTES) | ((bytes.len() - ENTRY_BYTES) as u64) << 40;
-    bytes[..8].copy_from_slice(&first.to_le_bytes());
 }

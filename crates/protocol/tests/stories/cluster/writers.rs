@@ -133,13 +133,17 @@ fn an_update_that_keeps_changing_one_word_takes_time_in_proportion_to_its_steps(
 #[test]
 fn the_inboxes_do_not_keep_the_pages_of_a_large_batch_when_there_are_many_writers() {
     let mut rig = Rig::new(3);
-    let table = rig.create(20_000);
+    let table = rig.create(25_000);
     let join = Command::Join { cluster: rig.map().cluster, previous: None, forget: None };
     rig.begin_adding(table, [0]);
     rig.await_commit();
     (0..200).for_each(|_| rig.send_stray(1, Request::Command(join.clone())));
     rig.run(20);
-    rig.add(table);
+    let (operand, action) = (1 << 62, update::Action::Counter(Change::AddInteger));
+    let step = |id, span| Step { place: table.place(id), operand, span, action };
+    let steps = (0..table.record_count).flat_map(|id| [0, 8].map(|at| step(id, Span::new(at, 8))));
+    rig.client.update(TOKEN, rig.client_now()..Time::MAX, &Vec::from_iter(steps));
+    rig.await_commit();
     let registry = rig.hosts[&2].memory.registry();
     let (inboxes, start) =
         (registry.region(INBOXES).unwrap(), layout::large_batch_offset(WriterId(1), BatchNumber(2)));

@@ -1,0 +1,100 @@
+//! Finds a batch in a node's inbox.
+
+use super::entries::{Entry, Group, groups};
+use crate::model::ids::{BatchNumber, Incarnation, WriterId};
+use crate::model::update::STEPS_MAX;
+use crate::wire::layout::{self, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
+use farline_verbs::{LINE_BYTES, Region};
+use zerocopy::IntoBytes;
+
+const HEADING_WORDS: usize = 4;
+pub(super) const HEADING_BYTES: usize = 8 * HEADING_WORDS;
+/// An entry with no edits, in a group of its own.
+const ENTRY_BYTES_MAX: usize = 14;
+/// Between batches, the inboxes keep about this much in their places, and as much in the large ones. Touching a page
+/// afresh costs more than keeping it.
+const KEPT_BYTES: u64 = 128 << 20;
+const KEPT_OF_A_PLACE_BYTES_MIN: u64 = 16 << 10;
+
+// A step becomes an entry with one edit at worst, or is forwarded and frees a lock.
+const _: () = assert!(
+    HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES_MAX + 8 * crate::wire::forwarding::STEP_WORDS + 8)
+        <= LARGE_PLACE_BYTES as usize
+);
+
+/// A writer's place in the cluster, from joining to eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Session {
+    pub writer_id: WriterId,
+    pub incarnation: Incarnation,
+}
+
+/// Where the two parts of a batch are in a node's inbox.
+#[derive(Clone, Copy, Debug)]
+pub struct Posted {
+    entries_offset: u64,
+    pub entry_bytes: usize,
+    forwarding_words: usize,
+    is_large: bool,
+}
+
+impl Posted {
+    /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
+    pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
+        let place = layout::batch_offset(writer.writer_id, batch);
+        let [incarnation, number, entry_bytes, forwarding_words, ..] = inboxes.read_line(place);
+        let words =
+            entry_bytes.div_ceil(8).saturating_add(forwarding_words).saturating_add(HEADING_WORDS as u64);
+        let is_large = words > PLACE_BYTES / 8;
+        let offset = if is_large { layout::large_batch_offset(writer.writer_id, batch) } else { place };
+        let is_found = [incarnation, number] == [writer.incarnation.0, batch.0];
+        (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
+            entries_offset: offset + HEADING_BYTES as u64,
+            entry_bytes: entry_bytes as usize,
+            forwarding_words: forwarding_words as usize,
+            is_large,
+        })
+    }
+
+    /// Whether a later batch of the same writer has taken this one's place, which D5 forbids until this one has settled.
+    pub fn is_overwritten(inboxes: &Region, writer: Session, batch: BatchNumber) -> bool {
+        let [incarnation, number, ..] = inboxes.read_line(layout::batch_offset(writer.writer_id, batch));
+        incarnation == writer.incarnation.0
+            && number > batch.0
+            && (number - batch.0).is_multiple_of(PLACES as u64)
+    }
+
+    /// Appends the entries to `words`, and returns where they are among its bytes.
+    pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
+        let start = words.len();
+        words.extend(inboxes.settled(self.entries_offset, self.entry_bytes.div_ceil(8)));
+        8 * start..8 * start + self.entry_bytes
+    }
+
+    /// Shows `visit` each entry that has edits, with its group and the bytes that both are among.
+    pub fn for_each_change(self, inboxes: &Region, mut visit: impl FnMut(&[u8], &Group, Entry)) {
+        let mut words = Vec::new();
+        let range = self.copy_entries(inboxes, &mut words);
+        let bytes = words.as_bytes();
+        for group in groups(bytes, range).filter(Group::has_edits) {
+            group.entries(bytes).for_each(|entry| visit(bytes, &group, entry));
+        }
+    }
+
+    /// Gives back the pages of its place beyond the share of one of so many `writers`, if it reaches that far.
+    pub fn discard_excess(self, inboxes: &Region, writers: usize) {
+        let (places, place_bytes) =
+            if self.is_large { (LARGE_PLACES, LARGE_PLACE_BYTES) } else { (PLACES, PLACE_BYTES) };
+        let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
+        if (self.entry_bytes + 8 * self.forwarding_words) as u64 > kept_bytes {
+            let start = self.entries_offset - HEADING_BYTES as u64;
+            inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + place_bytes);
+        }
+    }
+
+    pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
+        inboxes
+            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.forwarding_words)
+            .collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! Batches go through an inbox and the log, and must do to records what their steps would.
+
+use super::*;
+use crate::map::{Map, Placement};
+use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, WriterId};
+use crate::model::slot;
+use crate::model::table::{Place, Shape};
+use crate::model::update::{Change, Span};
+use crate::wire::{edits, layout};
+use farline_verbs::Region;
+use std::collections::{BTreeMap, BTreeSet};
+use zerocopy::IntoBytes;
+
+type Edit = (Place, Span, Change, u64);
+
+const SHAPES: [Shape; 3] = [
+    Shape { table: TableId(16), record_bytes: 96, shard_bits: 0, record_count: 2_000_000_000 },
+    Shape { table: TableId(17), record_bytes: 8, shard_bits: 0, record_count: 1 << 40 },
+    Shape { table: TableId(u32::MAX - 1), record_bytes: 4096, shard_bits: 0, record_count: 3 },
+];
+
+/// What the one holder gets, behind the heading.
+fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place]) -> Vec<u64> {
+    let member = crate::fingerprint::member();
+    let placement = Placement { holders: [MemberIndex(0)][..].into(), ..Placement::default() };
+    let map = Map { shards: vec![placement], ..Map::first(77, Epoch(2), vec![member]) };
+    changes.clear();
+    for &(place, span, change, operand) in edits {
+        let record = changes.record(place);
+        changes.edit(record, span, change, operand);
+    }
+    for &place in freed {
+        let record = changes.record(place);
+        changes.free_lock(record);
+    }
+    posts.encode(&map, Incarnation(1), BatchNumber(1), changes, &[]);
+    posts.bytes(MemberIndex(0)).as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect()
+}
+
+fn find(post: &[u64]) -> (Vec<u64>, std::ops::Range<usize>) {
+    let (inboxes, mut words) = (Region::sparse(layout::INBOXES_BYTES).unwrap(), Vec::new());
+    let writer = Session { writer_id: WriterId(1), incarnation: Incarnation(1) };
+    inboxes.write(layout::batch_offset(writer.writer_id, BatchNumber(1)), post);
+    inboxes.write(layout::large_batch_offset(writer.writer_id, BatchNumber(1)), post);
+    let range = Posted::find(&inboxes, writer, BatchNumber(1)).unwrap().copy_entries(&inboxes, &mut words);
+    (words, range)
+}
+
+fn draw(random: &mut fastrand::Rng) -> Vec<Edit> {
+    let mut place = |_| {
+        let shape = SHAPES[random.usize(..3)];
+        shape.place(random.u64(..shape.record_count) >> (28 * random.u32(..2)))
+    };
+    let places = Vec::from_iter((0..60).map(&mut place));
+    let (places, is_plain) = (&places[..random.usize(1..=60)], random.bool());
+    let count = random.usize(..400);
+    let edit = |_| {
+        let (place, change) = (places[random.usize(..places.len())], Change::ALL[random.usize(..3)]);
+        let bytes = if change == Change::AddFloat { 4 << random.usize(..2) } else { random.usize(1..=8) };
+        let span = Span::new(8 * random.usize(..place.record_words()) + random.usize(..=8 - bytes), bytes);
+        let span = if is_plain { Span::new(0, 8) } else { span };
+        (place, span, change, (random.i64(..) >> random.u32(..64)) as u64)
+    };
+    (0..count).map(edit).collect()
+}
+
+#[test]
+fn entries_and_their_copies_in_the_log_do_what_the_edits_would() {
+    let (mut random, mut changes, mut posts) =
+        (fastrand::Rng::with_seed(1), Changes::default(), Posts::default());
+    for _ in 0..500 {
+        let edits = draw(&mut random);
+        let mut freed = Vec::from_iter(edits.iter().map(|edit| edit.0).filter(|_| random.u8(..9) == 0));
+        freed.push(SHAPES[0].place(12345));
+        let mut expected = BTreeMap::new();
+        for &(place, span, change, operand) in &edits {
+            change.apply(span, operand, expected.entry((place.table, place.offset)).or_insert(vec![7; 688]));
+        }
+        let (words, range) = find(&post(&mut changes, &mut posts, &edits, &freed));
+        let (bytes, mut applied, mut unlocked) = (words.as_bytes(), BTreeMap::new(), BTreeSet::new());
+        for group in groups(bytes, range) {
+            let record_words = SHAPES.iter().find(|it| it.table == group.table).unwrap().record_words();
+            for entry in group.entries(bytes) {
+                unlocked.extend(group.frees_locks.then_some((group.table, entry.offset)));
+                let (mut slot, mut replayed, mut log) = (vec![7; 688], vec![7; 688], vec![0; 8]);
+                edits::apply(group.pattern(bytes).edits(record_words), bytes, entry.operands, &mut slot);
+                group.pattern(bytes).push_run(&mut log, &bytes[entry.operands..]);
+                edits::apply_runs(&log, 8..log.len(), record_words, &mut replayed);
+                assert_eq!(slot, replayed);
+                assert!(!group.has_edits() || applied.insert((group.table, entry.offset), slot).is_none());
+            }
+        }
+        assert_eq!(applied, expected);
+        assert_eq!(unlocked, freed.iter().map(|place| (place.table, place.offset)).collect());
+    }
+}
+
+#[test]
+fn a_move_among_two_billion_records_takes_under_fifty_bytes_for_each_copy() {
+    let (mut random, mut edits, mut freed) = (fastrand::Rng::with_seed(1), Vec::new(), Vec::new());
+    let word = |word: usize| Span::new(8 * word, 8);
+    for _ in 0..100 {
+        let [vertex, from, to] = [(); 3].map(|()| SHAPES[0].place(random.u64(..2_000_000_000)));
+        freed.push(vertex);
+        edits.push((vertex, word(0), Change::Set, random.u64(..2_000_000_000)));
+        edits.push((vertex, word(6), Change::Set, random.u64(..)));
+        for (at, amount) in [(1, random.u64(1..100)), (2, 1), (7, random.u64(..))] {
+            edits.push((from, word(at), Change::AddInteger, amount.wrapping_neg()));
+            edits.push((to, word(at), Change::AddInteger, amount));
+        }
+    }
+    let bytes = 8 * post(&mut Changes::default(), &mut Posts::default(), &edits, &freed).len();
+    assert!(bytes < 100 * 50, "{bytes}");
+}
+
+#[test]
+fn damaged_entries_change_nothing_outside_the_record() {
+    let (mut random, mut changed) = (fastrand::Rng::with_seed(2), 0);
+    for _ in 0..1000 {
+        let edits = draw(&mut random);
+        let (mut words, range) = find(&post(&mut Changes::default(), &mut Posts::default(), &edits, &[]));
+        for _ in 0..range.len() / 30 {
+            words.as_mut_bytes()[random.usize(range.clone())] = random.u8(..);
+        }
+        let (bytes, mut slot) = (words.as_bytes(), [0; 16]);
+        for group in groups(bytes, range.clone()) {
+            for entry in group.entries(bytes) {
+                edits::apply(group.pattern(bytes).edits(7), bytes, entry.operands, &mut slot);
+            }
+        }
+        range.clone().step_by(7).for_each(|start| edits::apply_runs(bytes, start..range.end, 7, &mut slot));
+        changed += usize::from(slot != [0; 16]);
+        (0..7).for_each(|word| slot[slot::position(word)] = 0);
+        assert_eq!(slot, [0; 16]);
+    }
+    assert!(changed > 500, "{changed}");
+}
