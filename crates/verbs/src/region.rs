@@ -239,7 +239,7 @@ impl Region {
 
     /// Writes whole `lines` from `offset` on, the first of them last. Its word at index `shared`, which
     /// others may CAS, becomes what `decide` makes of the value found there.
-    #[inline]
+    #[inline(always)]
     pub fn write_around(&self, offset: u64, lines: &[Line], shared: usize, decide: impl FnOnce(u64) -> u64) {
         let targets = &self.lines()[(offset / LINE_BYTES) as usize..][..lines.len()];
         let store = |index: usize, line: &Line| {
@@ -271,6 +271,12 @@ impl Region {
             prefetch_to_change(line);
             prefetch_to_change(stripe(line));
         }
+    }
+
+    /// The same for a line that [`write_unpublished`](Self::write_unpublished) will write, whose lock is left to others.
+    #[inline]
+    pub fn prefetch_unpublished(&self, offset: u64) {
+        self.lines().get((offset / LINE_BYTES) as usize).inspect(|line| prefetch_to_change(*line));
     }
 
     /// Starts fetching the line that holds `offset`, and its lock, into the processor's cache.

@@ -78,19 +78,23 @@ impl Writing {
         control.change_line(horizon, |line| line[word] = line[word].max(cut.0));
     }
 
-    #[inline]
+    #[cold]
+    fn begin_next_segment(&mut self, control: &Region) {
+        self.segment = (self.segment + 1) % self.last_cuts.len();
+        (self.head, self.limit) = (self.segment_start(self.segment), self.segment_start(self.segment + 1));
+        self.raise_horizon(control, self.last_cuts[self.segment]);
+    }
+
+    #[inline(always)]
     fn save(&mut self, region: &Region, control: &Region, slot: &[u64], cut: CutNumber) -> u64 {
         let bytes = 8 * slot.len() as u64;
         if self.head + bytes > self.limit {
-            self.segment = (self.segment + 1) % self.last_cuts.len();
-            (self.head, self.limit) =
-                (self.segment_start(self.segment), self.segment_start(self.segment + 1));
-            self.raise_horizon(control, self.last_cuts[self.segment]);
+            self.begin_next_segment(control);
         }
         // Replay saves versions of earlier cuts than the applier's, and of several shards in no common order.
         self.last_cuts[self.segment] = self.last_cuts[self.segment].max(cut);
-        region.prefetch_to_change(self.head + 16 * LINE_BYTES);
-        region.prefetch_to_change(self.head + 17 * LINE_BYTES);
+        region.prefetch_unpublished(self.head + 16 * LINE_BYTES);
+        region.prefetch_unpublished(self.head + 17 * LINE_BYTES);
         region.write_unpublished(self.head, slot);
         self.head += bytes;
         self.head - bytes
@@ -144,7 +148,7 @@ impl History {
 
     /// Saves the version in `slot`, which `cut` is about to replace, and links the record at `offset` to it. A pinned
     /// snapshot must outlast the primary, so every replica saves those. Any other read can start again.
-    #[inline]
+    #[inline(always)]
     pub fn save(
         &mut self,
         (store, offset): (&Store, u64),

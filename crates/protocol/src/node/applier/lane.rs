@@ -1,11 +1,12 @@
 //! One share of the applier's work. Each record belongs to one lane, so lanes can run side by side.
 
 use super::history::History;
-use super::plan::{CutWork, Plan};
+use super::plan::{CutWork, Plan, Planned};
 use crate::model::ids::{Incarnation, ShardId};
 use crate::model::slot::{self, LOCK_WORD, Lock};
 use crate::node::store::Store;
 use crate::wire::log;
+use std::ops::Range;
 
 /// A shard's part of a large cut is logged in chunks of about this size.
 const CHUNK_BYTES: usize = 256 << 10;
@@ -15,7 +16,7 @@ const CHUNK_BYTES: usize = 256 << 10;
 const PREFETCH_BURST: usize = 32;
 
 /// A step ends early when its slots have come to this much for each record that it may take.
-const STEP_BYTES_PER_RECORD: u64 = 256;
+const STEP_BYTES_PER_RECORD: usize = 256;
 
 /// Aligned so that two lanes never share a cache line.
 #[derive(Debug)]
@@ -47,59 +48,48 @@ impl Lane {
             0
         });
         let end = self.plan.records().len().min(done + work.step_records);
+        let Lane { plan, history, slot, .. } = self;
         let (mut first, mut bytes) = (done, 0);
-        while first < end && bytes / STEP_BYTES_PER_RECORD < work.step_records as u64 {
-            let burst = first..end.min(first + PREFETCH_BURST);
-            first = burst.end;
-            for record in
-                self.plan.records()[burst.clone()].iter().filter(|it| work.role.duty(it.shard).serves)
-            {
-                let store = &work.stores[usize::from(record.store)];
-                store.prefetch_to_change(record.offset);
-                bytes += store.shape.slot_bytes();
+        while first < end && bytes / STEP_BYTES_PER_RECORD < work.step_records {
+            let burst = &plan.records()[first..end.min(first + PREFETCH_BURST)];
+            first += burst.len();
+            let served = || burst.iter().filter(|record| work.role.duty(record.shard).serves);
+            served()
+                .for_each(|record| work.stores[usize::from(record.store)].prefetch_to_change(record.offset));
+            for record in served() {
+                let words = work.stores[usize::from(record.store)].bounds.slot_words;
+                bytes += 8 * words;
+                // The same code, for the two usual lengths in a form that the compiler can unroll.
+                match words {
+                    8 => apply(work, plan, record, history, &mut [0; 8]),
+                    16 => apply(work, plan, record, history, &mut [0; 16]),
+                    _ => {
+                        slot.resize(words, 0);
+                        apply(work, plan, record, history, slot);
+                    }
+                }
             }
-            burst.for_each(|index| self.apply(work, index));
+        }
+        if !work.role.logged.is_empty() {
+            self.log(work, done..first);
         }
         self.done = Some(first);
     }
 
-    #[inline]
-    fn apply(&mut self, work: &CutWork, index: usize) {
-        let (record, map) = (&self.plan.records()[index], &work.role.map);
-        let (store @ Store { shape, region, pinned, .. }, duty) =
-            (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
-        if duty.logs && record.has_edits() {
-            self.logged.resize_with(map.shards.len(), Vec::new);
-            let bytes = &mut self.logged[record.shard.index()];
-            log::push_entry(bytes, work.cut, (shape.table, record.offset), *pinned, |runs| {
-                self.plan.push_runs(record, runs)
-            });
-            if bytes.len() >= CHUNK_BYTES {
-                self.full.push((record.shard, std::mem::take(bytes)));
+    /// Sets aside the changes to those of these records whose shards this node logs.
+    fn log(&mut self, work: &CutWork, records: Range<usize>) {
+        self.logged.resize_with(work.role.map.shards.len(), Vec::new);
+        for record in &self.plan.records()[records] {
+            if work.role.duty(record.shard).logs && record.has_edits() {
+                let (Store { shape, pinned, .. }, bytes) =
+                    (&work.stores[usize::from(record.store)], &mut self.logged[record.shard.index()]);
+                let push_runs = |runs: &mut _| self.plan.push_runs(record, runs);
+                log::push_entry(bytes, work.cut, (shape.table, record.offset), *pinned, push_runs);
+                if bytes.len() >= CHUNK_BYTES {
+                    self.full.push((record.shard, std::mem::take(bytes)));
+                }
             }
         }
-        if !duty.serves {
-            return;
-        }
-        let next_lock = |word: u64| match Lock(word) {
-            lock if !duty.leads || record.lock_holder != Some(lock.holder()) => lock.0,
-            lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(map.epoch)).0,
-            _ => Lock::FREE.0,
-        };
-        if !record.has_edits() {
-            return region.change_line(record.offset, |line| line[LOCK_WORD] = next_lock(line[LOCK_WORD]));
-        }
-        let record_words = shape.record_words();
-        self.slot.resize(slot::words(record_words), 0);
-        let slot = &mut self.slot[..];
-        region.read_settled(record.offset, slot);
-        let _held_until_written =
-            work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
-        self.history.save((store, record.offset), slot, duty.is_read, *pinned, work.cut);
-        self.plan.edit(record, slot);
-        slot::set_stamp(slot, work.cut.0);
-        // The line with the lock word goes last, so that the next holder finds the whole record.
-        region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
     }
 
     /// Hands over what it has logged of the cut. Its own buffers keep their size.
@@ -109,4 +99,27 @@ impl Lane {
             .drain(..)
             .chain(shards.map(|(bytes, shard)| (ShardId(shard), bytes.drain(..).as_slice().to_vec())))
     }
+}
+
+/// Writes one record of a serving replica. `slot` is room for a copy of it.
+#[inline(always)]
+fn apply(work: &CutWork, plan: &Plan, record: &Planned, history: &mut History, slot: &mut [u64]) {
+    let (store @ Store { shape, region, pinned, .. }, duty) =
+        (&work.stores[usize::from(record.store)], work.role.duty(record.shard));
+    let next_lock = |word: u64| match Lock(word) {
+        lock if !duty.leads || record.lock_holder != Some(lock.holder()) => lock.0,
+        lock if lock.is_wanted() => Lock::combiner(Incarnation::combiner(work.role.map.epoch)).0,
+        _ => Lock::FREE.0,
+    };
+    if !record.has_edits() {
+        return region.change_line(record.offset, |line| line[LOCK_WORD] = next_lock(line[LOCK_WORD]));
+    }
+    region.read_settled(record.offset, slot);
+    let _held_until_written =
+        work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
+    history.save((store, record.offset), slot, duty.is_read, *pinned, work.cut);
+    plan.edit(record, slot);
+    slot::set_stamp(slot, work.cut.0);
+    // The line with the lock word goes last, so that the next holder finds the whole record.
+    region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);
 }

@@ -118,34 +118,29 @@ impl Plan {
         led.map(|record| (self.table(record), record.offset))
     }
 
-    #[inline(always)]
-    fn for_each_run(&self, record: &Planned, mut visit: impl FnMut(&Checked, usize)) {
-        let mut next = record.first_run;
-        while let Some(run) = self.runs.get(next as usize) {
-            visit(&self.patterns[run.pattern as usize], run.operands);
-            next = run.next;
-        }
+    /// The pattern of each of the record's runs, in order, and where its operands begin.
+    #[inline]
+    fn runs(&self, record: &Planned) -> impl Iterator<Item = (&Checked, usize)> {
+        let run = |index: u32| self.runs.get(index as usize);
+        let runs = std::iter::successors(run(record.first_run), move |it| run(it.next));
+        runs.map(|run| (&self.patterns[run.pattern as usize], run.operands))
     }
 
     /// Carries out the record's edits on a copy of its slot.
     #[inline(always)]
     pub fn edit(&self, record: &Planned, slot: &mut [u64]) {
-        self.for_each_run(record, |pattern, operands| {
-            edits::apply(
-                self.edits[pattern.edits.clone()].iter().copied(),
-                self.words.as_bytes(),
-                operands,
-                slot,
-            );
-        });
+        for (pattern, operands) in self.runs(record) {
+            let edits = self.edits[pattern.edits.clone()].iter().copied();
+            edits::apply(edits, self.words.as_bytes(), operands, slot);
+        }
     }
 
     /// Appends the record's edits, as the log holds them.
     pub fn push_runs(&self, record: &Planned, runs: &mut Vec<u8>) {
         let bytes = self.words.as_bytes();
-        self.for_each_run(record, |it, operands| {
-            Pattern::at(bytes, &it.bytes).push_run(runs, &bytes[operands..])
-        });
+        for (pattern, operands) in self.runs(record) {
+            Pattern::at(bytes, &pattern.bytes).push_run(runs, &bytes[operands..]);
+        }
     }
 
     pub fn clear(&mut self) {
