@@ -42,6 +42,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
+- [entries.md](entries.md): posts that name a pattern of edits once, and what is left of the applier's time.
+- [guarded-entries.md](guarded-entries.md): sending the post with the lock, raced against sending the lock with the read.
 - [bounded.md](bounded.md): why size limits run at a fifth of the rate of `moves`, and five designs on paper, of which none is built.
 - [counting.md](counting.md): the walls of 256 and 1,000 machines, and each kind of traffic that grows faster than the cluster.
 

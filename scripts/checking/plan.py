@@ -75,7 +75,8 @@ def all_steps(only: str) -> list[Step]:
 
 def long_steps() -> list[Step]:
     """One follows another, since the models take all the cores, and so does the audit."""
-    models = Step("models", "model/check.sh; model/trailing/check.sh; model/lagging/check.sh")
+    folders = ["model", "model/trailing", "model/lagging", "model/guarded"]
+    models = Step("models", "; ".join(f"{folder}/check.sh" for folder in folders))
     first = [BUILD_RELEASE, BUILD_PYTHON, models]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
     return [*first, known, Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])]
