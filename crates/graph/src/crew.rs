@@ -34,6 +34,8 @@ pub struct Crew<'a> {
     addresses: Vec<u32>,
     /// The records that it has read from levels' tables, and not yet counted in the run's figures.
     pub reads: u64,
+    /// Whether it reads one block at a time. Several end in any order, which decides that of a contracted vertex's links, and so its ties.
+    pub is_in_order: bool,
 }
 
 impl<'a> Crew<'a> {
@@ -42,7 +44,17 @@ impl<'a> Crew<'a> {
         let (rank, size) = (view.rank, view.members.len());
         let mut addresses = vec![0; size];
         view.owners.iter().zip(0..).for_each(|(&rank, partition)| addresses[rank as usize] = partition);
-        Self { client, group, view, rank, size, holders: view.owners[..].into(), addresses, reads: 0 }
+        Self {
+            client,
+            group,
+            view,
+            rank,
+            size,
+            holders: view.owners[..].into(),
+            addresses,
+            reads: 0,
+            is_in_order: false,
+        }
     }
 
     pub fn barrier(&mut self) -> Result<()> {

@@ -218,7 +218,7 @@ pub fn visit(
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
-    let at_once = at_once.clamp(1, VERTICES_IN_FLIGHT_MAX);
+    let at_once = at_once.clamp(1, if crew.is_in_order { IN_TURN_MAX } else { VERTICES_IN_FLIGHT_MAX });
     let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, LANES_MAX);
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
     let most_links =

@@ -272,6 +272,7 @@ impl Worker<'_> {
         };
         let (method, is_resumed) = (settings.method, number == crew.view.stage);
         let is_repeatable = settings.seed.is_some() && settings.parts * settings.workers == 1;
+        crew.is_in_order = is_repeatable;
         let next =
             Step { crew, state, memory, number, is_resumed, method, seed, is_repeatable, tell }.take()?;
         state.summary.seconds = final_seconds.unwrap_or(voice.seconds());
