@@ -4,6 +4,8 @@ eight workers. A client that reaches all three must be served within 5 s, or the
 --every-packet loses small ones too. --control has no workers.
 """
 import base64, ctypes, json, os, shutil, signal, subprocess, sys, tempfile, threading, time, traceback, urllib.request
+sys.dont_write_bytecode = True
+from lab import opened_in
 if not os.environ.get("IN_NAMESPACE"):  # Needs root, etcd, nft and the Python package. Each machine is a network namespace.
     os.environ["IN_NAMESPACE"] = "1"
     if subprocess.run(["unshare", "-n", "true"]).returncode: sys.exit(2)
@@ -58,7 +60,7 @@ class Map:
         self.trailing = {i: s["trailing"]["cause"] for i, s in zip(members, it["standings"]) if s["trailing"]}
         self.active = [i for i in members if i not in self.trailing]
         self.holders = [[members[k] for k in s["holders"]] for s in it["shards"]]
-        self.witnesses = self.holders[0]
+        self.witnesses = self.holders[it["witness_shard"]]
         self.spares = sorted({n for h, s in zip(self.holders, it["shards"]) for n in h[len(s["since"]):]})
         self.is_calm = not self.trailing and not any(s["followers"] for s in it["shards"])
     def __str__(self):
@@ -68,7 +70,7 @@ def the_map():
     request = json.dumps({"key": base64.b64encode(b"/farline/lab/map").decode()}).encode()
     try: found = json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open("http://10.0.0.1:21379/v3/kv/range", request, 2))
     except OSError: return None
-    opened = found.get("kvs") and json.loads(base64.b64decode(found["kvs"][0]["value"]))["configuration"]["opened"]
+    opened = found.get("kvs") and opened_in(found)
     return opened and Map(opened["map"])
 def main(story):
     status = 2

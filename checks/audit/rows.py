@@ -984,10 +984,10 @@ def hidden_pause_among_strangers():
 
 @check("W16")
 def false_statement():
-    """The holders of shard 0 are paused, and the operator says that they have ended. They wake cut off from the other nodes and the configuration store."""
+    """The witnesses are paused, and the operator says that they have ended. They wake cut off from the other nodes and the configuration store."""
     with cluster(6, proxied=True) as (lab, _, _), farline.Client(lab.cluster, timeout_seconds=3) as old:
         table, before = old.open_table("t"), lab.map()
-        far = before.holders[0]
+        far = before.witnesses
         id = before.id_in(next(shard for shard, holders in enumerate(before.serving) if holders[0] in far and set(holders) - set(far)))
         old.read(table, [id]), lab.pause(*far), sleep(6)
         if (answer := lab.salvage(*far))[0]:

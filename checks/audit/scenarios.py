@@ -726,8 +726,7 @@ def no_connection_either_way(lab):
 @scenario("ferry-on-shared-route", ballast=0, rate=2000, exports=False, local_clients=False, hasty=False, envelope=False, standard=False)
 def ferry_on_shared_route(lab):
     """Two nodes crash, and a shard's last replica is cut off from the two others for 13 s. Six clients on a host with no node share relays."""
-    shards = lab.holders()
-    witnesses = set(shards[0])
+    shards, witnesses = lab.holders()
     holders = next(holders for holders in shards if len(witnesses & set(holders)) == 2)
     dead, lonely = [host for host in holders if host in witnesses], [host for host in holders if host not in witnesses]
     for number in range(5):
