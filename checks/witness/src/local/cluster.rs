@@ -27,7 +27,7 @@ pub enum Program {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Register {
-    Etcd { has_pre_vote: bool },
+    Etcd,
     Directory,
 }
 
@@ -138,11 +138,10 @@ impl Cluster {
         let member = |machine| format!("{}={}", machine_name(machine), url(machine, ETCD_PEER_PORT));
         let (for_clients, for_peers) = (url(machine, ETCD_PORT), url(machine, ETCD_PEER_PORT));
         let mut command = self.network.command(machine, "etcd");
-        command.args(["--name", &machine_name(machine)]);
+        command.args(["--name", &machine_name(machine), "--pre-vote"]);
         command.args(["--listen-client-urls", &for_clients, "--advertise-client-urls", &for_clients]);
         command.args(["--listen-peer-urls", &for_peers, "--initial-advertise-peer-urls", &for_peers]);
         command.args(["--initial-cluster", &(0..self.machines()).map(member).collect::<Vec<_>>().join(",")]);
-        command.args((self.register == Register::Etcd { has_pre_vote: true }).then_some("--pre-vote"));
         command.arg("--data-dir").arg(self.directory.join(format!("etcd-{machine}")));
         command
     }

@@ -155,9 +155,7 @@ impl Local {
                 .into();
         node_options
             .extend((self.agent_threads > 0).then(|| format!("--agent-threads={}", self.agent_threads)));
-        // These scenes need a new map just as a machine comes back, which without it upsets etcd for seconds.
-        let has_pre_vote = self.last_two.is_some() || self.scenes.iter().any(|scene| scene.trails());
-        let register = if self.no_etcd { Register::Directory } else { Register::Etcd { has_pre_vote } };
+        let register = if self.no_etcd { Register::Directory } else { Register::Etcd };
         let mut cluster = Cluster::start(network, directory, self.farline.clone(), node_options, register)?;
         Tables::create(&mut Client::connect(&cluster.name)?, &self.shape)?;
 

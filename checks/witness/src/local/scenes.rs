@@ -113,10 +113,6 @@ impl Scene {
             || self >= Scene::StallWorker
     }
 
-    pub fn trails(self) -> bool {
-        (Scene::TrailOne..=Scene::TrailBack).contains(&self)
-    }
-
     pub fn is_played_by_default(self) -> bool {
         self < Scene::SlowOne
     }
