@@ -86,8 +86,21 @@ All the witnesses could have joined since the writer's last reading, so a member
 And a node that was restarted at a witness's address answered for that with a bound, which a slow trip had loosened by 0.4 s, and the writer took it for the clock itself. A bound is now a different response.
 Asking the eldest member as well mended one seed and not the next, and was removed.
 
-## Still open: a pause that nobody can rule out
+## A clock that only a trailing member knows
 
 New seeds of the simulator showed `Paused` in workers that were never stopped: 5007160097, 7007160179 and 5007165148, of 900 in those two ranges.
-The first two pass since new members inherit the bounds on former witnesses' clocks. The third is `checks/known/no-clock-is-known.ron`.
-One of its three nodes is cut off, and the other two are rebooted 0.14 s apart. The error comes 3 ms after the cut has healed. Its cause was inferred from the script, and not traced.
+The first two pass since new members inherit the bounds on former witnesses' clocks. The third is `checks/simulator/tests/only-a-trailing-clock.ron`.
+One of its three nodes is cut off, and the other two are rebooted 0.14 s apart. The error comes 3 ms after the cut has healed. Seed 5871194117 is of the same kind.
+
+**Cause.** The first guess was that nobody alive knew the client's clock, so that nothing could be done. The trace shows otherwise. The client had read the one witness that was left, a newcomer.
+The node that was cut off then took over, and the newcomer trailed, alive and in reach. But only active members were asked, and the first "no" was final.
+
+**Fix.** When no active member can rule a pause out, those that trail are asked, and have a second to answer. Asking them at once would have had every busy writer call a dead node in each failover.
+And the writer does not give up under a map that takes no updates, where waiting costs nothing.
+
+| Of 300 runs, these ended an update as `Paused` | Before | After |
+|---|--:|--:|
+| `only-a-trailing-clock.ron` | 285 | 0 |
+| The script of 5871194117 | 110 | 0 |
+
+**Cost.** A real hidden pause that only bounds show is reported a second later if a member is silent. If every node that knows the client's clocks has really gone, that still counts as a pause, as the guide says.

@@ -480,3 +480,15 @@ fn a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for() {
 fn members_that_have_replaced_all_the_witnesses_can_still_rule_a_pause_out() {
     require_all_pass([8_000_000_054, 5_007_160_097, 7_007_160_179].into_iter());
 }
+
+/// One node of three is cut off while the others are rebooted in turn, and then takes over from their successors.
+#[test]
+fn a_member_that_trails_can_rule_a_pause_out() {
+    require_all_pass([5_871_194_117].into_iter());
+    let script: Script = include_str!("only-a-trailing-clock.ron").parse().unwrap();
+    require_runs_pass(0..48, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}

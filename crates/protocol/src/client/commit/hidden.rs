@@ -10,14 +10,16 @@
 //! - The first clocks are trusted, since a client does not finish connecting until it has read one.
 //! - A later one is trusted once a trusted one has been read after it. Any witness may answer for one that has gone
 //!   (`node/clocks.rs`).
-//! - If none of them can rule a pause out, that counts as a pause.
+//! - If none of them can rule a pause out, the members that trail are asked: a witness that was cut off may never have
+//!   read the clocks of those that served meanwhile. If they cannot either, or are silent, that counts as a pause. But
+//!   it does not while the map takes no updates, since those wait anyway, for members that may know more.
 //! - After a pause all readings are void. It is reported only with the next, so what is sent again has one before it.
 
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
-use crate::timing::{PAUSE_MIN, RETRY_INTERVAL_MAX, VIEW_STALE_AFTER};
+use crate::timing::{PAUSE_MIN, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
@@ -42,6 +44,10 @@ pub struct HiddenPauses {
     clocks: Vec<NodeClock>,
     /// That of the map whose witnesses these are.
     epoch: Epoch,
+    takes_updates: bool,
+    trailing: Vec<MemberIndex>,
+    /// Since when no active member of that map is left that could rule a pause out.
+    unvouched_since: Option<Time>,
     /// Whose readings the heartbeats bring.
     sequencer: Option<NodeId>,
     /// The RPCs that are under way, by their serials.
@@ -130,13 +136,27 @@ impl HiddenPauses {
         if is_first {
             self.clocks.iter_mut().for_each(|clock| clock.is_trusted = clock.comparison.is_some());
         }
-        let is_beyond_telling = |clock: &NodeClock| !clock.is_trusted || clock.tellers.is_empty();
-        if is_found || (!is_first && self.clocks.iter().all(is_beyond_telling)) {
+        if is_found || (!is_first && self.is_beyond_telling(now)) {
             let sequencer = self.sequencer;
             *self = HiddenPauses { sequencer, found_at: now, is_halted: true, ..HiddenPauses::default() };
             return Some(Finding::Halt);
         }
         (self.has_baseline && std::mem::take(&mut self.is_halted)).then_some(Finding::Report)
+    }
+
+    /// Whether nobody is left to wait for who could rule a pause out.
+    fn is_beyond_telling(&mut self, now: Time) -> bool {
+        let mut tellers =
+            self.clocks.iter().filter(|clock| clock.is_trusted).flat_map(|clock| &clock.tellers);
+        if tellers.clone().any(|(_, member)| !self.trailing.contains(member)) {
+            self.unvouched_since = None;
+            return false;
+        }
+        if self.unvouched_since.is_none() {
+            self.inquired = None;
+        }
+        let since = *self.unvouched_since.get_or_insert(now);
+        self.takes_updates && (tellers.next().is_none() || now >= since + SILENCE_LIMIT)
     }
 
     /// Takes an answer, and returns whether it proves a pause.
@@ -168,6 +188,7 @@ impl HiddenPauses {
     /// When a client with nothing else to do should next be driven, or `None` while it expects an answer.
     pub fn idle_until(&self, now: Time) -> Option<Time> {
         let expects_answer = now < self.seeks_view_until
+            || (self.takes_updates && self.unvouched_since.is_some())
             || self.questions.iter().any(|(_, question)| now < question.asked + QUESTION_INTERVAL);
         let next = |clock: &NodeClock| {
             Some(clock.next_idle_question)
@@ -212,15 +233,19 @@ impl HiddenPauses {
         };
         self.clocks.retain(|clock| is_witness(clock) || is_needed(clock));
         witnesses(view).for_each(|(node, _)| self.include(node));
+        let map = view.map();
+        self.takes_updates = map.takes_updates();
+        self.trailing = map.indexes().filter(|&it| !map.is_active(it)).collect();
         for clock in &mut self.clocks {
             clock.is_witness = is_witness(clock);
-            let mut active = view.map().active().map(|it| (view.map().members[it.index()].id, it));
+            let mut active = map.active().map(|it| teller(view, it));
             let itself = active.find(|&(node, _)| node == clock.node && !clock.is_witness);
-            clock.tellers = witnesses(view).chain(itself).collect();
+            let trailing = self.trailing.iter().map(|&it| teller(view, it));
+            clock.tellers = witnesses(view).chain(itself).chain(trailing).collect();
         }
         let clocks = &self.clocks;
         self.questions.retain(|(_, question)| clocks.iter().any(|clock| clock.node == question.about));
-        (self.inquired, self.seeks_view_until) = (None, Time::ZERO);
+        (self.inquired, self.unvouched_since, self.seeks_view_until) = (None, None, Time::ZERO);
     }
 
     /// Reads the trusted clocks again. Each is asked itself, and others about it only if that may not do.
@@ -228,8 +253,15 @@ impl HiddenPauses {
         self.inquired = Some(shared.now);
         let trusted = self.clocks.iter().filter(|clock| clock.is_trusted);
         let asks_all = is_urgent || !trusted.clone().any(|clock| clock.is_witness);
+        let is_due = |&(about, (to, member)): &(NodeId, Teller)| {
+            if self.trailing.contains(&member) {
+                self.unvouched_since.is_some()
+            } else {
+                asks_all || to == about
+            }
+        };
         let pairs = trusted.flat_map(|clock| clock.tellers.iter().map(|&teller| (clock.node, teller)));
-        for (about, teller) in Vec::from_iter(pairs.filter(|&(about, (to, _))| asks_all || to == about)) {
+        for (about, teller) in Vec::from_iter(pairs.filter(is_due)) {
             self.ask(shared, view, outbox, about, teller);
         }
     }
@@ -255,8 +287,12 @@ impl HiddenPauses {
 /// A member that may be asked about a clock.
 type Teller = (NodeId, MemberIndex);
 
+fn teller(view: &View, member: MemberIndex) -> Teller {
+    (view.map().members[member.index()].id, member)
+}
+
 fn witnesses(view: &View) -> impl Iterator<Item = Teller> {
-    view.map().witnesses().iter().map(|&it| (view.map().members[it.index()].id, it))
+    view.map().witnesses().iter().map(|&it| teller(view, it))
 }
 
 /// What is known of one node's clock.

@@ -282,6 +282,20 @@ fn a_hidden_pause_is_found_though_every_node_is_restarted_in_it() {
 }
 
 #[test]
+fn a_hidden_pause_is_reported_though_a_member_that_might_rule_it_out_stays_silent() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    rig.client_behind_ms += restart_unnoticed(&mut rig, 1..=5);
+    rig.freeze(5);
+    hide_a_pause(&mut rig, 2000);
+    assert_eq!((rig.map().members.len(), rig.map().active().count()), (5, 4));
+    assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
+    rig.assert_reads(table, 1);
+}
+
+#[test]
 fn a_writer_that_was_only_idle_while_every_node_was_restarted_loses_no_update() {
     for nodes in [3, 5] {
         let mut rig = Rig::new(nodes);
