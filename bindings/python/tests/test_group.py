@@ -32,18 +32,31 @@ def together(cluster, name, size, work, **settings):
 def test_the_example_survives_a_killed_worker_and_a_stopped_one(cluster, client):
     example = re.search(r"```python\n(.*?)```", PAGE.read_text(), re.DOTALL)[1]
     environment = os.environ | {"FARLINE_CLUSTER": os.fspath(cluster)}
-    command = [sys.executable, "-c", example]
-    workers = [subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) for _ in range(3)]
+    # Nobody commits the third stage before the faults have struck.
+    held = """import sys, farline
+commit = farline.Group.commit
+def once_released(group, stage):
+    if stage == 3:
+        sys.stdin.read()
+    commit(group, stage)
+farline.Group.commit = once_released
+"""
+    command, (gate, release) = [sys.executable, "-c", held + example], os.pipe()
+    workers = [
+        subprocess.Popen(command, env=environment, stdin=gate, stdout=subprocess.PIPE) for _ in range(3)
+    ]
+    os.close(gate)
     killed, stopped, survivor = workers
     try:
         group = farline.Group(client, "pagerank", 8, min_members=3)
-        wait_until(lambda: group.committed()[0] >= 2)
+        wait_until(lambda: group.committed()[0] == 2)
         # Each partition's batch is too large for one update, so this is likely to strike in the midst of one.
         time.sleep(0.1)
         killed.kill()
         stopped.send_signal(signal.SIGSTOP)
-        stage = group.committed()[0]
-        wait_until(lambda: group.committed()[0] > stage + 1)
+        os.waitid(os.P_PID, stopped.pid, os.WSTOPPED)
+        os.close(release)
+        wait_until(lambda: group.committed()[0] > 3)
         stopped.send_signal(signal.SIGCONT)
         printed = [worker.communicate(timeout=120)[0] for worker in (stopped, survivor)]
     finally:
@@ -157,8 +170,8 @@ def test_keys_of_different_kinds_are_different_and_bad_input_is_refused(client, 
 
 def test_ctrl_c_ends_a_wait_for_the_other_members(client, name):
     group = farline.Group(client, name, min_members=2)
-    threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]).start()
     began = time.monotonic()
     with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]).start()
         group.run(lambda _: pytest.fail("it began alone"))
     assert time.monotonic() - began < 10

@@ -25,23 +25,27 @@ use std::fmt::Write as _;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
 
 use common::Sandbox;
 use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;
+use tempfile::TempDir;
 
 /// A cluster, and a folder in which the commands run.
 struct Scene {
     sandbox: Sandbox,
     cluster: LocalCluster,
+    gate_shim: OnceLock<TempDir>,
 }
 
 impl Scene {
     fn new() -> Self {
-        Self { sandbox: Sandbox::new(), cluster: common::cluster(Disorder::Mild) }
+        Self { sandbox: Sandbox::new(), cluster: common::cluster(Disorder::Mild), gate_shim: OnceLock::new() }
     }
 
     fn write(&self, name: &str, text: &str) {
@@ -64,9 +68,7 @@ impl Scene {
 
     /// Compiles C that takes the place of calls in what is [started with it](Self::start_with_shim).
     fn make_shim(&self, source: &str) {
-        self.write("shim.c", source);
-        let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
-        common::succeed(Command::new("cc").args(compile).current_dir(self.sandbox.path("")));
+        compile_shim(&self.sandbox.path(""), source);
     }
 
     fn start_with_shim(&self, arguments: &str) -> Child {
@@ -111,16 +113,13 @@ impl Scene {
         let tables = common::connect(&self.cluster).tables().unwrap();
         tables.iter().map(|table| table.name().to_owned()).collect()
     }
+}
 
-    /// Starts a run, and stops its first worker so that it cannot end by itself.
-    fn start_stuck(&self, arguments: &str) -> (Child, u32) {
-        let child = self.start(&format!("louvain --workers 2 {arguments}"));
-        common::wait_until("the workers have started", || common::children(&child).len() == 2);
-        let worker = common::children(&child)[0];
-        common::stop(worker);
-        assert!(!self.tables().is_empty());
-        (child, worker)
-    }
+/// Makes `shim.so` in this folder.
+fn compile_shim(folder: &Path, source: &str) {
+    fs::write(folder.join("shim.c"), source).unwrap();
+    let compile = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
+    common::succeed(Command::new("cc").args(compile).current_dir(folder));
 }
 
 fn succeed(child: Child) -> String {
@@ -347,9 +346,10 @@ fn a_run_that_fails_or_is_stopped_leaves_the_old_output() {
     let scene = Scene::new();
     scene.write("out", "old");
     for signal in [Signal::INT, Signal::KILL] {
-        let (mut child, _) = scene.start_stuck("--out out");
-        common::signal(child.id(), signal);
-        assert!(!child.wait().unwrap().success());
+        let mut run = scene.start_stepped("louvain --workers 2 --out out");
+        let _held = run.lead_to(stepping::READING);
+        common::signal(run.part.id(), signal);
+        assert!(!run.part.wait().unwrap().success());
         assert_eq!((scene.read("out"), scene.sandbox.files().len()), ("old".into(), 1));
     }
     fail(scene.start("louvain --vertices 5 --write-graph out"), "too few");

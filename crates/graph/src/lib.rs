@@ -28,7 +28,7 @@ pub use planted::Planted;
 pub use run::charter::{Run, Standing};
 pub use run::part::{InDoubt, run};
 pub use run::progress::Progress;
-pub use run::worker::run_worker;
+pub use run::worker::{Report, run_worker};
 
 /// Asked now and then during long work, which an error ends.
 type Check<'a> = &'a dyn Fn() -> anyhow::Result<()>;

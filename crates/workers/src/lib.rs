@@ -7,7 +7,7 @@ pub mod printing;
 
 mod processes;
 
-pub use processes::{Event, Launcher, Parent, Workers};
+pub use processes::{Event, Launcher, Parent, Workers, read_message};
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -205,7 +205,8 @@ fn write_message(output: &mut impl Write, message: &impl Serialize) -> io::Resul
     output.write_all(&frame)
 }
 
-fn read_message<Message: DeserializeOwned>(input: &mut impl Read) -> io::Result<Message> {
+/// Takes one order or report from a stream of them.
+pub fn read_message<Message: DeserializeOwned>(input: &mut impl Read) -> io::Result<Message> {
     let mut length = [0; 8];
     input.read_exact(&mut length)?;
     let length = u64::from_le_bytes(length);

@@ -78,7 +78,7 @@ fn a_job_ends_right_while_nodes_and_members_fail() {
     let (mut client, mut nodes) = (common::connect(&cluster), cluster.pids());
     for round in 0..6 {
         let job = Job::new(cluster.name(), &format!("round {round}"), 4);
-        let mut members = Vec::from_iter((0..4).map(|number| job.start(number)));
+        let mut members = Vec::from_iter((0..4).map(|number| job.start_held(number)));
         common::wait_until("the job is under way", || job.stage(&mut client) > round % 2);
         let is_fatal = round % 3 == 0;
         let node = if is_fatal { nodes.remove(0) } else { nodes[random.usize(..nodes.len())] };
@@ -87,7 +87,7 @@ fn a_job_ends_right_while_nodes_and_members_fail() {
             let mut victim = members.swap_remove(random.usize(..members.len()));
             victim.kill().unwrap();
             victim.wait().unwrap();
-            members.push(job.start(number));
+            members.push(job.start_held(number));
             if number == 4 {
                 std::thread::sleep(Duration::from_millis(random.u64(..100)));
                 common::signal(node, if is_fatal { Signal::KILL } else { Signal::STOP });

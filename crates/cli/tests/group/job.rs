@@ -21,6 +21,8 @@ const SMALL: u64 = 100;
 const RECORDS: u64 = LARGE + TASKS * SMALL;
 /// The cluster, the group, the member's number, the call in which it is struck, after how many posts there, and the signal.
 const ORDERS: &str = "FARLINE_TEST_MEMBER";
+/// In the place of a call.
+const HELD: &str = "held";
 
 pub const CALLS: [&str; 13] = [
     "join",
@@ -56,6 +58,11 @@ impl<'a> Job<'a> {
         self.start_doomed(number, "", 0, Signal::KILL)
     }
 
+    /// The member does not end the job before [`require_done`](Self::require_done).
+    pub fn start_held(&self, number: u32) -> Child {
+        self.start_doomed(number, HELD, 0, Signal::KILL)
+    }
+
     /// The member signals itself in `call`, when it is about to declare a batch ready for the `posts`-th time there.
     pub fn start_doomed(&self, number: u32, call: &str, posts: i64, signal: Signal) -> Child {
         let orders =
@@ -64,6 +71,7 @@ impl<'a> Job<'a> {
         command
             .arg("--ignored")
             .env(ORDERS, orders)
+            .stdin(if call == HELD { Stdio::piped() } else { Stdio::null() })
             .stdout(Stdio::null())
             .stderr(Stdio::piped())
             .spawn()
@@ -76,6 +84,8 @@ impl<'a> Job<'a> {
 
     #[track_caller]
     pub fn require_done(&self, members: impl IntoIterator<Item = Child>) {
+        let mut members = Vec::from_iter(members);
+        members.iter_mut().for_each(|member| member.stdin = None);
         for mut member in members {
             common::wait_until(&format!("a member of {} has ended", self.name), || {
                 member.try_wait().unwrap().is_some()
@@ -188,6 +198,7 @@ fn work(
         })?;
         view.partitions.iter().for_each(|&to| require_whole(to, std::mem::take(&mut received[to as usize])));
         assert!(received.iter().all(Vec::is_empty));
+        std::io::read_to_string(std::io::stdin())?;
         begin("barrier");
         group.barrier(client)?;
         group.commit(client, 4, &[])?;

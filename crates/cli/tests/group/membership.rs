@@ -65,12 +65,13 @@ fn a_silent_member_is_fenced_and_the_survivor_gets_its_partitions() {
     let mut adder = start_adder(cluster.name());
     let (mut group, view) = join(client, 0);
     assert_eq!((view.members, view.partitions), (vec![0, 1], vec![0, 2]));
+    common::wait_until("it adds", || counts(client, &table) != [0]);
     // Neither a busy member nor one that never calls is taken for lost.
     thread::sleep(2 * group.plan().silence);
     group.check().unwrap();
 
-    common::stop(adder.id());
     let stopped = Instant::now();
+    common::stop(adder.id());
     assert!(matches!(group.barrier(client), Err(Error::GroupChanged { .. })));
     assert!(stopped.elapsed() >= group.plan().silence * 9 / 10);
     let view = group.join(client).unwrap().unwrap();
@@ -159,17 +160,20 @@ fn a_policy_keeps_newcomers_out_and_may_end_the_group_at_a_loss() {
     let cluster = common::cluster(Disorder::Mild);
     let name = cluster.name();
     for policy in [Policy::Shrink, Policy::End] {
+        // To leave would fail the other while it is still in the call.
+        let both_have_met = std::sync::Barrier::new(2);
         let after = together(&cluster, "group", &Plan { policy, ..plan(2, 2) }, |group, client, view| {
             if view.rank == 1 {
                 let late = &mut Client::connect(name).unwrap();
                 let refusal = Group::open(late, "group", None).unwrap().join(late).unwrap_err();
                 assert!(refusal.to_string().contains("takes no further member"), "{refusal}");
                 group.barrier(client).unwrap();
-                thread::sleep(Duration::from_millis(500));
+                both_have_met.wait();
                 group.leave(client);
                 return String::new();
             }
             group.barrier(client).unwrap();
+            both_have_met.wait();
             assert!(group.barrier(client).is_err());
             group
                 .join(client)

@@ -8,16 +8,18 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 
 use super::common::{self, FARLINE, PATIENCE};
+use super::stepping::READING;
 use super::{Scene, fail, succeed};
 
 #[test]
 fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() {
     let scene = Scene::new();
-    let (child, _) = scene.start_stuck("--run test");
+    let mut run = scene.start_stepped("louvain --workers 2 --run test");
+    let _held = run.lead_to(READING);
     scene.cluster.pids().into_iter().for_each(common::stop);
     let signalled = Instant::now();
-    common::signal(child.id(), Signal::TERM);
-    fail(child, "farline discard test");
+    common::signal(run.part.id(), Signal::TERM);
+    fail(run.part, "farline discard test");
     assert!(signalled.elapsed() < PATIENCE / 2);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
 }
@@ -80,10 +82,11 @@ fn a_run_under_nohup_outlives_a_hangup() {
     let scene = Scene::new();
     let mut command = Command::new("nohup");
     command.args([FARLINE, "louvain", "--workers", "2", "--cluster", scene.cluster.name()]);
-    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    common::wait_until("the workers have started", || common::children(&child).len() == 2);
-    common::signal(child.id(), Signal::HUP);
-    succeed(child);
+    let mut run = scene.step(command.stdout(Stdio::piped()).stderr(Stdio::piped()));
+    let held = run.lead_to(READING);
+    common::signal(run.part.id(), Signal::HUP);
+    drop(held);
+    succeed(run.set_free());
 }
 
 /// As by Ctrl-Z, or a batch system. It lasts longer than a call's timeout, and than a part may stay silent.
@@ -91,26 +94,32 @@ fn a_run_under_nohup_outlives_a_hangup() {
 fn a_run_that_is_suspended_goes_on() {
     let scene = Scene::new();
     let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
-    let (second, _) = scene.start_stuck("--run test --parts 2 --part 1");
+    let mut second = scene.start_stepped("louvain --workers 2 --run test --parts 2 --part 1");
+    let held = second.hold_among(4);
     let run = Vec::from_iter(
-        [&first, &second].into_iter().flat_map(|part| common::children(part).into_iter().chain([part.id()])),
+        [&first, &second.part]
+            .into_iter()
+            .flat_map(|part| common::children(part).into_iter().chain([part.id()])),
     );
     // So every process has a call under way.
     scene.cluster.pids().into_iter().for_each(common::stop);
+    drop(held);
     std::thread::sleep(Duration::from_millis(600));
     run.iter().copied().for_each(common::stop);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
     std::thread::sleep(Duration::from_secs(32));
     run.into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
-    [first, second].into_iter().for_each(|part| drop(succeed(part)));
+    [first, second.set_free()].into_iter().for_each(|part| drop(succeed(part)));
 }
 
 #[test]
 fn a_stray_part_that_is_refused_does_no_harm() {
     let scene = Scene::new();
     let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
-    let (second, worker) = scene.start_stuck("--run test --parts 2 --part 1");
+    let mut second = scene.start_stepped("louvain --workers 2 --run test --parts 2 --part 1");
+    let held = second.lead_to(READING);
+    second.await_workers(&held, 4);
     fail(scene.start("louvain --run test --parts 3 --part 2"), "--parts 2`, and this is");
-    common::signal(worker, Signal::CONT);
-    [first, second].into_iter().for_each(|part| drop(succeed(part)));
+    drop(held);
+    [first, second.set_free()].into_iter().for_each(|part| drop(succeed(part)));
 }

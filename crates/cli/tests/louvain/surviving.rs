@@ -3,10 +3,12 @@
 use std::process::Child;
 use std::time::{Duration, Instant};
 
+use farline::{Schema, Type};
+use farline_graph::Report;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use super::stepping::{let_begin, send};
+use super::stepping::{CONTRACTING, DEALING, MOVING, READING, send};
 use super::{Scene, assert_modularity, common, fail, succeed};
 
 const GENERATED: &str = "--vertices 9000 --edges 60000 --seed 5";
@@ -32,52 +34,54 @@ fn assert_as_good((graph, calm): &(String, f64), found: f64, output: &str) {
 
 #[test]
 fn a_worker_is_killed_in_every_stage() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     for command in ["louvain graph".into(), format!("leiden {GENERATED}")] {
         let mut run = scene.start_stepped(&format!("{command} --workers 3 --json --out out"));
-        let (mut last, mut kills) = (None, 0);
-        while let Some((worker, stage)) = run.next_stop() {
+        let mut kills = 0;
+        while let Some((held, stage)) = run.next_step() {
             let workers = common::children(&run.part);
-            let_begin(worker, stage);
-            if last.replace(stage) != Some(stage) && !workers.is_empty() {
-                send(workers[kills % workers.len()], Signal::KILL);
+            held.let_begin();
+            assert!(stage <= kills, "stage {kills} was left out");
+            if stage == kills {
+                send(workers[kills as usize % workers.len()], Signal::KILL);
                 kills += 1;
             }
         }
         assert_as_good(&expected, modularity(run.part), &scene.read("out"));
         assert!(kills >= 12, "there were only {kills} stages");
-        assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 6));
+        assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 4));
     }
 }
 
 #[test]
 fn the_same_command_resumes_a_run_that_is_ended_in_every_stage() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     let mut last = 0;
     let found = loop {
         let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
-        let (_, first) = run.next_stop().unwrap();
+        let (_, first) = run.next_step().unwrap();
         assert!(first >= last, "it had reached stage {last}, and began again with {first}");
         last = first + 1;
-        let Some(worker) = run.lead_to(last).filter(|_| !scene.sandbox.path("out").exists()) else {
-            break modularity(run.lead_to_the_end());
+        let Some(held) = run.lead_to_the_commit_of(last).filter(|_| !scene.sandbox.path("out").exists())
+        else {
+            break modularity(run.set_free());
         };
-        let_begin(worker, last);
+        held.let_begin();
         // After a kill, the next command takes some seconds to make sure that nobody is at work.
         send(run.part.id(), if last == 2 { Signal::KILL } else { Signal::TERM });
         run.part.wait().unwrap();
     };
     assert_as_good(&expected, found, &scene.read("out"));
-    assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 6));
+    assert_eq!((scene.tables(), scene.sandbox.files().len()), (vec![], 4));
 }
 
 /// Each waits out a silence, so the runs go side by side, and so do those that they are compared with.
 #[test]
 fn a_part_is_killed_or_stopped_for_good_and_the_other_finishes_in_time() {
     const STAGES: [u64; 8] = [0, 1, 2, 3, 5, 6, 8, 10];
-    let scene = &Scene::for_stepping();
+    let scene = &Scene::new();
     let expected = &prepare(scene);
     let side_by_side = |run: &(dyn Fn(usize) + Sync)| {
         let started = Instant::now();
@@ -96,10 +100,7 @@ fn a_part_is_killed_or_stopped_for_good_and_the_other_finishes_in_time() {
         };
         let (mut lost, survivor) =
             (scene.start_stepped(&arguments(victim)), scene.start(&arguments(1 - victim)));
-        let Some(worker) = lost.lead_to(STAGES[case]) else {
-            panic!("case {case} ended before its fault: {:?}", lost.part.wait_with_output())
-        };
-        let_begin(worker, STAGES[case]);
+        lost.lead_to(STAGES[case]).let_begin();
         let processes = [vec![lost.part.id()], common::children(&lost.part)].concat();
         processes.into_iter().for_each(|pid| send(pid, if is_killed { Signal::KILL } else { Signal::STOP }));
         assert_as_good(
@@ -117,98 +118,99 @@ fn a_part_is_killed_or_stopped_for_good_and_the_other_finishes_in_time() {
 fn a_part_that_never_comes_is_done_without_and_a_stopped_parent_holds_nobody_up() {
     let scene = Scene::new();
     let expected = prepare(&scene);
-    let start = |part| {
-        scene.start(&format!(
-            "louvain {GENERATED} --workers 2 --json --out out{part} --run test --parts 3 --part {part}"
-        ))
+    let arguments = |part| {
+        format!("louvain {GENERATED} --workers 2 --json --out out{part} --run test --parts 3 --part {part}")
     };
-    let still = start(1);
-    common::wait_until("its workers run", || {
-        let workers = common::children(&still);
-        let has_heart = |pid: &u32| {
-            let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
-            threads.flat_map(|it| std::fs::read(it.path().join("comm"))).any(|name| name == b"group\n")
-        };
-        workers.len() == 2 && workers.iter().all(has_heart)
-    });
+    let (mut still, other) = (scene.start_stepped(&arguments(1)), scene.start(&arguments(2)));
+    let held = still.lead_to(READING);
+    still.await_workers(&held, 4);
+    let (group, still) = (still.group_name(), still.set_free());
     common::stop(still.id());
-    assert_as_good(&expected, modularity(start(2)), &scene.read_by_manifest("out2"));
+    drop(held);
+    assert_as_good(&expected, modularity(other), &scene.read_by_manifest("out2"));
+    // So does a worker that sees a change through while another part drops the tables, and is ended before it can look again.
+    let schema = Schema::new().counter("count", Type::U64);
+    common::connect(&scene.cluster).create_table(&format!("{group}/guard-9-0"), &schema, 1).unwrap();
     send(still.id(), Signal::CONT);
     assert_as_good(&expected, modularity(still), &scene.read_by_manifest("out1"));
+    assert_eq!(scene.tables(), [""; 0]);
 }
 
 #[test]
 fn a_part_that_was_taken_for_lost_or_is_started_again_rejoins() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     let arguments = |part| {
         format!("louvain share{part} --workers 1 --json --out out{part} --run test --parts 2 --part {part}")
     };
     let (mut first, mut second) = (scene.start(&arguments(0)), scene.start_stepped(&arguments(1)));
-    second.lead_to(2).unwrap();
+    let held = second.lead_to(MOVING);
     first.kill().and_then(|()| first.wait()).unwrap();
     let first = scene.start(&arguments(0));
-    second.lead_to(3).unwrap();
     common::wait_until("it has a worker", || !common::children(&first).is_empty());
-    let sleeper = common::children(&first)[0];
+    second.await_workers(&held, 2);
+    drop(held);
+    let (held, sleeper) = (second.lead_to(CONTRACTING), common::children(&first)[0]);
     common::stop(sleeper);
-    second.lead_to(6).unwrap();
-    let without = second.guard().unwrap();
+    drop(held);
+    let held = second.lead_to(6);
     send(sleeper, Signal::CONT);
-    common::wait_until("it has asked to join", || second.guard().is_some_and(|guard| guard != without));
-    let found = modularity(second.lead_to_the_end());
+    second.await_workers(&held, 2);
+    drop(held);
+    let found = modularity(second.set_free());
     assert_eq!(modularity(first), found);
     assert_as_good(&expected, found, &scene.read_by_manifest("out1"));
 }
 
 #[test]
 fn one_node_is_killed_in_a_sweep_and_another_is_stopped_in_a_contraction() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
-    for (node, stage, signal) in [(0, 2, Signal::KILL), (1, 3, Signal::STOP)] {
-        let_begin(run.lead_to(stage).unwrap(), stage);
+    for (node, stage, signal) in [(0, MOVING, Signal::KILL), (1, CONTRACTING, Signal::STOP)] {
+        run.lead_to(stage).let_begin();
         send(scene.cluster.pids()[node], signal);
     }
-    assert_as_good(&expected, modularity(run.lead_to_the_end()), &scene.read("out"));
+    assert_as_good(&expected, modularity(run.set_free()), &scene.read("out"));
     send(scene.cluster.pids()[1], Signal::CONT);
 }
 
 #[test]
 fn a_cluster_that_stands_still_until_calls_time_out_does_not_end_the_run() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     let mut run = scene.start_stepped("louvain graph --workers 2 --json --out out");
-    let first = run.lead_to(2).unwrap();
+    let first = run.lead_to(MOVING);
     scene.cluster.pids().into_iter().for_each(common::stop);
     // The other worker has nothing to report but a timeout.
-    let other = common::children(&run.part).into_iter().find(|&worker| worker != first).unwrap();
-    common::wait_until_stopped(other);
+    let other = run.next_report().unwrap();
+    assert!(matches!(&other.report, Report::Line(line) if line.starts_with("trying again")));
     scene.cluster.pids().into_iter().for_each(|node| send(node, Signal::CONT));
-    assert_as_good(&expected, modularity(run.lead_to_the_end()), &scene.read("out"));
+    drop([first, other]);
+    assert_as_good(&expected, modularity(run.set_free()), &scene.read("out"));
 }
 
 #[test]
 fn a_run_goes_on_from_a_checkpoint_that_was_taken_while_it_worked() {
     const COMMAND: &str = "louvain graph --workers 2 --json --out out";
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let expected = prepare(&scene);
     let mut run = scene.start_stepped(COMMAND);
-    let_begin(run.lead_to(5).unwrap(), 5);
+    run.lead_to_the_commit_of(5).unwrap().let_begin();
     succeed(scene.start("checkpoint"));
-    succeed(run.lead_to_the_end());
+    succeed(run.set_free());
     succeed(scene.start("restore --force"));
     let mut again = scene.start_stepped(COMMAND);
-    assert!(again.next_stop().unwrap().1 >= 5);
-    assert_as_good(&expected, modularity(again.lead_to_the_end()), &scene.read("out"));
+    assert!(again.next_step().unwrap().1 >= 5);
+    assert_as_good(&expected, modularity(again.set_free()), &scene.read("out"));
 }
 
 #[test]
 fn an_unfinished_run_is_listed_and_is_resumed_by_no_other_command_until_it_is_discarded() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let (graph, _) = prepare(&scene);
     let mut run = scene.start_stepped("louvain graph --workers 1 --run kept");
-    run.lead_to(3).unwrap();
+    let _held = run.lead_to(CONTRACTING);
     send(run.part.id(), Signal::INT);
     fail(run.part, "`farline discard kept` drops it\nfarline: interrupted");
     for command in ["status", "top --interval 0.1"] {
@@ -250,14 +252,18 @@ fn a_second_copy_of_a_living_part_is_refused_and_one_with_no_name_is_a_run_of_it
 
 #[test]
 fn a_part_of_a_discarded_run_that_wakes_late_leaves_a_new_run_of_that_name_alone() {
-    let scene = Scene::for_stepping();
+    let scene = Scene::new();
     let command = format!("louvain {GENERATED} --workers 1 --run test");
     let mut stale = scene.start_stepped(&command);
-    stale.lead_to(1).unwrap();
+    let sleeper = stale.lead_to(DEALING);
+    common::stop(sleeper.worker);
     succeed(scene.start("discard test"));
     let mut fresh = scene.start_stepped(&command);
-    fresh.lead_to(2).unwrap();
-    fail(stale.lead_to_the_end(), "has ended without this part");
-    succeed(fresh.lead_to_the_end());
+    let held = fresh.lead_to(MOVING);
+    send(sleeper.worker, Signal::CONT);
+    drop(sleeper);
+    fail(stale.set_free(), "has ended without this part");
+    drop(held);
+    succeed(fresh.set_free());
     assert_eq!(scene.tables(), [""; 0]);
 }

@@ -120,7 +120,9 @@ impl Run {
             Err(error) => return Err(error),
         }
         let (mut tables, prefix) = (client.tables()?, format!("job-{}-", self.name));
-        if tables.iter().any(|table| table.record(0) == self.table.record(0)) {
+        // A worker may have made a table after another part dropped them all. But a later run of this name keeps its own.
+        let namesake = tables.iter().find(|table| table.name() == self.table.name());
+        if namesake.is_none_or(|table| table.record(0) == self.table.record(0)) {
             tables.retain(|table| {
                 table.name().strip_prefix(&prefix).is_some_and(|it| it.find('/') == Some(16))
             });

@@ -167,8 +167,10 @@ fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool,
         place.group.evict(client, place.numbers.clone())?;
         place.run.pass_place(client, order.part(), [place.token, FREE], order.files.as_ref())
     };
-    if is_kept().unwrap_or_else(|error| !matches!(error.downcast_ref(), Some(farline::Error::NoSuchTable(_))))
-    {
+    let is_kept: Result<bool> = is_kept();
+    if is_kept.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(farline::Error::NoSuchTable(_)))) {
+        discard(client, place);
+    } else if is_kept.unwrap_or(true) {
         let others = if is_only_part || is_refused { "" } else { "any other parts go on, " };
         eprintln!(
             "the run {name} is kept: {others}the same command resumes it, and `farline discard {name}` drops it"

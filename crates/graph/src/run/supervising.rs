@@ -42,7 +42,7 @@ impl<'a> Supervisor<'a> {
         let mut workers = Workers::spawn(launcher, self.place.numbers.len())?;
         (0..workers.count()).for_each(|worker| self.instruct(&mut workers, worker));
         let (mut deaths, mut progress) = (vec![0; workers.count()], Progress::default());
-        let mut input_seconds = None;
+        let (mut input_seconds, mut furthest) = (None, (0, None));
         loop {
             let event = workers.receive(TICK)?;
             self.note_replacing(&event);
@@ -54,10 +54,10 @@ impl<'a> Supervisor<'a> {
                 Event::Report(Report::Started) => {
                     _ = input_seconds.get_or_insert(self.started.elapsed().as_secs_f64())
                 }
-                Event::Report(Report::Progress(next)) => {
-                    if (&next.stage, next.level, next.sweep)
-                        != (&progress.stage, progress.level, progress.sweep)
-                    {
+                Event::Report(Report::Progress(stage, next)) => {
+                    // A stage that is done again is no progress.
+                    if (stage, next.sweep) > furthest {
+                        furthest = (stage, next.sweep);
                         deaths.fill(0);
                     }
                     progress = next;

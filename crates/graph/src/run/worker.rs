@@ -73,11 +73,14 @@ impl Order {
     }
 }
 
+/// What a worker tells its parent. Tests listen in.
+#[doc(hidden)]
 #[derive(Serialize, Deserialize)]
 pub enum Report {
     /// Every worker has its edges, and the clock has started.
     Started,
-    Progress(Progress),
+    /// With the number of the stage.
+    Progress(u64, Progress),
     /// For the user to read.
     Line(String),
     /// The part's output is about to be replaced.
@@ -197,7 +200,7 @@ impl Worker<'_> {
         self.voice.announce(crew, &state)?;
         gathering::check_outputs(crew, order)?;
         for number in view.stage.. {
-            self.voice.show(crew, &state, None)?;
+            self.voice.show(crew, &state, number, None)?;
             state.stage = match state.stage {
                 Stage::Input => self.input(crew, &mut state)?,
                 Stage::Output => {
@@ -263,7 +266,7 @@ impl Worker<'_> {
         }
         let mut final_seconds = None;
         let tell = &mut |crew: &mut Crew, state: &State, news| match news {
-            News::Swept(count, modularity) => voice.show(crew, state, Some((count, modularity))),
+            News::Swept(count, modularity) => voice.show(crew, state, number, Some((count, modularity))),
             News::Milestone(text) => voice.say(crew, format!("{:6.2} s  {text}", voice.seconds())),
             News::Final => {
                 final_seconds = Some(voice.seconds());
@@ -325,7 +328,13 @@ impl Voice<'_> {
         self.say(crew, format!("{:6.2} s  going on with {present} of {all} workers: {place}", self.seconds()))
     }
 
-    fn show(&mut self, crew: &mut Crew, state: &State, swept: Option<(usize, f64)>) -> Result<()> {
+    fn show(
+        &mut self,
+        crew: &mut Crew,
+        state: &State,
+        number: u64,
+        swept: Option<(usize, f64)>,
+    ) -> Result<()> {
         let progress = Progress::of(state, self.order.charter.settings.method, swept, self.seconds());
         // Only in a short run is one update worth saving.
         let is_due =
@@ -334,6 +343,6 @@ impl Voice<'_> {
             self.run.report(crew.client, &progress)?;
             self.reported = self.clock.map(|_| Instant::now());
         }
-        if self.order.is_first(crew) { self.parent.send(&Report::Progress(progress)) } else { Ok(()) }
+        if self.order.is_first(crew) { self.parent.send(&Report::Progress(number, progress)) } else { Ok(()) }
     }
 }
