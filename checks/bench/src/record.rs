@@ -185,14 +185,14 @@ fn checks(key: Word, record: &Record) -> [u64; 4] {
 }
 
 pub fn schema(workload: Workload) -> Schema {
-    // Only a plain field may appear in a condition.
+    // No condition can test an ordinary counter.
     let balance = |schema: Schema, name| match workload {
         Workload::Contended => schema.plain(name, Type::U64),
         _ => schema.counter(name, Type::U64),
     };
     let schema = Schema::new().plain("label", Type::U64).counter("total", Type::U64);
     let schema = match workload {
-        Workload::Bounded => schema.plain("count", Type::U64),
+        Workload::Bounded => schema.bounded("count", Type::U64),
         _ => schema.counter("count", Type::U64),
     };
     let schema = balance(schema, "balance").plain("parent", Type::U64).plain("weight", Type::U64);

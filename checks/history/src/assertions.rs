@@ -87,6 +87,7 @@ pub fn gather(history: &History) -> Result<Vec<Assertion>, String> {
                 ended.map(|ended| {
                     let ended = ended.min(settled_by(history, operation));
                     let mut assertion = Assertion { additions: additions.clone(), ..blank("update", ended) };
+                    assertion.sightings.extend(history.fetched.get(&id).into_iter().flatten());
                     for &condition in conditions {
                         match condition {
                             Condition::Equal(cell, value) => assertion.sightings.push((cell, value)),

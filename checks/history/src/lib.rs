@@ -5,10 +5,11 @@
 //! cell. So each value that a client sees says exactly which updates came before. A torn record, a
 //! half-applied update, a lost one and a stale read all show as the lack of an order.
 //!
-//! `assertions` works out what the replies assert, and `replay` looks for the order.
+//! `assertions` works out what the replies assert, and `replay` looks for the order. `communities` is a history of another kind.
 
 mod absences;
 mod assertions;
+pub mod communities;
 mod replay;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ pub use absences::Absences;
 
 use farline_protocol::Time;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -90,6 +92,8 @@ pub struct History {
     operations: Vec<Operation>,
     /// Who was stopped, until when, and by when its updates had to be settled.
     stops: Vec<(usize, Time, Time)>,
+    /// What updates found in the cells that they fetched.
+    fetched: BTreeMap<OperationId, Vec<(Cell, u64)>>,
     latest: Time,
 }
 
@@ -106,6 +110,11 @@ impl History {
         let ending = (self.distinct(now), reply);
         let earlier = self.operations[id.0].ending.replace(ending);
         assert!(earlier.is_none(), "operation {} ended twice", id.0);
+    }
+
+    /// Records what a cell held just before an update that has committed.
+    pub fn fetched(&mut self, id: OperationId, cell: Cell, value: u64) {
+        self.fetched.entry(id).or_default().push((cell, value));
     }
 
     /// Records that a client was stopped. If that lasts for [`SETTLED_WITHIN`], the updates that it has sent

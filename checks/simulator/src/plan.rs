@@ -167,6 +167,8 @@ impl Plan {
             apply_step_records,
             applier_lanes,
             log_bytes: log_bytes.unwrap_or(Settings::default().log_bytes),
+            // So few that it keeps forgetting.
+            bounded_values: 6,
             ..Settings::default()
         }
     }

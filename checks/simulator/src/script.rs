@@ -3,11 +3,13 @@
 use super::Violation;
 use super::dice::Dice;
 use super::faults::script::Step;
-use super::stage::Event;
-use super::tables::draw_spec;
+use super::stage::{Event, ProcessId};
+use super::tables::{draw_spec, with_bounded_counters};
+use super::worker::trading::Trading;
 use super::workload::Task;
 use super::world::World;
 use farline_history::SETTLED_WITHIN;
+use farline_protocol::model::table::{Shape, TableSpec};
 use farline_protocol::wire::message::{Command, Request};
 use std::time::Duration;
 
@@ -21,7 +23,7 @@ impl World {
         self.recover()?;
         // Only now is it known which of the stops had no other fault near them.
         self.watch.enter_stops(&mut self.history);
-        Ok(())
+        self.workload.trading.as_ref().map_or(Ok(()), |trading| trading.trades.check())
     }
 
     /// Runs until `goal` is reached, which must be within [`PATIENCE`].
@@ -34,13 +36,14 @@ impl World {
         self.plan.nodes.clone().into_iter().for_each(|machine| self.add_node(machine));
         self.require("founding", |world| world.config_store.holds.opened.is_some())?;
         let (first, mut dice) = (self.add_worker(0), Dice::for_purpose(self.seed, "tables"));
+        if self.plan.mix.is_bounded {
+            let shape = self.create(first, &Trading::spec())?;
+            self.workload.trading = Some(Trading { shape, trades: Default::default() });
+        }
         for index in 0..dice.usize(1..=3) {
             let spec = draw_spec(&mut dice, format!("table {index}"));
-            self.direct(first, |worker| worker.ask(None, Request::Command(Command::Create(spec.clone()))));
-            let created =
-                |world: &World| Some(world.workers[&first].engine.description()?.tables.get(index)?.shape);
-            self.require("creating a table", |world| created(world).is_some())?;
-            let shape = created(self).expect("it has just been created");
+            let spec = if self.plan.mix.is_bounded { with_bounded_counters(spec) } else { spec };
+            let shape = self.create(first, &spec)?;
             self.workload.tables.add(&spec, shape);
         }
         let stores = self.hosts.len() * self.workload.tables.shapes.len();
@@ -54,6 +57,16 @@ impl World {
         }
         self.stage.schedule(self.stage.now, Event::Patrol);
         self.run_for(100 * self.stage.weather.latency)
+    }
+
+    fn create(&mut self, worker: ProcessId, spec: &TableSpec) -> Result<Shape, Violation> {
+        self.direct(worker, |worker| worker.ask(None, Request::Command(Command::Create(spec.clone()))));
+        let created = |world: &World| {
+            let mut tables = world.workers[&worker].engine.description()?.tables.iter();
+            Some(tables.find(|entry| entry.spec.name == spec.name)?.shape)
+        };
+        self.require("creating a table", |world| created(world).is_some())?;
+        Ok(created(self).expect("it has just been created"))
     }
 
     /// Waits for every fault to heal, and then requires that all is well and nothing is missing.

@@ -19,12 +19,22 @@ pub struct Field {
     offset: usize,
     bytes: usize,
     pub is_counter: bool,
+    is_bounded: bool,
 }
 
 impl Field {
     /// The highest bit. A cell that gets it never gets another, so it can be overwritten blindly.
     pub fn sole_bit(self) -> u64 {
         1 << (8 * self.bytes - 1)
+    }
+
+    pub fn can_be_tested(self) -> bool {
+        !self.is_counter || self.is_bounded
+    }
+
+    /// Whether the update that adds this bit fetches the value before.
+    pub fn is_fetched_by(self, bit: u64) -> bool {
+        self.is_bounded && bit.ilog2() % 3 == 1
     }
 
     /// Its value in a record.
@@ -57,6 +67,16 @@ pub fn draw_spec(dice: &mut Dice, name: String) -> TableSpec {
     TableSpec { name, schema, record_count: dice.spread(6, 100), nonce: dice.u64(..) }
 }
 
+/// The same table, with two counters in three bounded.
+pub fn with_bounded_counters(spec: TableSpec) -> TableSpec {
+    let fields = spec.schema.fields().map(|(field, _)| field.clone()).enumerate();
+    let schema = fields.fold(Schema::new(), |schema, (index, field)| {
+        let is_bounded = field.counter && index % 3 > 0;
+        schema.with_any(field, is_bounded)
+    });
+    TableSpec { schema, ..spec }
+}
+
 impl Tables {
     pub fn add(&mut self, spec: &TableSpec, shape: Shape) {
         let cells = spec.schema.fields().filter(|(field, _)| !matches!(field.kind, Type::Bytes(_)));
@@ -64,6 +84,7 @@ impl Tables {
             offset,
             bytes: field.kind.bytes(),
             is_counter: field.counter,
+            is_bounded: spec.schema.is_bounded(&field.name),
         });
         self.records.extend((0..shape.record_count).map(|id| (shape.place(id), self.shapes.len())));
         self.fields.push(fields.collect());
@@ -106,16 +127,14 @@ impl Tables {
             let Field { offset, bytes, .. } = self.field(cell);
             Step { place: self.place(self.record_of(cell)), operand, span: Span::new(offset, bytes), action }
         };
+        let test = |cell, comparison, value| {
+            let action = if self.field(cell).is_bounded { Action::Bound } else { Action::Test };
+            step(cell, action(comparison, Collation::Unsigned), value)
+        };
         let tests = conditions.iter().map(|&condition| match condition {
-            Condition::Equal(cell, value) => {
-                step(cell, Action::Test(Comparison::Equal, Collation::Unsigned), value)
-            }
-            Condition::AtLeast(cell, value) => {
-                step(cell, Action::Test(Comparison::GreaterOrEqual, Collation::Unsigned), value)
-            }
-            Condition::Unequal(cell, value) => {
-                step(cell, Action::Test(Comparison::Unequal, Collation::Unsigned), value)
-            }
+            Condition::Equal(cell, value) => test(cell, Comparison::Equal, value),
+            Condition::AtLeast(cell, value) => test(cell, Comparison::GreaterOrEqual, value),
+            Condition::Unequal(cell, value) => test(cell, Comparison::Unequal, value),
         });
         let changes = additions.iter().enumerate().map(|(index, &(cell, bit))| {
             let is_first = additions[..index].iter().all(|earlier| earlier.0 != cell);
@@ -127,7 +146,12 @@ impl Tables {
             let field = self.field(cell);
             let change =
                 if pinned.is_some() || bit == field.sole_bit() { Change::Set } else { Change::AddInteger };
-            let action = if field.is_counter { Action::Counter(change) } else { Action::Plain(change) };
+            let action = match field {
+                _ if field.is_fetched_by(bit) => Action::Fetch(change),
+                Field { is_bounded: true, .. } => Action::Bounded(change),
+                Field { is_counter: true, .. } => Action::Counter(change),
+                _ => Action::Plain(change),
+            };
             step(cell, action, pinned.unwrap_or(0) | bit)
         });
         tests.chain(changes).collect()

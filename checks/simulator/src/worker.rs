@@ -1,6 +1,7 @@
 //! A client process: it drives a [`ClientEngine`] as the library does, and records all that it sends and gets.
 
 pub mod fence;
+pub mod trading;
 
 use super::Violation;
 use super::diary::{Detail, Diary};
@@ -14,10 +15,11 @@ use farline_history::{self as history, Absences, History, OperationId, Reply};
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
+use farline_protocol::model::bounded::Receipt;
 use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::metadata::CUTS_LEAPT;
 use farline_protocol::model::table::{Place, Shape};
-use farline_protocol::model::update::Outcome;
+use farline_protocol::model::update::{Action, Outcome, Step};
 use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
@@ -61,6 +63,48 @@ pub struct Open {
     id: Option<OperationId>,
     /// The scratch table that it drops, or that guards it.
     scratch: Option<Shape>,
+    receipts: Vec<Receipt>,
+}
+
+impl Open {
+    /// Records what it has fetched, now that it has ended.
+    fn enter_values(
+        &self,
+        stage: &mut Stage,
+        workload: &mut Workload,
+        history: &mut History,
+        reply: &Reply,
+    ) -> Result<(), Violation> {
+        let values = Vec::from_iter(self.receipts.iter().filter_map(Receipt::get));
+        if values.len() != if *reply == Reply::Committed { self.receipts.len() } else { 0 } {
+            return Err(format!("{self} has ended as {reply:?}, and fetched {values:?}"));
+        }
+        match (&self.task, self.id, &mut workload.trading) {
+            (&Task::Move(it), _, Some(trading)) => {
+                stage.diary.count(trading.end(self.sent..stage.now, it, reply, &values)?)
+            }
+            (Task::Update(_, additions), Some(id), _) => {
+                let fetching = additions
+                    .iter()
+                    .enumerate()
+                    .filter(|&(_, &(cell, bit))| workload.tables.field(cell).is_fetched_by(bit));
+                for ((index, &(cell, _)), value) in fetching.zip(values) {
+                    let own: u64 = additions[..index].iter().filter(|it| it.0 == cell).map(|it| it.1).sum();
+                    history.fetched(id, cell, value.wrapping_sub(own));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+fn blank_receipts(steps: &[Step]) -> Vec<Receipt> {
+    steps
+        .iter()
+        .filter(|step| matches!(step.action, Action::Fetch(_)))
+        .map(|_| Receipt::first_of(1))
+        .collect()
 }
 
 impl std::fmt::Display for Open {
@@ -243,7 +287,18 @@ impl Worker {
         let (token, deadline) = (Token { serial: self.last_serial, tag: 0 }, stage.clock(self.id) + timeout);
         let mut tables = self.engine.description().into_iter().flat_map(|known| &known.tables);
         let mut scratch = tables.find(|entry| entry.spec.name == SCRATCH_TABLE).map(|entry| entry.shape);
+        let mut receipts = Vec::new();
         let request = match &task {
+            Task::Survey => {
+                self.engine.read(token, deadline, &workload.trading().places(), None);
+                None
+            }
+            &Task::Move(it) => {
+                let steps = workload.trading().begin(it);
+                receipts = blank_receipts(&steps);
+                self.engine.update_fetching(token, stage.clock(self.id)..deadline, &steps, None, &receipts);
+                None
+            }
             Task::Read(records, at) | Task::Transact(records, at) => {
                 let places: Vec<_> = records.iter().map(|&record| workload.tables.place(record)).collect();
                 self.engine.read(token, deadline, &places, at.map(|(_, snapshot)| snapshot));
@@ -260,11 +315,13 @@ impl Worker {
                     .map(|(fence, guard)| fence.guard(guard, self.number, additions));
                 // As in the library, most updates only depend on their guard, and some also add to it.
                 steps.extend(guard.filter(|_| token.serial % 8 == 0));
-                self.engine.update_guarded(
+                receipts = blank_receipts(&steps);
+                self.engine.update_fetching(
                     token,
                     stage.clock(self.id)..deadline,
                     &steps,
                     guard.map(|step| step.place),
+                    &receipts,
                 );
                 Some(history::Request::Update {
                     conditions: conditions.clone(),
@@ -294,7 +351,7 @@ impl Worker {
         stage.tell(Detail::Operations, format_args!("{:?} sends {id:?} {task:?}", self.id));
         self.open.insert(
             token.serial,
-            Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id, scratch },
+            Open { task, sent: stage.now, deadline: Some(stage.now + timeout), id, scratch, receipts },
         );
     }
 
@@ -349,6 +406,11 @@ impl Worker {
                     Reply::Saw(seen),
                 )
             }
+            (Task::Survey, Done::Read(_, Ok(fetched))) => {
+                let moves = workload.trading().survey(&mut stage.dice, open.sent..stage.now, &fetched)?;
+                self.queued.extend(moves.into_iter().map(Task::Move));
+                ("read: of the communities", Reply::Nothing)
+            }
             (
                 Task::Read(_, Some(_)) | Task::Transact(_, Some(_)),
                 Done::Read(_, Err(Failure::SnapshotTooOld)),
@@ -360,6 +422,7 @@ impl Worker {
                 .tables
                 .shapes
                 .iter()
+                .chain(workload.trading.iter().map(|trading| &trading.shape))
                 .any(|shape| shape.table == table && is_lost(shape.place(id))) =>
             {
                 ("operation: a record is lost", Reply::Nothing)
@@ -432,6 +495,7 @@ impl Worker {
             (_, done) => return Err(format!("{done:?} is no way to end {open}")),
         };
         stage.diary.count(what);
+        open.enter_values(stage, workload, history, &reply)?;
         stage.tell(Detail::Operations, format_args!("{:?} ends {:?}, {what}: {reply:?}", self.id, open.id));
         if let Some(id) = open.id {
             self.acknowledged.extend((reply == Reply::Committed).then_some(id));

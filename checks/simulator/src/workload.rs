@@ -3,6 +3,7 @@
 use super::dice::Dice;
 use super::tables::{Record, Tables};
 use super::worker::fence::Fence;
+use super::worker::trading::{Move, Trading};
 use farline_history::{Cell, Condition, OperationId};
 use farline_protocol::model::lines::Lines;
 use farline_protocol::model::metadata::Pin;
@@ -26,6 +27,9 @@ pub enum Task {
     Pin(Pin),
     /// Create a table that holds no cells, or drop it if it is there.
     Churn,
+    /// Read the communities, and then make some moves.
+    Survey,
+    Move(Move),
 }
 
 /// What a new job is to be.
@@ -59,6 +63,9 @@ pub struct Mix {
     /// Whether reads reserve locks: those that an update follows, and some others.
     #[serde(default)]
     pub reserves: bool,
+    /// Whether most counters are bounded, and communities trade members beside the rest.
+    #[serde(default)]
+    pub is_bounded: bool,
 }
 
 impl Mix {
@@ -75,6 +82,7 @@ impl Mix {
             churn_one_in: dice.pick(&[0, 0, 0, 200]),
             is_guarded: false,
             reserves: false,
+            is_bounded: false,
         }
     }
 }
@@ -84,6 +92,8 @@ pub struct Workload {
     pub tables: Tables,
     /// In a guarded run.
     pub fence: Option<Fence>,
+    /// In one with bounded counters.
+    pub trading: Option<Trading>,
     mix: Mix,
     /// Where the hot records start.
     first_hot: u32,
@@ -99,6 +109,7 @@ impl Workload {
         Workload {
             tables,
             fence: mix.is_guarded.then(Fence::default),
+            trading: None,
             mix,
             first_hot: 0,
             next_bits,
@@ -106,9 +117,17 @@ impl Workload {
         }
     }
 
+    pub fn trading(&mut self) -> &mut Trading {
+        self.trading.as_mut().expect("only a run with bounded counters has such tasks")
+    }
+
     pub fn next_job(&mut self, dice: &mut Dice) -> Task {
         if dice.one_in(self.mix.churn_one_in) {
             return Task::Churn;
+        }
+        if self.mix.is_bounded && dice.one_in(3) {
+            let record = self.pick_record(dice);
+            return if dice.one_in(5) { self.question(dice, record) } else { Task::Survey };
         }
         let count = if dice.one_in(self.mix.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
         let records: Vec<_> = (0..count).map(|_| self.pick_record(dice)).collect();
@@ -149,10 +168,10 @@ impl Workload {
     /// An update that depends on some of the cells that were read, and changes those or others.
     pub fn update_after(&mut self, dice: &mut Dice, records: &[Record], seen: &[(Cell, u64)]) -> Task {
         let (mut conditions, mut additions) = (Vec::new(), Vec::new());
-        let plain: Vec<_> =
-            seen.iter().copied().filter(|&(cell, _)| !self.tables.field(cell).is_counter).collect();
+        let testable: Vec<_> =
+            seen.iter().copied().filter(|&(cell, _)| self.tables.field(cell).can_be_tested()).collect();
         for _ in 0..dice.usize(1..=records.len() + 1) {
-            let (cell, value) = dice.pick(&plain);
+            let (cell, value) = dice.pick(&testable);
             conditions.push(if dice.one_in(4) {
                 Condition::AtLeast(cell, value)
             } else {
@@ -168,11 +187,11 @@ impl Workload {
         Task::Update(conditions, additions)
     }
 
-    /// An update that is refused if some plain field of the record is still zero.
+    /// An update that is refused if some field of the record is still zero.
     fn question(&self, dice: &mut Dice, record: Record) -> Task {
-        let plain =
-            Vec::from_iter(self.tables.cells(record).filter(|&cell| !self.tables.field(cell).is_counter));
-        Task::Update(vec![Condition::Unequal(dice.pick(&plain), 0)], Vec::new())
+        let testable =
+            Vec::from_iter(self.tables.cells(record).filter(|&cell| self.tables.field(cell).can_be_tested()));
+        Task::Update(vec![Condition::Unequal(dice.pick(&testable), 0)], Vec::new())
     }
 
     /// An update that needs the lock of each of these records.

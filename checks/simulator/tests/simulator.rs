@@ -367,6 +367,14 @@ fn locks_that_reads_reserve_break_no_promise() {
 }
 
 #[test]
+fn bounded_counters_pass_no_limit_refuse_only_when_full_and_give_each_value_once() {
+    let ranges = [FIXED_SEEDS, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, CRASHING_SEEDS, HICCUPING_SEEDS];
+    let seeds = ranges.into_iter().flat_map(|range| range.take(30));
+    let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).bounded(), Detail::Quiet));
+    require_all_happened(&summary, ["move: committed", "move: refused for want of room"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports: Vec<_> = (0..20).map(quietly).collect();
     let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();
@@ -376,7 +384,7 @@ fn a_seed_replays_exactly() {
 
 #[cfg(feature = "sabotage")]
 mod without {
-    use super::{DROPPING_SEEDS, RACING_SEEDS, TRAILING_SEEDS, cores};
+    use super::{DROPPING_SEEDS, HICCUPING_SEEDS, RACING_SEEDS, TRAILING_SEEDS, cores};
     use farline_simulator::{Detail, Script, run, sweep};
     use farline_verbs::rules::Rule;
     use std::ops::Range;
@@ -387,14 +395,19 @@ mod without {
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
     const HARM: [&str; 4] = ["no serial order", "saw bit", "was acknowledged when", "the replicas of"];
 
-    /// C10 is there to keep a second map from opening. Without any other rule, that is not enough.
+    /// C10 is there to keep a second map from opening, and B6 to let a writer learn its outcomes. Without any other rule, that is not enough.
     fn is_harm(rule: Rule, violation: &str) -> bool {
         HARM.iter().any(|harm| violation.contains(harm))
             || (rule == Rule::C10 && violation.contains("a second map"))
+            || (rule == Rule::B6 && violation.contains("Err(Unknown("))
     }
 
     fn seeds(range: Range<u64>) -> impl Fn(u64) -> Script + Sync {
         move |index| Script::draw(range.start + index)
+    }
+
+    fn bounded(range: Range<u64>) -> impl Fn(u64) -> Script + Sync {
+        move |index| Script::draw(range.start + index).bounded()
     }
 
     /// The same faults under ever other traffic.
@@ -449,6 +462,13 @@ mod without {
         c9_no_cuts_beside_unsealed_witnesses: C9 in |index| super::map_of_two(6 * index),
         c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
         c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
+        b1_only_what_happens_is_counted: B1 in bounded(RACING_SEEDS),
+        b2_refused_entries_change_nothing: B2 in bounded(RACING_SEEDS),
+        b3_no_decision_on_a_copy_in_doubt: B3 in bounded(RACING_SEEDS),
+        b4_values_kept_until_settled: B4 in bounded(HICCUPING_SEEDS),
+        b5_petitions_wait_for_the_combiner: B5 in bounded(RACING_SEEDS),
+        b6_rulings_outlast_a_session: B6 in bounded(RACING_SEEDS),
+        b7_entries_keep_their_order: B7 in bounded(RACING_SEEDS),
     }
 }
 

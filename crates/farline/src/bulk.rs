@@ -83,7 +83,8 @@ impl Client {
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
-        let step_records = LOAD_STEP_BYTES / table.record_bytes().max(64);
+        let step_records =
+            LOAD_STEP_BYTES / (table.record_bytes() + 8 * table.bounded_ranges().count()).max(64);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         let (mut is_in_doubt, mut step) = (false, Overwriting::default());
         let mut records = records.peekable();

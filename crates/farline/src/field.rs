@@ -12,6 +12,7 @@ pub struct Field<T> {
     pub(crate) offset: u16,
     pub(crate) bytes: u16,
     pub(crate) counter: bool,
+    pub(crate) is_bounded: bool,
     pub(crate) kind: Type,
     pub(crate) seen_as: PhantomData<T>,
 }
@@ -42,6 +43,7 @@ impl<T> Field<T> {
             offset: self.offset,
             bytes: self.bytes,
             counter: self.counter,
+            is_bounded: self.is_bounded,
             kind: self.kind,
             seen_as: PhantomData,
         }

@@ -30,8 +30,10 @@ impl Table {
                     self.describe_field(field.offset)
                 )));
             }
-            schema =
-                schema.with(crate::FieldSpec { name: name.into(), kind: field.kind, counter: field.counter });
+            schema = schema.with_any(
+                crate::FieldSpec { name: name.into(), kind: field.kind, counter: field.counter },
+                field.is_bounded,
+            );
             fields.push(field);
         }
         if schema == *self.schema() {

@@ -7,9 +7,10 @@ use crate::update::Mistake;
 use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates};
 use farline_protocol::Time;
 use farline_protocol::client::{READ_WORDS_MAX, ReadOptions, Selection, Token};
+use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
 use farline_protocol::model::table::Place;
-use farline_protocol::model::update::{STEPS_MAX, Step};
+use farline_protocol::model::update::{Action, STEPS_MAX, Step};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -46,15 +47,15 @@ struct Intake<'a> {
 
 impl Intake<'_> {
     #[inline]
-    fn take_steps(&mut self, token: Token, steps: &[Step]) {
+    fn take_steps(&mut self, token: Token, steps: &[Step], receipts: &[Receipt]) {
         let steps = self.guard.sign(steps, self.now);
-        self.driver.engine.update_guarded(token, self.time.clone(), &steps, self.guard.place());
+        self.driver.engine.update_fetching(token, self.time.clone(), &steps, self.guard.place(), receipts);
     }
 
     #[inline]
     fn take_filled(&mut self, token: Token, update: Filled) {
         if self.guard.is_due(self.now) {
-            return self.take_steps(token, &Vec::from_iter(update.steps()));
+            return self.take_steps(token, &Vec::from_iter(update.steps()), update.receipts);
         }
         self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
     }
@@ -63,13 +64,20 @@ impl Intake<'_> {
         let Checked { updates, form } = checked;
         let mut places = vec![Place::default(); form.as_ref().map_or(0, |form| form.records())];
         let (mut operands, mut steps) = (vec![0; updates.sample.len()], Vec::new());
+        let (mut receipts, fetches) = (Vec::new(), updates.fetches());
         for (row, token) in rows {
+            if fetches {
+                updates.receipts_of(row, &mut receipts);
+            }
             if let Some(form) = form {
                 updates.fill(row, &mut places, &mut operands);
-                self.take_filled(token, Filled { form, places: &places, operands: &operands });
+                self.take_filled(
+                    token,
+                    Filled { form, places: &places, operands: &operands, receipts: &receipts },
+                );
             } else {
                 updates.spell_out(row, &mut steps);
-                self.take_steps(token, &steps);
+                self.take_steps(token, &steps, &receipts);
             }
         }
     }
@@ -151,9 +159,9 @@ impl Client {
     ) -> Result<()> {
         let lifetime = self.lifetime(is_awaited(token));
         self.check_for_mistake(update)?;
-        check_length(update.len())?;
+        check_length(update.len(), |kind| update.steps.iter().filter(|step| kind(step.action)).count())?;
         self.check_places(update.steps.iter().map(|step| step.place))?;
-        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps))
+        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps, &update.receipts))
     }
 
     /// As [`start_update`](Self::start_update), for one whose form is known.
@@ -167,7 +175,8 @@ impl Client {
         self.check_for_mistake(&updates.sample)?;
         updates.unevenness().map_or(Ok(()), |mistake| self.report(&mistake))?;
         let checked = Checked { updates, form: updates.form().map(Arc::new) };
-        (0..updates.rows()).try_for_each(|row| check_length(checked.length(row)))?;
+        (0..updates.rows())
+            .try_for_each(|row| check_length(checked.length(row), |kind| updates.count(row, kind)))?;
         self.check_places(updates.highest_places())?;
         Ok(checked)
     }
@@ -250,8 +259,17 @@ pub(crate) fn check_read_words(words: usize) -> Result<()> {
     Ok(())
 }
 
+/// `count` says how many of the steps are of a kind.
 #[inline]
-fn check_length(steps: usize) -> Result<()> {
+fn check_length(steps: usize, count: impl Fn(fn(Action) -> bool) -> usize) -> Result<()> {
+    if steps > FETCHES_MAX && count(|action| matches!(action, Action::Fetch(_))) > FETCHES_MAX {
+        return Err(Error::Invalid(format!("one update fetches at most {FETCHES_MAX} values")));
+    }
+    if steps > BOUNDED_STEPS_MAX && count(Action::is_bounded) > BOUNDED_STEPS_MAX {
+        return Err(Error::Invalid(format!(
+            "one update has at most {BOUNDED_STEPS_MAX} conditions and changes on bounded counters"
+        )));
+    }
     if steps > STEPS_MAX {
         return Err(Error::Invalid(format!(
             "one update tests and changes at most {STEPS_MAX} numbers or words"

@@ -20,10 +20,11 @@ impl Overwriting {
     pub fn fill<'a>(&mut self, table: &Table, records: impl Iterator<Item = (u64, &'a [u8])>) -> Filled<'_> {
         self.places.clear();
         self.operands.clear();
-        let shape = table.shape();
+        let (shape, bounded) = (table.shape(), Vec::from_iter(table.bounded_ranges()));
         for (id, record) in records {
             self.places.push(shape.place(id));
             self.operands.extend(record.chunks(8).map(operand));
+            self.operands.extend(bounded.iter().map(|range| operand(&record[range.clone()])));
         }
         if self.form.records() != self.places.len() {
             let (mut one, roomy) = (Update::new(), Shape { record_count: self.places.len() as u64, ..shape });
@@ -32,6 +33,6 @@ impl Overwriting {
             let steps = Vec::from_iter((0..roomy.record_count).map(|id| roomy.place(id)).flat_map(steps_at));
             self.form = Arc::new(Form::of(&steps, &mut Vec::new()));
         }
-        Filled { form: &self.form, places: &self.places, operands: &self.operands }
+        Filled { form: &self.form, places: &self.places, operands: &self.operands, receipts: &[] }
     }
 }

@@ -34,6 +34,7 @@ impl Update {
     /// Adds the conditions and changes of `other` after its own.
     pub fn append(&mut self, other: &Update) -> &mut Self {
         self.steps.extend_from_slice(&other.steps);
+        self.receipts.extend_from_slice(&other.receipts);
         self.mistake = self.mistake.take().or_else(|| other.mistake.clone());
         self
     }
@@ -54,6 +55,9 @@ impl Client {
                 STEPS_MAX / 2
             )));
         }
+        if !update.receipts.is_empty() {
+            return Err(Error::Invalid("an update in pieces cannot fetch".into()));
+        }
         let mut tables = BTreeMap::new();
         for table in changes.iter().map(|step| step.place.table()) {
             if let std::collections::btree_map::Entry::Vacant(entry) = tables.entry(table) {
@@ -69,7 +73,7 @@ impl Client {
 
         let (mut hasher, mut buffer) = (XxHash3_64::new(), [0; 64]);
         let mut updates = Vec::new();
-        let mut piece = Update { steps: conditions.into(), mistake: None };
+        let mut piece = Update { steps: conditions.into(), ..Update::new() };
         let mut piece_changes = 0;
         // Only a record that is changed thousands of times is spread over several pieces.
         for run in

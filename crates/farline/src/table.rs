@@ -68,6 +68,7 @@ impl Table {
             offset,
             bytes,
             counter: spec.counter,
+            is_bounded: self.schema().is_bounded(name),
             kind: spec.kind,
             seen_as: PhantomData,
         })
@@ -77,6 +78,11 @@ impl Table {
     #[doc(hidden)]
     pub fn shape(&self) -> Shape {
         self.0.shape
+    }
+
+    /// Where each bounded counter lies in the bytes of a record.
+    pub(crate) fn bounded_ranges(&self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        self.schema().bounded_fields().map(|(spec, offset)| offset..offset + spec.kind.bytes())
     }
 
     pub(crate) fn out_of_range(&self, id: u64) -> Error {

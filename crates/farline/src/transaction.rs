@@ -2,8 +2,8 @@
 
 use crate::process::Process;
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, RecordId, Records, Result,
-    Snapshot, Untyped, Update, random,
+    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId, Records,
+    Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::HashMap;
@@ -117,12 +117,12 @@ impl Client {
 }
 
 impl Transaction<'_> {
-    /// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+    /// Reads a plain `field` or a bounded counter of record `id`. The transaction commits only if it still has this value.
     ///
-    /// No lock holds a counter still, so reading one here is an error. Use
+    /// No condition can test an ordinary counter, so reading one here is an error. Use
     /// [`get_unchecked`](Self::get_unchecked) if a value that has changed since will do.
     pub fn get<T: FieldType>(&mut self, id: u64, field: Field<T>) -> Result<T::Value<'_>> {
-        if field.counter {
+        if field.counter && !field.is_bounded {
             let field = self.client.live_table(field.shape.table)?.describe_field(field.offset);
             return Err(Error::Invalid(format!(
                 "{field} is a counter, which a transaction can only read unchecked"
@@ -184,6 +184,24 @@ impl Transaction<'_> {
     /// Adds to `field` of record `id` when the transaction commits.
     pub fn add<T: Number>(&mut self, id: u64, field: Field<T>, amount: T) {
         self.update.add(id, field, amount);
+        self.changes = true;
+    }
+
+    /// Adds to a bounded counter when the transaction commits. The receipt is blank until then, so return it from the closure.
+    pub fn fetch_add<T: FieldType>(&mut self, id: u64, field: Field<T>, amount: T::Value<'_>) -> Receipt<T> {
+        self.changes = true;
+        self.update.fetch_add(id, field, amount)
+    }
+
+    /// As [`Update::min`], when the transaction commits.
+    pub fn min<T: FieldType>(&mut self, id: u64, field: Field<T>, value: T::Value<'_>) {
+        self.update.min(id, field, value);
+        self.changes = true;
+    }
+
+    /// As [`Update::max`], when the transaction commits.
+    pub fn max<T: FieldType>(&mut self, id: u64, field: Field<T>, value: T::Value<'_>) {
+        self.update.max(id, field, value);
         self.changes = true;
     }
 

@@ -1,9 +1,11 @@
 //! Building an update.
 
-use crate::{Comparison, Field, FieldType, Number, Table, Untyped};
+use crate::{Comparison, Field, FieldType, Number, Receipt, Table, Untyped};
+use farline_protocol::model::bounded;
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, Change, Collation, Span, Step, Steps};
+use std::ops::Range;
 
 /// Conditions and changes on any records of any tables, to be carried out as one step.
 ///
@@ -12,6 +14,8 @@ use farline_protocol::model::update::{Action, Change, Collation, Span, Step, Ste
 #[derive(Clone, Debug, Default)]
 pub struct Update {
     pub(crate) steps: Steps,
+    /// One for each step that fetches.
+    pub(crate) receipts: Vec<bounded::Receipt>,
     pub(crate) mistake: Option<Box<Mistake>>,
 }
 
@@ -29,7 +33,7 @@ impl Update {
         Update::default()
     }
 
-    /// Refuses the update unless `field` of record `id` compares with `value` as given.
+    /// Refuses the update unless `field` of record `id` compares with `value` as given. It must be plain, or a bounded counter.
     #[inline]
     pub fn require<T: FieldType>(
         &mut self,
@@ -38,9 +42,14 @@ impl Update {
         comparison: Comparison,
         value: T::Value<'_>,
     ) -> &mut Self {
+        if field.is_bounded {
+            return self.push(id, field, value, |_| Action::Bound(comparison, T::collation(field.kind)));
+        }
         if field.counter {
-            return self
-                .complain(field, "is a counter, so no condition can test it; declare it plain".into());
+            return self.complain(
+                field,
+                "is a counter, so no condition can test it; declare it plain or bounded".into(),
+            );
         }
         self.push(id, field, value, |last| {
             if last { Action::Test(comparison, T::collation(field.kind)) } else { Action::TestPrefix }
@@ -62,12 +71,62 @@ impl Update {
     /// As [`add`](Self::add), for a field whose type is known only at run time. It must hold a number.
     #[inline]
     pub fn add_untyped(&mut self, id: u64, field: Field<Untyped>, amount: &[u8]) -> &mut Self {
-        let change = match Untyped::collation(field.kind) {
-            Collation::Unsigned | Collation::Signed => Change::AddInteger,
-            Collation::Float => Change::AddFloat,
-            Collation::Bytes => return self.complain(field, "holds bytes, which cannot be added to".into()),
+        match addition(field) {
+            Some(change) => self.push(id, field, amount, |_| action(field, change)),
+            None => self.complain(field, "holds bytes, which cannot be added to".into()),
+        }
+    }
+
+    /// Adds to a bounded counter of record `id`. If the update commits, the receipt has what that held just before.
+    #[inline]
+    pub fn fetch_add<T: FieldType>(&mut self, id: u64, field: Field<T>, amount: T::Value<'_>) -> Receipt<T> {
+        let receipt = Receipt::blank(field, 1);
+        self.push_fetch(id, field, amount).receipts.push(receipt.inner.clone());
+        receipt
+    }
+
+    #[inline]
+    pub(crate) fn push_fetch<T: FieldType>(
+        &mut self,
+        id: u64,
+        field: Field<T>,
+        amount: T::Value<'_>,
+    ) -> &mut Self {
+        match addition(field).filter(|_| field.is_bounded) {
+            Some(change) => self.push(id, field, amount, |_| Action::Fetch(change)),
+            None => self.complain(field, "is not a bounded counter, so no addition can fetch it".into()),
+        }
+    }
+
+    /// Lowers `field` of record `id` to `value`, unless it is less already. Any number is chosen before a NaN.
+    #[inline]
+    pub fn min<T: FieldType>(&mut self, id: u64, field: Field<T>, value: T::Value<'_>) -> &mut Self {
+        self.choose(id, field, value, [Change::MinUnsigned, Change::MinSigned, Change::MinFloat])
+    }
+
+    /// Raises `field` of record `id` to `value`, unless it is greater already. Any number is chosen before a NaN.
+    #[inline]
+    pub fn max<T: FieldType>(&mut self, id: u64, field: Field<T>, value: T::Value<'_>) -> &mut Self {
+        self.choose(id, field, value, [Change::MaxUnsigned, Change::MaxSigned, Change::MaxFloat])
+    }
+
+    #[inline]
+    fn choose<T: FieldType>(
+        &mut self,
+        id: u64,
+        field: Field<T>,
+        value: T::Value<'_>,
+        [unsigned, signed, float]: [Change; 3],
+    ) -> &mut Self {
+        let change = match T::collation(field.kind) {
+            Collation::Unsigned => unsigned,
+            Collation::Signed => signed,
+            Collation::Float => float,
+            Collation::Bytes => {
+                return self.complain(field, "holds bytes, and only numbers have a min or max".into());
+            }
         };
-        self.push(id, field, amount, |_| action(field, change))
+        self.push(id, field, value, |_| action(field, change))
     }
 
     /// Overwrites the whole of record `id`.
@@ -82,7 +141,13 @@ impl Update {
             }));
             return self;
         }
-        self.push_bytes(table.shape().place(id), 0, record, |_| Action::Plain(Change::Set))
+        let place = table.shape().place(id);
+        self.push_bytes(place, 0, record, |_| Action::Plain(Change::Set));
+        // B1: the sequencer must hear of these.
+        let set =
+            |range: Range<usize>| step(place, range.start, &record[range], Action::Bounded(Change::Set));
+        self.steps.extend(table.bounded_ranges().map(set));
+        self
     }
 
     #[inline(always)]
@@ -147,7 +212,22 @@ impl Update {
 
 #[inline]
 fn action<T>(field: Field<T>, change: Change) -> Action {
-    if field.counter { Action::Counter(change) } else { Action::Plain(change) }
+    if field.is_bounded {
+        Action::Bounded(change)
+    } else if field.counter {
+        Action::Counter(change)
+    } else {
+        Action::Plain(change)
+    }
+}
+
+#[inline]
+fn addition<T: FieldType>(field: Field<T>) -> Option<Change> {
+    match T::collation(field.kind) {
+        Collation::Unsigned | Collation::Signed => Some(Change::AddInteger),
+        Collation::Float => Some(Change::AddFloat),
+        Collation::Bytes => None,
+    }
 }
 
 #[inline]

@@ -2,11 +2,12 @@
 
 use crate::column::Items;
 use crate::update::{Mistake, operand};
-use crate::{Column, Comparison, Field, FieldType, Number, Untyped, Update};
+use crate::{Column, Comparison, Field, FieldType, Number, Receipt, Receipts, Untyped, Update};
+use farline_protocol::model::bounded;
 use farline_protocol::model::form::Form;
 use farline_protocol::model::schema::RECORD_BYTES_MAX;
 use farline_protocol::model::table::{Place, Shape};
-use farline_protocol::model::update::Step;
+use farline_protocol::model::update::{Action, Step};
 use std::ops::Range;
 
 /// A column of ids is compared with so many of the latest. To miss a repeat only costs a little time.
@@ -36,6 +37,8 @@ struct Clause<'a> {
     items: Option<usize>,
     /// If rows take varying numbers of those: where each row's begin, and where the last one's end.
     bounds: Option<Vec<usize>>,
+    /// If it fetches: that of its first item.
+    receipt: Option<bounded::Receipt>,
 }
 
 impl Clause<'_> {
@@ -46,6 +49,11 @@ impl Clause<'_> {
     #[inline]
     fn items_of(&self, row: usize) -> Range<usize> {
         self.bounds.as_ref().map_or(row..row + 1, |bounds| bounds[row]..bounds[row + 1])
+    }
+
+    #[inline]
+    fn receipts(&self, items: Range<usize>) -> impl Iterator<Item = bounded::Receipt> {
+        items.map_while(|item| self.receipt.as_ref()?.sibling(item))
     }
 
     #[inline]
@@ -105,6 +113,44 @@ impl<'a> Updates<'a> {
         self.push(ids.into(), field, amounts, Update::add_untyped)
     }
 
+    /// Adds to a bounded counter of each row's record, and fetches what that held just before. Unless there is only one
+    /// row, the ids or the amounts must be a whole column.
+    pub fn fetch_add<T: FieldType>(
+        &mut self,
+        ids: impl Into<Column<'a, u64>>,
+        field: Field<T>,
+        amounts: impl Into<Column<'a, T>>,
+    ) -> Receipts<T> {
+        let clause = self
+            .push(ids.into(), field, amounts.into(), |it, id, field, zero| it.push_fetch(id, field, zero))
+            .clauses
+            .last_mut()
+            .expect("it has just been added");
+        let first = Receipt::blank(field, clause.items.unwrap_or(1));
+        clause.receipt = Some(first.inner.clone());
+        Receipts(first)
+    }
+
+    /// Lowers `field` of each row's record to its value, unless it is less already.
+    pub fn min<T: FieldType>(
+        &mut self,
+        ids: impl Into<Column<'a, u64>>,
+        field: Field<T>,
+        values: impl Into<Column<'a, T>>,
+    ) -> &mut Self {
+        self.push(ids.into(), field, values.into(), |it, id, field, zero| it.min(id, field, zero))
+    }
+
+    /// Raises `field` of each row's record to its value, unless it is greater already.
+    pub fn max<T: FieldType>(
+        &mut self,
+        ids: impl Into<Column<'a, u64>>,
+        field: Field<T>,
+        values: impl Into<Column<'a, T>>,
+    ) -> &mut Self {
+        self.push(ids.into(), field, values.into(), |it, id, field, zero| it.max(id, field, zero))
+    }
+
     /// Lets the last condition or change name any number of records in each row: the first row takes `lengths[0]` of its
     /// ids and values, the second the next `lengths[1]`, and so on. In a refusal, each counts as a condition of its own.
     pub fn with_lengths(&mut self, lengths: &[usize]) -> &mut Self {
@@ -135,6 +181,7 @@ impl<'a> Updates<'a> {
         for clause in self.clauses.iter().filter(|_| self.sample.mistake.is_none()) {
             let items = clause.items.unwrap_or(1);
             (0..items).for_each(|item| update.steps.extend(self.steps(clause, item)));
+            update.receipts.extend(clause.receipts(0..items));
         }
         update
     }
@@ -173,6 +220,7 @@ impl<'a> Updates<'a> {
             values,
             items: id_count.or(value_count),
             bounds: None,
+            receipt: None,
         });
         self
     }
@@ -180,7 +228,9 @@ impl<'a> Updates<'a> {
     /// The mistake, if not all clauses have the same number of rows.
     pub(crate) fn unevenness(&self) -> Option<Mistake> {
         let rows = self.rows();
-        let mut counted = self.clauses.iter().filter_map(|clause| Some((clause.field, clause.rows()?)));
+        // A fetch of single items has just one receipt.
+        let rows_of = |clause: &Clause| clause.rows().or(clause.receipt.as_ref().map(|_| 1));
+        let mut counted = self.clauses.iter().filter_map(|clause| Some((clause.field, rows_of(clause)?)));
         let (field, own) = counted.find(|&(_, own)| own != rows)?;
         let complaint = format!("is given {own} rows, but an earlier field {rows}");
         Some(Mistake { table: field.shape.table, field_offset: field.offset, complaint })
@@ -195,7 +245,13 @@ impl<'a> Updates<'a> {
 
     /// How many steps a row has.
     pub(crate) fn length(&self, row: usize) -> usize {
-        let lengths = self.clauses.iter().map(|it| it.items_of(row).len().saturating_mul(it.steps.len()));
+        self.count(row, |_| true)
+    }
+
+    /// How many of those are of a kind.
+    pub(crate) fn count(&self, row: usize, kind: impl Fn(Action) -> bool) -> usize {
+        let clauses = self.clauses.iter().filter(|it| kind(self.sample.steps[it.steps.start].action));
+        let lengths = clauses.map(|it| it.items_of(row).len().saturating_mul(it.steps.len()));
         lengths.fold(0, usize::saturating_add)
     }
 
@@ -220,6 +276,17 @@ impl<'a> Updates<'a> {
                 several => several.iter_mut().zip(clause.operands(row)).for_each(|(to, from)| *to = from),
             }
         }
+    }
+
+    pub(crate) fn fetches(&self) -> bool {
+        self.clauses.iter().any(|clause| clause.receipt.is_some())
+    }
+
+    /// Leaves the receipts of one row in `receipts`.
+    #[inline]
+    pub(crate) fn receipts_of(&self, row: usize, receipts: &mut Vec<bounded::Receipt>) {
+        receipts.clear();
+        self.clauses.iter().for_each(|clause| receipts.extend(clause.receipts(clause.items_of(row))));
     }
 
     /// Leaves the steps of one row in `steps`.

@@ -5,6 +5,8 @@
 
 use crate::map::{Base, Cause, Configuration, Map, Member, Placement, StandIn};
 use crate::model::activity::Statistics;
+use crate::model::bounded::{Counter, Guard};
+use crate::model::forms::Forms;
 use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
@@ -17,9 +19,10 @@ use crate::model::stop::StopStep;
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::wire::heartbeat::Heartbeat;
-use crate::wire::inbox::{Changes, Posts};
+use crate::wire::inbox::{Changes, Enclosures, Posts};
 use crate::wire::layout::{self, control};
 use crate::wire::message::{self, Command, Rejection, Request, Response};
+use crate::wire::petition::{Petition, Run};
 use crate::wire::version::PROTOCOL;
 use crate::wire::{checks, forwarding, log};
 use farline_verbs::{Key, Outbox, Peer, Tag};
@@ -94,6 +97,7 @@ const FINGERPRINTS: &[&str] = &[
     "5cc803ebd4b67b42",
     "f4e43747a99a7750",
     "bde91a7c212c6c60",
+    "ac479735c1ae30e0",
 ];
 
 #[test]
@@ -220,21 +224,42 @@ fn layouts() -> Vec<String> {
     });
 
     let collations = [Collation::Unsigned, Collation::Signed, Collation::Float, Collation::Bytes];
-    let tests =
-        Comparison::ALL.into_iter().flat_map(|comparison| collations.map(|by| Action::Test(comparison, by)));
-    let edits = Change::ALL.into_iter().flat_map(|change| [Action::Plain(change), Action::Counter(change)]);
+    let tests = Comparison::ALL
+        .into_iter()
+        .flat_map(|it| collations.map(|by| [Action::Test(it, by), Action::Bound(it, by)]))
+        .flatten();
+    let edits = Change::ALL
+        .into_iter()
+        .flat_map(|it| [Action::Plain(it), Action::Counter(it), Action::Bounded(it), Action::Fetch(it)]);
     let step =
         |(action, id)| Step { place: shape.place(997 * id), operand: 300, span: Span::new(52, 4), action };
     let steps = Vec::from_iter(tests.chain(edits).chain([Action::TestPrefix]).zip(1u64..).map(step));
     let (mut changes, mut forwarding, mut posts) = (Changes::default(), Vec::new(), Posts::default());
     changes.clear();
-    for step in &steps {
-        let record = changes.record(step.place);
+    for (step, guard) in steps.iter().zip(0..) {
+        let record = changes.guarded_record(step.place, Guard(guard / 60));
         changes.take(record, step, &mut [0; 16]);
         changes.free_lock(record / 2);
     }
+    let mut petition = Petition { unreported: 2, ..Petition::default() };
+    petition.asked.push(Counter::at(steps[0].place, steps[0].span));
+    Forms::default().with(&steps, |update| {
+        petition.runs.push(Run::like(update));
+        petition.runs[0].push(update);
+    });
     forwarding::push(&mut forwarding, RequestId(8), steps.iter().copied());
-    posts.encode(&map, writer, batch, &changes, &forwarding);
+    posts.encode(
+        &map,
+        writer,
+        batch,
+        &changes,
+        Enclosures {
+            forwarding: &forwarding,
+            petition: &petition.to_words(),
+            ruling_words: 3,
+            also_told: None,
+        },
+    );
     let mut outbox = Outbox::default();
     posts.post(MemberIndex(0), writer_id, batch, &mut outbox.request(Peer(0), Key(0), Tag(0)));
 
@@ -261,7 +286,10 @@ fn layouts() -> Vec<String> {
         words(&locks.map(|lock| lock.0)),
         slots.concat(),
         words(outbox.frames().next().unwrap().1),
-        words(&outcomes.map(|outcome| RequestOutcome { request_id: RequestId(8), outcome }.to_word())),
+        words(
+            &outcomes
+                .map(|outcome| RequestOutcome { request_id: RequestId(8), answer: outcome.into() }.to_word()),
+        ),
         words(&statistics.ready_line(writer, batch, 3, heartbeat.to_words())),
         words(&control::acknowledgement_words(batch, 3)),
         format!("{entry:?}"),

@@ -33,21 +33,26 @@ impl Index {
         self.cells.resize((CELLS_PER_ITEM * items).next_power_of_two().max(CELLS_MIN), EMPTY);
     }
 
-    /// Where the item with `key` is in `list`. If there is none, the caller must append it.
+    /// Where the first item with `key` is in `list`. If there is none, the caller must append it.
     #[inline]
     pub fn find_or_note<T, K: Key>(&mut self, list: &[T], key_of: impl Fn(&T) -> K, key: K) -> Option<u32> {
         if 2 * list.len() >= self.cells.len() {
             self.grow(list, &key_of);
         }
+        self.find(list, key_of, key).inspect_err(|&cell| self.cells[cell] = list.len() as u32).ok()
+    }
+
+    /// The same, but if there is none it only names the cell that would note it.
+    #[inline]
+    pub fn find<T, K: Key>(&self, list: &[T], key_of: impl Fn(&T) -> K, key: K) -> Result<u32, usize> {
         let mut cell = self.home(key);
         while let Some(item) = list.get(self.cells[cell] as usize) {
             if key_of(item) == key {
-                return Some(self.cells[cell]);
+                return Ok(self.cells[cell]);
             }
             cell = (cell + 1) & (self.cells.len() - 1);
         }
-        self.cells[cell] = list.len() as u32;
-        None
+        Err(cell)
     }
 
     #[inline]
@@ -60,10 +65,10 @@ impl Index {
         self.reset(2 * list.len());
         for (position, item) in (0..).zip(list) {
             let mut cell = self.home(key_of(item));
-            while self.cells[cell] != EMPTY {
+            while list.get(self.cells[cell] as usize).is_some_and(|other| key_of(other) != key_of(item)) {
                 cell = (cell + 1) & (self.cells.len() - 1);
             }
-            self.cells[cell] = position;
+            self.cells[cell] = self.cells[cell].min(position);
         }
     }
 }

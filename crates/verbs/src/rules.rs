@@ -72,6 +72,20 @@ pub enum Rule {
     L4,
     /// A refusal is reported without a cut only when the witnesses have vouched for the state that it rests on.
     L5,
+    /// The sequencer counts every change to a bounded counter that happens, and no other.
+    B1,
+    /// The entries of an update that the sequencer has refused change nothing.
+    B2,
+    /// No update is decided on a copy that a guarded update may have changed.
+    B3,
+    /// The sequencer forgets a value only when its last change has settled.
+    B4,
+    /// No petition is heard while a decision of the combiner's on a bounded counter is in no cut.
+    B5,
+    /// A ruling is kept for a writer that has lost its session.
+    B6,
+    /// A batch's entries for one record are applied in the order of their updates.
+    B7,
 }
 
 impl Rule {
@@ -97,7 +111,7 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
-            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5,
+            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

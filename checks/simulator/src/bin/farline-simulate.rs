@@ -36,6 +36,10 @@ struct Arguments {
     /// Require the 5 s also while more than two machines are faulty, or fewer than three are well.
     #[arg(long)]
     strict: bool,
+    // It is off so that a seed keeps its run. Turn it on after any change to commits (journal/bounded.md).
+    /// Make most counters bounded, and have a few small communities trade members.
+    #[arg(long)]
+    bounded: bool,
     /// How much of the run to print, when replaying one seed.
     #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
     show: Detail,
@@ -46,12 +50,13 @@ fn read_script(path: &str) -> Result<Script, Box<dyn std::error::Error + Send + 
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, script, print, count, threads, violations_max, strict, show } = Arguments::parse();
+    let Arguments { seed, script, print, count, threads, violations_max, strict, bounded, show } =
+        Arguments::parse();
     let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
     let script_of = |seed| {
         let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
         script.seed = seed;
-        script
+        if bounded { script.bounded() } else { script }
     };
     if print {
         println!("{}", script_of(first));

@@ -51,6 +51,13 @@ impl Script {
         self.plan.mix.reserves = true;
         self
     }
+
+    /// The same, with bounded counters.
+    #[must_use]
+    pub fn bounded(mut self) -> Script {
+        self.plan.mix.is_bounded = true;
+        self
+    }
 }
 
 struct Author<'a> {

@@ -3,14 +3,14 @@
 //! ```text
 //! records     blocks, end to end. A block holds records of one table and shard, in any order, each as
 //!             its id (8 bytes, little-endian) and its bytes. Records that are all zeros are left out.
-//! manifest    "farline checkpoint 1\n", a `format_1::Manifest` in postcard, and the BLAKE3 hash of both
+//! manifest    "farline checkpoint 2\n", a `format_2::Manifest` in postcard, and the BLAKE3 hash of both
 //! confirmed   the mark: every shard had been synced. `folders` says what is in it
 //! withheld    if it is there, a later checkpoint found no mark, and none may be made any more
 //! ```
 //!
 //! The manifest has each block's size and hash, so damage to a block costs that shard and no other.
 
-use super::format_1;
+use super::{format_1, format_2};
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, StateId};
@@ -27,7 +27,7 @@ pub const ID_BYTES: usize = 8;
 pub const BLOCK_BYTES_MAX: usize = 1 << 20;
 
 /// The version of these files. It is not the protocol's, since a checkpoint is how records get to a new build.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// In every format, a manifest's first line is this and the format's number.
 const HEADING: &str = "farline checkpoint ";
 /// Enough for terabytes of records as a rule. A longer file must match its checksum before it is given any memory.
@@ -51,8 +51,8 @@ pub struct Manifest {
     pub blocks: Vec<Block>,
 }
 
-fn first_line() -> String {
-    format!("{HEADING}{FORMAT}\n")
+fn first_line(format: u32) -> String {
+    format!("{HEADING}{format}\n")
 }
 
 fn format_of(manifest: &[u8]) -> Option<u32> {
@@ -61,7 +61,7 @@ fn format_of(manifest: &[u8]) -> Option<u32> {
 }
 
 fn seal(body: &[u8]) -> Vec<u8> {
-    let mut bytes = [first_line().as_bytes(), body].concat();
+    let mut bytes = [first_line(FORMAT).as_bytes(), body].concat();
     bytes.extend(blake3::hash(&bytes).as_bytes());
     bytes
 }
@@ -81,14 +81,18 @@ fn trusted_bytes(mut file: &File, limit: u64) -> io::Result<u64> {
 
 impl Manifest {
     pub fn encode(&self) -> Vec<u8> {
-        seal(&postcard::to_stdvec(&format_1::Manifest::from(self)).expect("a manifest is plain data"))
+        seal(&postcard::to_stdvec(&format_2::Manifest::from(self)).expect("a manifest is plain data"))
     }
 
     fn decode(bytes: &[u8]) -> Result<Manifest> {
         let (sealed, hash) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().context("it is too short")?;
         ensure!(blake3::hash(sealed) == *hash, "it does not match its checksum");
-        let body = sealed.strip_prefix(first_line().as_bytes()).context("it is not a manifest")?;
-        let manifest = Manifest::from(postcard::from_bytes::<format_1::Manifest>(body)?);
+        let body_in = |format| sealed.strip_prefix(first_line(format).as_bytes());
+        let manifest: Manifest = match (body_in(1), body_in(2)) {
+            (Some(body), _) => postcard::from_bytes::<format_1::Manifest>(body)?.into(),
+            (_, Some(body)) => postcard::from_bytes::<format_2::Manifest>(body)?.into(),
+            _ => bail!("it is not a manifest"),
+        };
         let Contents { tables, shard_count, shards } = &manifest.contents;
         tables.iter().try_for_each(|table| table.schema.check()).map_err(anyhow::Error::msg)?;
         let in_order = shards.is_sorted() && shards.last().is_none_or(|last| last.0 < *shard_count);
@@ -109,9 +113,9 @@ impl Manifest {
         File::open(&path)
             .and_then(|file| (&file).take(trusted_bytes(&file, UNCHECKED_BYTES_MAX)?).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read {}", path.display()))?;
-        if let Some(format) = format_of(&bytes).filter(|&format| format != FORMAT) {
+        if let Some(format) = format_of(&bytes).filter(|format| !(1..=FORMAT).contains(format)) {
             bail!(
-                "{} says that it is in format {format}, and this build reads format {FORMAT}",
+                "{} says that it is in format {format}, and this build reads format 1 to format {FORMAT}",
                 path.display()
             );
         }
@@ -145,7 +149,8 @@ mod tests {
     use proptest::sample::Index;
 
     fn manifest() -> Manifest {
-        let schema = Schema::new().plain("label", Type::U64).counter("total", Type::I32);
+        let schema =
+            Schema::new().plain("label", Type::U64).counter("total", Type::I32).bounded("size", Type::U16);
         let tables = vec![TableSpec { name: "graph".into(), schema, record_count: 1000, nonce: 3 }];
         let block = |shard| Block { table: 0, shard: ShardId(shard), bytes: 48, hash: [7; 32] };
         Manifest {
@@ -189,13 +194,13 @@ mod tests {
     }
 
     /// The fingerprint of each format, from 1 on. Lines are only ever added.
-    const FINGERPRINTS: &[&str] = &["2f126b71592f687f"];
+    const FINGERPRINTS: &[&str] = &["2f126b71592f687f", "b402bd3c44bcacea"];
 
     #[test]
     fn the_files_have_not_changed_without_a_new_format() {
         let mut tracer = serde_reflection::Tracer::new(Default::default());
         tracer.trace_simple_type::<format_1::Type>().unwrap();
-        tracer.trace_simple_type::<format_1::Manifest>().unwrap();
+        tracer.trace_simple_type::<format_2::Manifest>().unwrap();
         let shapes = tracer.registry().expect("each enum in a manifest needs a line above");
         let block = Vec::from_iter(0..22);
         let layout = (RECORDS, MANIFEST, CONFIRMED, Vec::from_iter(records(&block, 3)));
@@ -219,7 +224,7 @@ mod tests {
 
         #[test]
         fn a_changed_manifest_under_a_right_checksum_is_safe(changes in vec(any::<(Index, u8)>(), 1..4)) {
-            let mut body = postcard::to_stdvec(&format_1::Manifest::from(&manifest())).unwrap();
+            let mut body = postcard::to_stdvec(&format_2::Manifest::from(&manifest())).unwrap();
             changes.into_iter().for_each(|(index, byte)| *index.get_mut(&mut body) = byte);
             use_if_accepted(&seal(&body));
         }

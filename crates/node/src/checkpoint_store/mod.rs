@@ -6,6 +6,7 @@
 mod folders;
 mod format;
 mod format_1;
+mod format_2;
 mod load;
 mod save;
 

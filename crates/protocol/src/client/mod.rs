@@ -26,6 +26,7 @@ pub use operation::{Counters, Done, Failure, ReadOptions, Token};
 pub use selection::Selection;
 
 use crate::Time;
+use crate::model::bounded::Receipt;
 use crate::model::form::Filled;
 use crate::model::forms::Forms;
 use crate::model::lines::Lines;
@@ -189,8 +190,20 @@ impl ClientEngine {
 
     /// The same, but it fails if the table of `guard` is dropped first (R14). Nothing is sent for that, since a drop evicts every writer.
     pub fn update_guarded(&mut self, token: Token, time: Range<Time>, steps: &[Step], guard: Option<Place>) {
+        self.update_fetching(token, time, steps, guard, &[]);
+    }
+
+    /// The same, with a receipt for each step that fetches.
+    pub fn update_fetching(
+        &mut self,
+        token: Token,
+        time: Range<Time>,
+        steps: &[Step],
+        guard: Option<Place>,
+        receipts: &[Receipt],
+    ) {
         let mut forms = self.forms.take().unwrap_or_default();
-        forms.with(steps, |update| self.update_filled(token, time, update, guard));
+        forms.with(steps, |update| self.update_filled(token, time, Filled { receipts, ..update }, guard));
         self.forms = Some(forms);
     }
 

@@ -3,10 +3,10 @@
 //! Some never come back, so there is a budget. It has room for the fullest session outcome of every writer id at once.
 //! Every node keeps all this, and a newcomer is sent it in one message, so an outcome takes about a byte.
 
+use crate::model::bounded::Ruling;
 use crate::model::ids::{BatchNumber, Incarnation, RequestId};
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX, WRITERS_MAX};
-use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
-use crate::model::update::Outcome;
+use crate::model::session_outcome::{Answer, RequestOutcome, SessionOutcome};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,11 +28,12 @@ struct Packed {
     last_batch: BatchNumber,
     /// See [`pack`].
     outcomes: Arc<[u8]>,
+    rulings: Vec<Ruling>,
 }
 
 impl Packed {
     fn bytes(&self) -> usize {
-        SESSION_BYTES + self.outcomes.len()
+        SESSION_BYTES + self.outcomes.len() + self.rulings.iter().map(Ruling::bytes_max).sum::<usize>()
     }
 }
 
@@ -49,8 +50,14 @@ pub struct Departed {
 impl Departed {
     /// A writer's session outcome, unless that has been forgotten.
     pub fn session_outcome(&self, writer: Incarnation) -> Option<SessionOutcome> {
-        let Packed { last_batch, outcomes, .. } = &self.session_outcomes[self.positions.get(&writer)?];
-        Some(SessionOutcome { last_batch: *last_batch, outcomes_taken: 0, outcomes: unpack(outcomes).into() })
+        let Packed { last_batch, outcomes, rulings, .. } =
+            &self.session_outcomes[self.positions.get(&writer)?];
+        Some(SessionOutcome {
+            last_batch: *last_batch,
+            outcomes_taken: 0,
+            outcomes: unpack(outcomes).into(),
+            rulings: rulings.clone(),
+        })
     }
 
     pub(crate) fn insert(&mut self, writer: Incarnation, session_outcome: SessionOutcome) {
@@ -58,6 +65,7 @@ impl Departed {
             writer,
             last_batch: session_outcome.last_batch,
             outcomes: pack(session_outcome.outcomes.into()),
+            rulings: session_outcome.rulings,
         });
     }
 
@@ -122,11 +130,8 @@ impl From<Departed> for Vec<Packed> {
 fn pack(mut outcomes: Vec<RequestOutcome>) -> Arc<[u8]> {
     outcomes.sort_by_key(|request_outcome| request_outcome.request_id);
     let (mut numbers, mut last) = (Vec::with_capacity(outcomes.len()), 0);
-    for RequestOutcome { request_id, outcome } in outcomes {
-        let outcome = match outcome {
-            Outcome::Committed => 0,
-            Outcome::Refused { condition } => (condition as u64).saturating_add(1),
-        };
+    for RequestOutcome { request_id, answer } in outcomes {
+        let outcome = u64::from(answer.0);
         numbers.push(u64::from(request_id.0 - last) << 3 | outcome.min(SHORT_OUTCOMES));
         numbers.extend((outcome >= SHORT_OUTCOMES).then_some(outcome));
         last = request_id.0;
@@ -142,10 +147,7 @@ fn unpack(bytes: &[u8]) -> Vec<RequestOutcome> {
         let outcome = if number & 7 < SHORT_OUTCOMES { Some(number & 7) } else { numbers.next() };
         outcomes.extend(outcome.map(|outcome| RequestOutcome {
             request_id: RequestId(request_id),
-            outcome: match outcome.checked_sub(1) {
-                None => Outcome::Committed,
-                Some(condition) => Outcome::Refused { condition: condition as usize },
-            },
+            answer: Answer(outcome as u32),
         }));
     }
     outcomes

@@ -3,11 +3,12 @@
 //! A program makes millions of updates of a few forms. So whatever follows from the form is worked out once, here.
 
 use crate::index::Index;
+use crate::model::bounded::Receipt;
 use crate::model::ids::TableId;
 use crate::model::lines::Lines;
 use crate::model::slot;
 use crate::model::table::Place;
-use crate::model::update::{Action, Change, Span, Step, is_a_race, load_bytes};
+use crate::model::update::{Action, Change, Span, Step, bounds, is_a_race, load_bytes};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -51,6 +52,19 @@ pub struct FormEdit {
     pub is_plain: bool,
 }
 
+/// The part of a form that concerns bounded counters.
+#[derive(Debug, Default)]
+pub struct BoundedPart {
+    /// Each of them once: its record, and its bytes.
+    pub counters: Vec<(u32, Span)>,
+    /// The numbers of the steps on them, in order, each with its counter's.
+    pub steps: Vec<(u32, u32)>,
+    /// For each of those steps that is a condition, its number among all the conditions.
+    pub bounds: Vec<usize>,
+    /// How many of them fetch.
+    pub fetches: usize,
+}
+
 #[derive(Clone, Debug)]
 struct FormRecord {
     table: TableId,
@@ -66,6 +80,7 @@ pub struct Form {
     locked: Vec<Locked>,
     tests: Vec<u32>,
     edits: Vec<FormEdit>,
+    bounded: BoundedPart,
     load_bytes: usize,
     is_a_race: bool,
 }
@@ -94,7 +109,23 @@ impl Form {
         };
         form.find_locked(steps);
         form.group_edits(steps);
+        form.find_bounded(steps);
         form
+    }
+
+    fn find_bounded(&mut self, steps: &[Step]) {
+        let (part, mut index) = (&mut self.bounded, Index::default());
+        for (number, step) in (0..).zip(&self.steps).filter(|(_, step)| step.action.is_bounded()) {
+            let named = (step.record, step.span);
+            let key = |&(record, span): &(u32, Span)| (record, span);
+            let counter = index.find_or_note(&part.counters, key, named).unwrap_or_else(|| {
+                part.counters.push(named);
+                part.counters.len() as u32 - 1
+            });
+            part.steps.push((number, counter));
+            part.fetches += usize::from(matches!(step.action, Action::Fetch(_)));
+        }
+        part.bounds.extend(bounds(steps));
     }
 
     fn find_locked(&mut self, steps: &[Step]) {
@@ -172,6 +203,12 @@ impl Form {
         &self.edits[start as usize..end as usize]
     }
 
+    /// What it does to bounded counters.
+    #[inline]
+    pub fn bounded(&self) -> &BoundedPart {
+        &self.bounded
+    }
+
     /// See [`load_bytes`].
     #[inline]
     pub fn load_bytes(&self) -> usize {
@@ -194,6 +231,8 @@ pub struct Filled<'a> {
     pub places: &'a [Place],
     /// One for each of the form's steps.
     pub operands: &'a [u64],
+    /// One for each of those that fetches.
+    pub receipts: &'a [Receipt],
 }
 
 impl Filled<'_> {

@@ -36,7 +36,7 @@ impl Forms {
         if steps.len() > KEPT_STEPS_MAX {
             let (mut places, operands) = (Vec::new(), Vec::from_iter(steps.iter().map(|step| step.operand)));
             let form = Arc::new(Form::of(steps, &mut places));
-            return take(Filled { form: &form, places: &places, operands: &operands });
+            return take(Filled { form: &form, places: &places, operands: &operands, receipts: &[] });
         }
         if !self.fills_last(steps) {
             self.last = cell_of(steps);
@@ -46,7 +46,12 @@ impl Forms {
         }
         self.operands.clear();
         self.operands.extend(steps.iter().map(|step| step.operand));
-        take(Filled { form: &self.cells[self.last], places: &self.places, operands: &self.operands })
+        take(Filled {
+            form: &self.cells[self.last],
+            places: &self.places,
+            operands: &self.operands,
+            receipts: &[],
+        })
     }
 
     /// Whether the steps are of the last form. If so, it leaves their records in `places`.

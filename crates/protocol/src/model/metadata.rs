@@ -1,5 +1,6 @@
 //! Cuts, and the metadata: the tables and writers that every node knows of after applying them.
 
+use crate::model::bounded::Ruling;
 use crate::model::departed::Departed;
 use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, OrderId, TableId, WriterId};
 use crate::model::job::{Present, ScanCommand, StateId};
@@ -131,6 +132,9 @@ pub struct Cut {
     pub settled: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
+    /// B6: on those of the batches that test or fetch bounded counters, in the same order. They are no events, since the
+    /// configuration store may leave those out.
+    pub rulings: Vec<Ruling>,
     /// What else happens in it.
     pub events: Vec<Event>,
 }
@@ -147,7 +151,8 @@ impl Cut {
     pub(crate) fn entries(&self) -> usize {
         let outcomes =
             |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
-        self.advances.len() + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
+        let rulings = self.rulings.iter().map(Ruling::bytes).sum::<usize>() / 6;
+        self.advances.len() + rulings + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
     }
 }
 
@@ -321,6 +326,17 @@ impl Metadata {
         session_outcome.outcomes_taken += taken;
     }
 
+    /// Keeps a ruling for its writer.
+    pub fn keep(&mut self, ruling: &Ruling) {
+        self.sessions.entry(ruling.writer_id).and_modify(|(_, session_outcome)| session_outcome.keep(ruling));
+    }
+
+    /// Records the batches of the next cut.
+    pub fn take_batches(&mut self, cut: &Cut) {
+        cut.advances.iter().for_each(|&advance| self.advance(advance));
+        cut.rulings.iter().for_each(|ruling| self.keep(ruling));
+    }
+
     /// Pins the state after its last cut.
     pub fn pin_all(&mut self) {
         let pins = LastPins { pinned: Some(self.cut), lasting: Some(self.cut) };
@@ -329,7 +345,7 @@ impl Metadata {
 
     /// Records the whole of the next cut.
     pub fn take(&mut self, cut: &Cut) {
-        cut.advances.iter().for_each(|&advance| self.advance(advance));
+        self.take_batches(cut);
         cut.events.iter().for_each(|event| self.record(event));
         self.cut = cut.number;
     }

@@ -1,6 +1,7 @@
 //! The data that the protocol is about: ids, tables, records, updates, and what the cuts add up to.
 
 pub mod activity;
+pub mod bounded;
 pub mod departed;
 pub mod form;
 pub mod forms;

@@ -1,6 +1,7 @@
 //! The fields of a record, and where each lies.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt::{self, Write};
 
 /// The largest record.
@@ -76,7 +77,7 @@ pub struct FieldSpec {
     pub name: String,
     /// What it holds.
     pub kind: Type,
-    /// Whether it is a counter, and not plain.
+    /// Whether it is a counter, and not plain. [`Schema::is_bounded`] tells the two kinds of counter apart.
     pub counter: bool,
 }
 
@@ -84,6 +85,8 @@ pub struct FieldSpec {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     fields: Vec<FieldSpec>,
+    /// The names of the counters that are bounded.
+    bounded: BTreeSet<String>,
 }
 
 impl Schema {
@@ -104,7 +107,31 @@ impl Schema {
         self.with(FieldSpec { name: name.into(), kind, counter: true })
     }
 
-    /// Adds a field of either kind, for a program that learns which only as it runs.
+    /// Adds a counter that conditions may test, and whose additions may fetch the value before. It needs no lock either,
+    /// but every change to it passes one node.
+    #[must_use]
+    pub fn bounded(self, name: impl Into<String>, kind: Type) -> Schema {
+        self.with_any(FieldSpec { name: name.into(), kind, counter: true }, true)
+    }
+
+    /// As [`with`](Self::with), but if `is_bounded` the field is a [bounded](Self::bounded) counter.
+    #[must_use]
+    pub fn with_any(mut self, field: FieldSpec, is_bounded: bool) -> Schema {
+        self.bounded.extend(is_bounded.then(|| field.name.clone()));
+        self.with(FieldSpec { counter: field.counter || is_bounded, ..field })
+    }
+
+    /// Whether it has a bounded counter of this name.
+    pub fn is_bounded(&self, name: &str) -> bool {
+        self.bounded.contains(name)
+    }
+
+    /// Each bounded counter, with its offset in bytes.
+    pub fn bounded_fields(&self) -> impl Iterator<Item = (&FieldSpec, usize)> {
+        self.fields().filter(|(field, _)| self.is_bounded(&field.name)).take(self.bounded.len())
+    }
+
+    /// Adds a plain field or an ordinary counter, for a program that learns which only as it runs.
     #[must_use]
     pub fn with(mut self, field: FieldSpec) -> Schema {
         self.fields.push(field);
@@ -119,7 +146,8 @@ impl Schema {
         while self.fields.iter().any(|field| field.name == name) {
             name.insert(0, '_');
         }
-        self.fields.iter().cloned().fold(Schema::new().plain(name, Type::U64), Schema::with)
+        let with_id = Schema { bounded: self.bounded.clone(), ..Schema::new() }.plain(name, Type::U64);
+        self.fields.iter().cloned().fold(with_id, Schema::with)
     }
 
     /// Each field, with its offset in bytes.
@@ -146,7 +174,7 @@ impl Schema {
         if !(1..=RECORD_BYTES_MAX).contains(&bytes) {
             return Err(format!("a record of {bytes} bytes: the size must be from 1 to {RECORD_BYTES_MAX}"));
         }
-        let mut names = std::collections::BTreeSet::new();
+        let mut names = BTreeSet::new();
         for FieldSpec { name, kind, counter } in &self.fields {
             check_name("field", name)?;
             if !names.insert(name) {

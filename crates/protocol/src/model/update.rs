@@ -79,7 +79,8 @@ impl Comparison {
         [Self::Equal, Self::Unequal, Self::Less, Self::LessOrEqual, Self::Greater, Self::GreaterOrEqual];
 
     /// `None` is the order of a float that is not a number.
-    fn accepts(self, command: Option<Ordering>) -> bool {
+    #[inline]
+    pub(crate) fn accepts(self, command: Option<Ordering>) -> bool {
         match self {
             Comparison::Equal => command.is_some_and(Ordering::is_eq),
             Comparison::Unequal => !command.is_some_and(Ordering::is_eq),
@@ -102,8 +103,21 @@ pub enum Collation {
     Bytes,
 }
 
+impl Collation {
+    /// The order of two values of a span's width.
+    #[inline]
+    pub(crate) fn compare(self, span: Span, one: u64, other: u64) -> Option<Ordering> {
+        match self {
+            Collation::Unsigned => Some(one.cmp(&other)),
+            Collation::Signed => Some(span.signed(one).cmp(&span.signed(other))),
+            Collation::Float => span.float(one).partial_cmp(&span.float(other)),
+            Collation::Bytes => Some(one.swap_bytes().cmp(&other.swap_bytes())),
+        }
+    }
+}
+
 /// Some neighbouring bytes within one word of a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span(pub(crate) u16);
 
 impl Span {
@@ -162,13 +176,19 @@ impl Span {
     }
 
     #[inline]
-    fn get_in(self, word: u64) -> u64 {
+    pub(crate) fn get_in(self, word: u64) -> u64 {
         (word & self.mask()) >> self.shift()
     }
 
     #[inline]
     fn set_in(self, word: &mut u64, value: u64) {
         *word = *word & !self.mask() | value << self.shift() & self.mask();
+    }
+
+    /// Cuts a value down to this width.
+    #[inline]
+    pub(crate) fn narrowed(self, value: u64) -> u64 {
+        value & u64::MAX >> (64 - 8 * self.bytes())
     }
 
     /// Extends the sign of a value of this width.
@@ -192,10 +212,25 @@ pub enum Change {
     AddInteger,
     /// Add a float of the span's width.
     AddFloat,
+    /// Keep the lesser of it and the operand.
+    MinUnsigned,
+    /// See [`MinUnsigned`](Self::MinUnsigned).
+    MinSigned,
+    /// The same. Any number is chosen before a NaN, and minus zero is less than zero.
+    MinFloat,
+    /// Keep the greater of the two.
+    MaxUnsigned,
+    /// See [`MaxUnsigned`](Self::MaxUnsigned).
+    MaxSigned,
+    /// See [`MinFloat`](Self::MinFloat).
+    MaxFloat,
 }
 
 impl Change {
-    pub(crate) const ALL: [Change; 3] = [Change::Set, Change::AddInteger, Change::AddFloat];
+    pub(crate) const ALL: [Change; 9] = {
+        use Change::*;
+        [Set, AddInteger, AddFloat, MinUnsigned, MinSigned, MinFloat, MaxUnsigned, MaxSigned, MaxFloat]
+    };
 
     /// What a span that holds `old` holds afterwards.
     #[inline]
@@ -209,7 +244,21 @@ impl Change {
                 let sum = if sum.is_nan() { f64::NAN } else { sum };
                 if span.bytes() == 4 { (sum as f32).to_bits().into() } else { sum.to_bits() }
             }
+            extreme => extreme.choose(span, span.narrowed(old), span.narrowed(operand)),
         }
+    }
+
+    /// For a minimum or a maximum.
+    fn choose(self, span: Span, old: u64, operand: u64) -> u64 {
+        let is_min = matches!(self, Change::MinUnsigned | Change::MinSigned | Change::MinFloat);
+        let order = match self {
+            Change::MinUnsigned | Change::MaxUnsigned => operand.cmp(&old),
+            Change::MinSigned | Change::MaxSigned => span.signed(operand).cmp(&span.signed(old)),
+            _ if span.float(operand).is_nan() => return old,
+            _ if span.float(old).is_nan() => return operand,
+            _ => span.float(operand).total_cmp(&span.float(old)),
+        };
+        if order.is_lt() == is_min { operand } else { old }
     }
 
     /// Carries the change out on a copy of a slot.
@@ -231,6 +280,26 @@ pub enum Action {
     Plain(Change),
     /// Changes a counter.
     Counter(Change),
+    /// A condition on a bounded counter.
+    Bound(Comparison, Collation),
+    /// Changes a bounded counter.
+    Bounded(Change),
+    /// The same, and fetches what it held just before.
+    Fetch(Change),
+}
+
+impl Action {
+    /// Whether it concerns a bounded counter.
+    #[inline]
+    pub fn is_bounded(self) -> bool {
+        matches!(self, Action::Bound(..) | Action::Bounded(_) | Action::Fetch(_))
+    }
+
+    /// Whether it counts as a condition in [`Outcome::Refused`].
+    #[inline]
+    pub(crate) fn is_condition(self) -> bool {
+        matches!(self, Action::Test(..) | Action::Bound(..))
+    }
 }
 
 /// One test or edit.
@@ -252,15 +321,15 @@ impl Step {
     /// Whether the step tests or changes a plain field.
     #[inline]
     pub fn needs_lock(&self) -> bool {
-        !matches!(self.action, Action::Counter(_))
+        matches!(self.action, Action::TestPrefix | Action::Test(..) | Action::Plain(_))
     }
 
     /// The change that the step makes, unless it is a test.
     #[inline]
     pub fn change(&self) -> Option<Change> {
         match self.action {
-            Action::Plain(change) | Action::Counter(change) => Some(change),
-            Action::TestPrefix | Action::Test(..) => None,
+            Action::Plain(it) | Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => Some(it),
+            Action::TestPrefix | Action::Test(..) | Action::Bound(..) => None,
         }
     }
 
@@ -274,18 +343,12 @@ impl Step {
 
     #[inline]
     fn compare(&self, collation: Collation, found: u64) -> Option<Ordering> {
-        let span = self.span;
-        match collation {
-            Collation::Unsigned => Some(found.cmp(&self.operand)),
-            Collation::Signed => Some(span.signed(found).cmp(&span.signed(self.operand))),
-            Collation::Float => span.float(found).partial_cmp(&span.float(self.operand)),
-            Collation::Bytes => Some(found.swap_bytes().cmp(&self.operand.swap_bytes())),
-        }
+        collation.compare(self.span, found, self.operand)
     }
 }
 
 /// The first condition among `steps` that is false. `slot_of` gives the slot for the step at an
-/// index; a condition whose slot it does not know is passed over.
+/// index; a condition whose slot it does not know is passed over, and so is one on a bounded counter.
 #[inline]
 pub fn failed_condition<'a>(
     steps: &[Step],
@@ -316,10 +379,17 @@ pub(crate) fn first_failed(tests: impl Iterator<Item = (Step, Option<u64>)>) -> 
                 }
                 condition += 1;
             }
+            Action::Bound(..) => condition += 1,
             _ => {}
         }
     }
     None
+}
+
+/// For each condition on a bounded counter, its number among all the conditions.
+pub(crate) fn bounds(steps: &[Step]) -> impl Iterator<Item = usize> {
+    let conditions = steps.iter().filter(|step| step.action.is_condition()).enumerate();
+    conditions.filter(|(_, step)| step.action.is_bounded()).map(|(condition, _)| condition)
 }
 
 /// Whether the update overwrites a field on condition that it is as read. Of several such updates on one

@@ -35,6 +35,7 @@ pub mod purpose {
     pub const FORESIGHT: u8 = 13;
     pub const CONFIRMATION: u8 = 14;
     pub const CLOCK: u8 = 15;
+    pub const LOOKUP: u8 = 20;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -86,6 +87,8 @@ pub struct Settings {
     pub log_bytes: u64,
     /// How many records the node changes, or fetches for a rebuild, before it looks up.
     pub apply_step_records: usize,
+    /// About how many values of bounded counters the node keeps while it is the sequencer. Each takes 24 bytes.
+    pub bounded_values: usize,
     /// Into how many lanes the applier divides the records.
     pub applier_lanes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
@@ -112,6 +115,7 @@ impl Default for Settings {
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,
             apply_step_records: 1 << 13,
+            bounded_values: 24 << 20,
             applier_lanes: 1,
             thread_pool: None,
         }

@@ -6,6 +6,7 @@
 //! (`combiner`).
 
 mod applier;
+mod arbiter;
 mod busiest;
 mod clocks;
 mod combiner;

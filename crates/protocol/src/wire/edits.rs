@@ -111,7 +111,7 @@ pub fn apply(edits: impl Iterator<Item = Edit>, bytes: &[u8], start: usize, slot
                 let kept = *word & mask & u64::from(change == Change::AddInteger).wrapping_neg();
                 *word = *word & !mask | kept.wrapping_add(operand << shift) & mask;
             }
-            Change::AddFloat => change.apply(span, operand, slot),
+            _ => change.apply(span, operand, slot),
         }
     }
 }

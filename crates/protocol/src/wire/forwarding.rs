@@ -2,37 +2,52 @@
 //!
 //! ```text
 //! update   request id (32 bits), steps (32)
-//! step     offset (48), record bytes (16);  table (32), shard (12), span (15), action (5);  operand
-//! outcome  request id (32), 0 if committed or else one more than the condition that failed (32)
+//! step     line (40), action (8), record bytes (16);  table (32), shard (16), span (16);  operand
+//! outcome  request id (32), answer (32)
 //! ```
 
 use crate::model::ids::{RequestId, ShardId, TableId};
-use crate::model::session_outcome::RequestOutcome;
+use crate::model::session_outcome::{Answer, RequestOutcome};
 use crate::model::table::Place;
-use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use crate::model::update::{Action, Change, Collation, Comparison, Span, Step};
+use farline_verbs::LINE_BYTES;
 
 pub(crate) const STEP_WORDS: usize = 3;
 
 const COLLATIONS: [Collation; 4] =
     [Collation::Unsigned, Collation::Signed, Collation::Float, Collation::Bytes];
 
+/// Each kind of action has so many codes.
+const CODES_PER_KIND: usize = 32;
+
 fn action_code(action: Action) -> u64 {
-    match action {
-        Action::Test(comparison, collation) => 4 * comparison as u64 + collation as u64,
-        Action::Plain(change) => 24 + change as u64,
-        Action::Counter(change) => 27 + change as u64,
-        Action::TestPrefix => 30,
-    }
+    let (kind, variety) = match action {
+        Action::Test(comparison, collation) => (0, 4 * comparison as usize + collation as usize),
+        Action::Bound(comparison, collation) => (1, 4 * comparison as usize + collation as usize),
+        Action::Plain(change) => (2, change as usize),
+        Action::Counter(change) => (3, change as usize),
+        Action::Bounded(change) => (4, change as usize),
+        Action::Fetch(change) => (5, change as usize),
+        Action::TestPrefix => (6, 0),
+    };
+    (kind * CODES_PER_KIND + variety) as u64
 }
 
 /// By code. Looking one up takes no branch.
-const ACTIONS: [Action; 32] = {
-    let (mut actions, mut code) = ([Action::TestPrefix; 32], 0);
-    while code < 30 {
-        actions[code] = match code {
-            0..24 => Action::Test(Comparison::ALL[code / 4], COLLATIONS[code % 4]),
-            24..27 => Action::Plain(Change::ALL[code - 24]),
-            _ => Action::Counter(Change::ALL[code - 27]),
+const ACTIONS: [Action; 256] = {
+    let (mut actions, mut code) = ([Action::TestPrefix; 256], 0);
+    while code < 6 * CODES_PER_KIND {
+        let variety = code % CODES_PER_KIND;
+        let (comparison, collation) =
+            (Comparison::ALL[variety / 4 % Comparison::ALL.len()], COLLATIONS[variety % 4]);
+        let change = Change::ALL[variety % Change::ALL.len()];
+        actions[code] = match code / CODES_PER_KIND {
+            0 => Action::Test(comparison, collation),
+            1 => Action::Bound(comparison, collation),
+            2 => Action::Plain(change),
+            3 => Action::Counter(change),
+            4 => Action::Bounded(change),
+            _ => Action::Fetch(change),
         };
         code += 1;
     }
@@ -47,9 +62,9 @@ pub(crate) fn push(
 ) {
     forwarding.push(u64::from(request_id.0) << 32 | steps.len() as u64);
     for Step { place, operand, span, action } in steps {
-        let rest = u64::from(place.shard.0) << 20 | u64::from(span.0) << 5 | action_code(action);
+        let rest = u64::from(place.shard.0) << 16 | u64::from(span.0);
         forwarding.extend([
-            place.offset << 16 | u64::from(place.record_bytes),
+            (place.offset / LINE_BYTES) << 24 | action_code(action) << 16 | u64::from(place.record_bytes),
             u64::from(place.table.0) << 32 | rest,
             operand,
         ]);
@@ -65,31 +80,24 @@ pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<
     steps.clear();
     steps.extend(words.as_chunks().0.iter().map(|&[first, second, operand]| Step {
         place: Place {
-            offset: first >> 16,
+            offset: (first >> 24) * LINE_BYTES,
             table: TableId((second >> 32) as u32),
-            shard: ShardId((second >> 20) as u16 & 0xFFF),
+            shard: ShardId((second >> 16) as u16),
             record_bytes: first as u16,
         },
         operand,
-        span: Span((second >> 5) as u16 & 0x7FFF),
-        action: ACTIONS[second as usize & 31],
+        span: Span(second as u16 & 0x7FFF),
+        action: ACTIONS[usize::from((first >> 16) as u8)],
     }));
     Some((RequestId((heading >> 32) as u32), 1 + words.len()))
 }
 
 impl RequestOutcome {
     pub(crate) fn to_word(self) -> u64 {
-        u64::from(self.request_id.0) << 32
-            | match self.outcome {
-                Outcome::Committed => 0,
-                Outcome::Refused { condition } => condition as u64 + 1,
-            }
+        u64::from(self.request_id.0) << 32 | u64::from(self.answer.0)
     }
 
     pub(crate) fn from_word(word: u64) -> RequestOutcome {
-        let outcome = (word as u32 as usize)
-            .checked_sub(1)
-            .map_or(Outcome::Committed, |condition| Outcome::Refused { condition });
-        RequestOutcome { request_id: RequestId((word >> 32) as u32), outcome }
+        RequestOutcome { request_id: RequestId((word >> 32) as u32), answer: Answer(word as u32) }
     }
 }

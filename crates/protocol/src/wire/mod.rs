@@ -14,4 +14,5 @@ pub(crate) mod edits;
 pub(crate) mod fanout;
 pub(crate) mod heartbeat;
 pub(crate) mod inbox;
+pub(crate) mod petition;
 pub(crate) mod tags;

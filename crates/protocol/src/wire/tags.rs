@@ -42,7 +42,7 @@ pub fn label(Tag(tag): Tag) -> Label {
 /// Where a 32-bit counter starts if it may wrap. It then does so in every run, and not only after weeks.
 pub const JUST_BEFORE_WRAP: u32 = u32::MAX - 3;
 
-const PURPOSES: usize = 16;
+const PURPOSES: usize = 32;
 
 /// Hands out serials. Each purpose counts for itself, so that a busy one cannot come round to a serial that
 /// another keeps for long. All start alike, so whoever matches a serial without its purpose goes wrong at once.

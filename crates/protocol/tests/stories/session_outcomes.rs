@@ -24,11 +24,12 @@ fn come_and_go(metadata: &mut Metadata, count: usize) {
 fn most_outcomes(writer: Incarnation) -> Vec<RequestOutcome> {
     let request_outcome = |index: usize| RequestOutcome {
         request_id: RequestId(((index * 2731 % FORWARDED_MAX) as u32).wrapping_sub(writer.0 as u32)),
-        outcome: match (index + writer.index()) % 16 {
+        answer: match (index + writer.index()) % 16 {
             0 => Outcome::Refused { condition: 6 + index % 9 },
             odd if odd % 2 == 1 => Outcome::Refused { condition: index % 2 },
             _ => Outcome::Committed,
-        },
+        }
+        .into(),
     };
     (0..FORWARDED_MAX).map(request_outcome).collect()
 }

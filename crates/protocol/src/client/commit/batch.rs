@@ -1,15 +1,18 @@
-//! One batch, from its post to its report. Its updates have all been decided.
+//! One batch, from its post to its report. Its updates have all been decided, but for their conditions on bounded counters.
 
 use super::pending::{self, Boxed};
+use super::petitioning::Petitioning;
 use super::queues::Queues;
 use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
+use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, CutNumber, MemberIndex};
+use crate::model::session_outcome::SessionOutcome;
 use crate::model::update::Outcome;
-use crate::wire::inbox::{Changes, Posts};
+use crate::wire::inbox::{Changes, Enclosures, Posts};
 use crate::wire::layout::{CONTROL, control};
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
@@ -20,6 +23,7 @@ struct Decided {
     outcome: Outcome,
     /// L5: it can be reported without the batch's own cut once this one has closed. For most it is [`CutNumber::END`].
     ground: CutNumber,
+    guard: Guard,
 }
 
 /// A witness that is asked whether the session still stands, and has yet to answer.
@@ -48,22 +52,24 @@ pub struct Batch {
     closed: Option<CutNumber>,
     /// The updates that it takes to the combiner.
     pub forwarding: Vec<u64>,
+    pub petitioning: Petitioning,
     pub posts: Posts,
 }
 
 impl Batch {
-    pub fn begin(&mut self, number: BatchNumber) {
+    pub fn begin(&mut self, number: BatchNumber, unreported: usize) {
         assert!(self.decided.is_empty(), "a batch is reused only when all its updates have been reported");
         (self.number, self.is_ready, self.unanswered, self.refused, self.closed) =
             (number, false, 0, 0, None);
         self.vouchers.clear();
         self.forwarding.clear();
+        self.petitioning.begin(unreported);
     }
 
     #[inline]
-    pub fn add(&mut self, pending: Boxed, outcome: Outcome, ground: CutNumber) {
+    pub fn add(&mut self, pending: Boxed, outcome: Outcome, ground: CutNumber, guard: Guard) {
         self.refused += u64::from(outcome != Outcome::Committed);
-        self.decided.push(Decided { pending, outcome, ground });
+        self.decided.push(Decided { pending, outcome, ground, guard });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,7 +97,14 @@ impl Batch {
     pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
         let map = sender.view.map();
         (self.serial, self.started) = (shared.serials.take(purpose::BATCH), shared.now);
-        self.posts.encode(map, sender.session.incarnation, self.number, changes, &self.forwarding);
+        self.petitioning.local = sender.view.local_member;
+        let enclosures = Enclosures {
+            forwarding: &self.forwarding,
+            petition: &self.petitioning.to_words(),
+            ruling_words: self.petitioning.ruling_words(),
+            also_told: self.petitioning.local,
+        };
+        self.posts.encode(map, sender.session.incarnation, self.number, changes, enclosures);
         if self.refused > 0 && self.decided.iter().any(|update| update.ground < CutNumber::END) {
             self.vouchers.extend(map.witnesses().iter().map(|&member| Voucher {
                 member,
@@ -146,9 +159,32 @@ impl Batch {
     /// R5: all else is reported only once the batch's cut has closed.
     pub fn report(&mut self, shared: &mut Shared, queues: &mut Queues) {
         let mut updates = self.decided.drain(..);
-        while let Some(Decided { pending, outcome, .. }) = updates.next() {
+        while let Some(Decided { pending, outcome, guard, .. }) = updates.next() {
             pending::prefetch(updates.as_slice().get(PREFETCH_AHEAD).map(|later| &later.pending));
+            let outcome = if outcome == Outcome::Committed {
+                self.petitioning.outcome(&pending, guard)
+            } else {
+                outcome
+            };
             queues.report(shared, pending, outcome);
+        }
+    }
+
+    /// Ends it by the outcome of its session, which is `None` if the cluster has forgotten.
+    pub fn settle(
+        &mut self,
+        shared: &mut Shared,
+        queues: &mut Queues,
+        session_outcome: Option<&SessionOutcome>,
+    ) {
+        let mut rulings = session_outcome.iter().flat_map(|it| &it.rulings);
+        if let Some(ruling) = rulings.find(|ruling| ruling.batch == self.number) {
+            self.petitioning.ruling = Some(ruling.clone());
+        }
+        match session_outcome.map(|session_outcome| self.number <= session_outcome.last_batch) {
+            Some(true) if !self.petitioning.lacks_ruling() => self.report(shared, queues),
+            Some(true) | None if self.is_ready => self.give_up(shared, queues),
+            _ => self.undo(shared, queues),
         }
     }
 
@@ -167,10 +203,13 @@ impl Batch {
         });
     }
 
-    /// Counts the updates that it has decided.
+    /// Counts the updates that it has decided. The sequencer counts the guarded ones.
     pub fn add_statistics(&self, statistics: &mut Statistics) {
-        statistics.committed +=
-            self.decided.iter().filter(|it| it.outcome == Outcome::Committed).count() as u64;
+        statistics.committed += self
+            .decided
+            .iter()
+            .filter(|it| it.outcome == Outcome::Committed && it.guard == Guard::NONE)
+            .count() as u64;
         statistics.refused += self.refused;
     }
 

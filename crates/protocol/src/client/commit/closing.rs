@@ -3,6 +3,7 @@
 use super::Writer;
 use super::acknowledgement::Work;
 use super::batch::Batch;
+use super::request::Sender;
 use crate::client::context::{Shared, View};
 use crate::client::pauses::Pauses;
 use crate::wire::inbox::Session;
@@ -12,9 +13,9 @@ use farline_verbs::{Fault, Outbox};
 impl Writer {
     /// Reports the batches whose cuts have closed and the refusals that need none, and sizes the window by how they fared.
     pub(super) fn take_acknowledgements(&mut self, shared: &mut Shared) {
-        while let Some(mut batch) =
-            self.batches.pop_front_if(|batch| batch.number <= self.acknowledgements.closed)
-        {
+        while let Some(mut batch) = self.batches.pop_front_if(|batch| {
+            batch.number <= self.acknowledgements.closed && !batch.petitioning.lacks_ruling()
+        }) {
             self.acknowledgements.statistics.commit_microseconds =
                 (shared.now - batch.started).as_micros() as u64;
             self.usual_commit.note(shared.now - batch.started);
@@ -34,6 +35,11 @@ impl Writer {
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }
+    }
+
+    pub(super) fn ask_for_rulings(&mut self, sender: &mut Sender) {
+        let closed = self.batches.iter_mut().take_while(|batch| batch.number <= self.acknowledgements.closed);
+        closed.for_each(|batch| batch.petitioning.ask(sender, batch.serial, batch.number));
     }
 
     /// R4: a batch is ready only when it, and all before it, are in memory on every replica.

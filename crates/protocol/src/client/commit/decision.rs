@@ -5,22 +5,19 @@
 use super::floors::Floors;
 use super::holds::{Hold, HoldIndex, Holds};
 use super::pending::Pending;
+use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, CutNumber};
 use crate::model::update::{Action, Change, first_failed};
 use crate::wire::inbox::Changes;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Verdict {
+    /// Unless a condition on a bounded counter turns out to be false.
     Commits,
     /// L5: `ground` is the last cut that this rests on. It is [`CutNumber::END`] if it may rest on the batch's own changes.
-    Refused {
-        condition: usize,
-        ground: CutNumber,
-    },
+    Refused { condition: usize, ground: CutNumber },
     /// It lacks a lock. With `lacks_assurance`, R13 has kept it from being refused.
-    Missed {
-        lacks_assurance: bool,
-    },
+    Missed { lacks_assurance: bool },
 }
 
 /// Its buffers are kept from one update to the next.
@@ -57,6 +54,9 @@ impl Decider {
         let failed = |is_credulous: bool| {
             first_failed(update.form.tests().iter().map(|&number| {
                 let step = update.step(number as usize);
+                if !step.needs_lock() {
+                    return (step, None);
+                }
                 let hold = &holds[self.holds[update.form.steps()[number as usize].record as usize]];
                 (step, is_believed(hold, is_credulous).then(|| hold.lines.locate(step.span).get(&hold.copy)))
             }))
@@ -84,10 +84,11 @@ impl Decider {
         pending: &Pending,
         holds: &mut Holds,
         batch: BatchNumber,
+        guard: Guard,
         changes: &mut Changes,
     ) {
         self.numbers.clear();
-        self.numbers.extend(pending.places.iter().map(|&place| changes.record(place)));
+        self.numbers.extend(pending.places.iter().map(|&place| changes.guarded_record(place, guard)));
         // Such a lock must last until the changes are in, so it is the applier that frees it.
         for (locked, &index) in pending.form.locked().iter().zip(&pending.holds) {
             assert!(
@@ -99,14 +100,17 @@ impl Decider {
         }
         for (step, &operand) in pending.form.steps().iter().zip(&pending.operands) {
             let (change, operand) = match step.action {
-                Action::Counter(change) => (change, operand),
+                Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => (it, operand),
                 Action::Plain(change) => {
                     let hold = &mut holds[self.holds[step.record as usize]];
                     let span = hold.lines.locate(step.span);
                     change.apply(span, operand, &mut hold.copy);
+                    if guard != Guard::NONE {
+                        hold.cast_in_doubt();
+                    }
                     (Change::Set, span.get(&hold.copy))
                 }
-                Action::Test(..) | Action::TestPrefix => continue,
+                Action::Test(..) | Action::TestPrefix | Action::Bound(..) => continue,
             };
             changes.edit(self.numbers[step.record as usize], step.span, change, operand);
         }

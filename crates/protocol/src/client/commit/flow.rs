@@ -16,6 +16,7 @@ use super::window::Portion;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
+use crate::model::bounded::{RULING_BYTES_MAX, UNTAKEN_RULING_BYTES_MAX};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::table::Place;
 
@@ -30,15 +31,20 @@ impl Writer {
         self.under_way_bytes() + unsettled_bytes < self.window.bytes()
     }
 
-    /// And its place in the inboxes.
+    /// And its place in the inboxes. The metadata has room for only so much of its rulings.
     fn has_place_for_a_batch(&self) -> bool {
+        let ruling_bytes: usize = self.batches.iter().map(|batch| batch.petitioning.ruling_bytes()).sum();
         self.batches.len() < BATCHES_IN_FLIGHT
+            && ruling_bytes + RULING_BYTES_MAX <= UNTAKEN_RULING_BYTES_MAX
             && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
     }
 
     /// No lock is taken while there is no room for a batch that would free it.
     pub(super) fn may_take_locks(&self) -> bool {
-        self.has_place_for_a_batch() && self.locking.waves.has_room() && self.is_window_open()
+        self.has_place_for_a_batch()
+            && !(self.was_ruling_full && self.locking.news > 0)
+            && self.locking.waves.has_room()
+            && self.is_window_open()
     }
 
     /// With anything else under way, it hears of that anyway.

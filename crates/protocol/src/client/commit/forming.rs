@@ -16,6 +16,7 @@ use crate::Time;
 use crate::client::context::Shared;
 use crate::client::lateness::Lateness;
 use crate::client::operation::PREFETCH_AHEAD;
+use crate::model::bounded::Guard;
 use crate::model::ids::CutNumber;
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::update::Outcome;
@@ -30,7 +31,7 @@ impl Writer {
         );
         let (mut batch, mut portion) =
             (self.spare_batches.pop().unwrap_or_default(), Portion::of(&self.window));
-        batch.begin(self.last_batch.next());
+        batch.begin(self.last_batch.next(), self.batches.len());
         self.changes.clear();
         self.last_decided = shared.now;
         if sender.view.has_closed_shards {
@@ -60,30 +61,44 @@ impl Writer {
         let has_few = self.locking.holds.count().max(self.updates()) <= SMALL_BATCH_MAX;
         let mut admitted = std::mem::replace(&mut self.locking.updates, std::mem::take(&mut self.spare_list));
         let (mut updates, mut has_lacked_assurance) = (admitted.drain(..), false);
-        self.locking.news = 0;
+        (self.locking.news, self.was_ruling_full) = (0, false);
         while let Some(mut pending) = updates.next() {
             pending::prefetch(updates.as_slice().get(2 * PREFETCH_AHEAD));
             let later = updates.as_slice().get(PREFETCH_AHEAD);
             self.locking.holds.prefetch(later.and_then(|later| later.holds.first().copied()));
             let is_answered = pending.holds.iter().all(|&index| self.locking.holds[index].is_answered());
             // An update that found no room is not overtaken by smaller ones.
-            if !(is_answered && self.locking.news == 0 && portion.take(&pending.form)) {
+            self.was_ruling_full |= is_answered && !batch.petitioning.has_room_for(&pending.form);
+            if !(is_answered
+                && self.locking.news == 0
+                && !self.was_ruling_full
+                && portion.take(&pending.form))
+            {
                 self.locking.news += usize::from(is_answered);
                 self.locking.updates.push(pending);
                 continue;
             }
             self.locking.load_bytes -= pending.form.load_bytes();
-            let (outcome, ground) = match self.decider.decide(
+            let (outcome, ground, guard) = match self.decider.decide(
                 &pending,
                 &self.locking.holds,
                 &self.locking.waves.floors,
                 batch.number,
             ) {
                 Verdict::Commits => {
-                    self.decider.commit(&pending, &mut self.locking.holds, batch.number, &mut self.changes);
-                    (Outcome::Committed, CutNumber::END)
+                    let guard = batch.petitioning.add(&pending);
+                    self.decider.commit(
+                        &pending,
+                        &mut self.locking.holds,
+                        batch.number,
+                        guard,
+                        &mut self.changes,
+                    );
+                    (Outcome::Committed, CutNumber::END, guard)
                 }
-                Verdict::Refused { condition, ground } => (Outcome::Refused { condition }, ground),
+                Verdict::Refused { condition, ground } => {
+                    (Outcome::Refused { condition }, ground, Guard::NONE)
+                }
                 Verdict::Missed { lacks_assurance } => {
                     has_lacked_assurance |= lacks_assurance;
                     pending.first_missed =
@@ -94,7 +109,7 @@ impl Writer {
                 }
             };
             pending.holds.iter().for_each(|&index| self.locking.holds.leave(index));
-            batch.add(pending, outcome, ground);
+            batch.add(pending, outcome, ground, guard);
         }
         drop(updates);
         self.spare_list = admitted;

@@ -88,6 +88,14 @@ impl Hold {
         self.spent_by != BatchNumber(0) && Rule::L3.holds()
     }
 
+    /// B3: a guarded update has changed the copy, and may yet be refused. So no other is decided on it, in any batch.
+    #[inline]
+    pub fn cast_in_doubt(&mut self) {
+        if Rule::B3.holds() {
+            self.spent_by = BatchNumber(u64::MAX);
+        }
+    }
+
     /// The last cut that shows in the copy as it was fetched.
     pub fn stamp(&self) -> CutNumber {
         CutNumber(self.copy.chunks_exact(LINE_WORDS).map(|line| line[STAMP_WORD]).max().unwrap_or(0))

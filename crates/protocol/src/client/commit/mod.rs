@@ -2,7 +2,7 @@
 //!
 //! A `pending` update waits in the `queues` until `flow` admits it to `locking`, where it has `holds`, which `waves` ask for
 //! and `releases` give back. `reservations` makes some ahead. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
-//! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it.
+//! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
 //! `hot` says which locks are not worth trying, and `window` how much may be under way. `session` outlives evictions,
 //! `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
@@ -21,6 +21,7 @@ mod holds;
 mod hot;
 mod locking;
 mod pending;
+mod petitioning;
 mod policy;
 mod pulse;
 mod queues;
@@ -88,6 +89,8 @@ pub struct Writer {
     /// When updates last began to take their locks, and when some were last decided.
     last_admitted: Time,
     last_decided: Time,
+    /// Whether the last batch left updates over because its ruling had no more room.
+    was_ruling_full: bool,
     decider: Decider,
     /// Those of the batch that is being formed.
     changes: Changes,
@@ -179,6 +182,11 @@ impl Writer {
                 *news += waves.on_response(holds, serial, kind, words)
             }
             (Ok(words), Kind::Post(member)) => batches.for_each(|batch| batch.on_response(member, words)),
+            (Ok(words), Kind::Ruling) => {
+                if !batches.all(|batch| batch.petitioning.on_response(words)) {
+                    return false;
+                }
+            }
             (Ok(_), Kind::Release) => releases.on_response(serial),
             (Err(fault), _) => {
                 let is_awaited = batches.next().is_some() || waves.has(serial) || releases.has(serial);
@@ -217,6 +225,7 @@ impl Writer {
         self.take_acknowledgements(shared);
         let sender = &mut Sender { view, outbox, session };
         self.repeat_broken(sender);
+        self.ask_for_rulings(sender);
         self.locking.waves.note_progress(shared.now);
         self.reservations.expire(shared, &mut self.locking.holds);
         if !self.hidden_pauses.is_in_doubt() {
@@ -261,6 +270,10 @@ impl Writer {
                 Kind::Post(member) => {
                     let batches = self.batches.iter().filter(|batch| batch.serial == serial);
                     batches.for_each(|batch| batch.request(sender, member));
+                }
+                Kind::Ruling => {
+                    let batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
+                    batches.for_each(|batch| batch.petitioning.ask_again());
                 }
                 Kind::Release => self.locking.releases.repeat(sender, serial),
             }

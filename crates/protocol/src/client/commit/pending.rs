@@ -4,6 +4,7 @@ use super::holds::HoldIndex;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Done, Failure, PREFETCH_AHEAD, Token};
+use crate::model::bounded::Receipt;
 use crate::model::form::{Filled, Form};
 use crate::model::ids::WaveNumber;
 use crate::model::table::Place;
@@ -29,6 +30,7 @@ pub struct Pending {
     pub form: Arc<Form>,
     pub places: SmallVec<[Place; 4]>,
     pub operands: SmallVec<[u64; 12]>,
+    pub receipts: Vec<Receipt>,
     /// A record that it depends on without touching it. It is never sent once that table has been dropped (R14).
     pub guard: Option<Place>,
     /// While it takes its locks: a hold for each that its form names.
@@ -55,6 +57,7 @@ impl Pending {
             form: Arc::clone(form),
             places: SmallVec::new(),
             operands: SmallVec::new(),
+            receipts: Vec::new(),
             guard: None,
             holds: SmallVec::new(),
             tried: Time::ZERO,
@@ -68,7 +71,7 @@ impl Pending {
 
     #[inline]
     pub fn filled(&self) -> Filled<'_> {
-        Filled { form: &self.form, places: &self.places, operands: &self.operands }
+        Filled { form: &self.form, places: &self.places, operands: &self.operands, receipts: &self.receipts }
     }
 
     /// The records whose locks it needs.
@@ -119,7 +122,8 @@ pub struct SpareBoxes(Vec<Boxed>);
 
 impl SpareBoxes {
     #[inline]
-    pub fn keep(&mut self, pending: Boxed) {
+    pub fn keep(&mut self, mut pending: Boxed) {
+        pending.receipts.clear();
         if self.0.len() < SPARE_BOXES_MAX && pending.operands.capacity() <= SPARE_STEPS_MAX {
             self.0.push(pending);
         }
@@ -137,6 +141,10 @@ impl SpareBoxes {
         pending.places.extend_from_slice(update.places);
         pending.operands.clear();
         pending.operands.extend_from_slice(update.operands);
+        for receipt in update.receipts {
+            receipt.set(None);
+            pending.receipts.push(receipt.clone());
+        }
         (pending.token, pending.guard) = (token, guard);
         (pending.handed_over, pending.deadline) = (time.start, time.end);
         (pending.losses, pending.overdue, pending.lapsed) = (0, false, false);

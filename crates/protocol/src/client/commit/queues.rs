@@ -6,13 +6,18 @@ use super::policy::{LATE_AFTER, LATE_UPDATES_MAX};
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Done, Failure};
 use crate::map::Map;
+use crate::model::bounded::FETCHES_MAX;
 use crate::model::ids::RequestId;
 use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX};
-use crate::model::session_outcome::RequestOutcome;
+use crate::model::session_outcome::{Answer, PIECES, RequestOutcome};
 use crate::model::update::Outcome;
 use crate::wire::forwarding;
 use crate::{HashMap, Time};
 use std::collections::VecDeque;
+
+/// With the combiner, a fetch counts for so many updates, since each piece of its value takes as much of a session outcome as six.
+const FETCH_WEIGHT: usize = 6 * PIECES;
+const _: () = assert!(FETCHES_MAX * FETCH_WEIGHT < FORWARDED_MAX);
 
 #[derive(Debug, Default)]
 pub struct Queues {
@@ -27,7 +32,10 @@ pub struct Queues {
     pub parked: VecDeque<Boxed>,
     /// With the combiner.
     pub forwarded: HashMap<RequestId, Boxed>,
-    pub forwarded_steps: usize,
+    forwarded_steps: usize,
+    forwarded_fetches: usize,
+    /// What has come of the values that those have fetched.
+    pieces: HashMap<RequestId, Vec<Answer>>,
     pub hot: HotRecords,
     pub spare: SpareBoxes,
 }
@@ -113,14 +121,29 @@ impl Queues {
         self.parked.drain(..).rev().for_each(|pending| self.waiting.push_front(pending));
     }
 
+    /// Whether the first of the overflow may go.
     pub fn may_forward(&self) -> bool {
-        self.forwarded.len() < FORWARDED_MAX && self.forwarded_steps < FORWARDED_STEPS_MAX
+        self.overflow.front().is_some_and(|next| self.has_room_for(next))
+    }
+
+    #[inline]
+    fn has_room_for(&self, pending: &Pending) -> bool {
+        let fetches = self.forwarded_fetches + pending.form.bounded().fetches;
+        self.forwarded.len() + fetches * FETCH_WEIGHT < FORWARDED_MAX
+            && self.forwarded_steps < FORWARDED_STEPS_MAX
+    }
+
+    /// The updates that were with the combiner when the session ended.
+    pub fn take_forwarded(&mut self) -> Vec<Boxed> {
+        (self.forwarded_steps, self.forwarded_fetches) = (0, 0);
+        self.pieces.clear();
+        std::mem::take(&mut self.forwarded).into_values().collect()
     }
 
     /// Puts an update in `forwarding`, or else behind those that wait for their turn.
     #[inline]
     pub fn forward(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
-        if self.overflow.is_empty() && self.may_forward() {
+        if self.overflow.is_empty() && self.has_room_for(&pending) {
             self.pack(shared, forwarding, pending)
         } else {
             self.overflow.push_back(pending)
@@ -129,19 +152,37 @@ impl Queues {
 
     #[inline]
     pub fn pack(&mut self, shared: &mut Shared, forwarding: &mut Vec<u64>, pending: Boxed) {
-        assert!(self.may_forward(), "more updates are with the combiner than its ring of outcomes holds");
+        assert!(
+            self.has_room_for(&pending),
+            "more updates are with the combiner than its ring of outcomes holds"
+        );
         shared.counters.forwarded += 1;
         let request_id = RequestId(shared.serials.take(purpose::REQUEST_ID));
         forwarding::push(forwarding, request_id, pending.filled().steps());
         self.forwarded_steps += pending.operands.len();
+        self.forwarded_fetches += pending.form.bounded().fetches;
         let earlier = self.forwarded.insert(request_id, pending);
         assert!(earlier.is_none(), "request id {request_id} is in use twice");
     }
 
-    pub fn take_outcome(&mut self, shared: &mut Shared, request_outcome: RequestOutcome) {
-        if let Some(pending) = self.forwarded.remove(&request_outcome.request_id) {
+    pub fn take_outcome(
+        &mut self,
+        shared: &mut Shared,
+        RequestOutcome { request_id, answer }: RequestOutcome,
+    ) {
+        let Some(outcome) = answer.outcome() else {
+            return self.pieces.entry(request_id).or_default().push(answer);
+        };
+        if let Some(pending) = self.forwarded.remove(&request_id) {
             self.forwarded_steps -= pending.operands.len();
-            self.report(shared, pending, request_outcome.outcome);
+            if self.forwarded_fetches > 0
+                && let Some(pieces) = self.pieces.remove(&request_id)
+            {
+                self.forwarded_fetches -= pending.form.bounded().fetches;
+                let values = Answer::values_of(&pieces);
+                pending.receipts.iter().zip(values).for_each(|(receipt, value)| receipt.set(Some(value)));
+            }
+            self.report(shared, pending, outcome);
         }
     }
 }

@@ -6,10 +6,10 @@ use crate::client::context::{View, purpose};
 use crate::model::ids::MemberIndex;
 use crate::wire::inbox::Session;
 use crate::wire::tags::{self, PART_BITS};
-use farline_verbs::{Outbox, WorkRequest};
+use farline_verbs::{Outbox, Peer, WorkRequest};
 
-/// The top two bits of a tag's part give the kind, and the rest its index.
-const INDEX_BITS: u32 = PART_BITS - 2;
+/// The top three bits of a tag's part give the kind, and the rest its index.
+const INDEX_BITS: u32 = PART_BITS - 3;
 
 /// The serial in its tag is that of its wave, batch or release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +22,8 @@ pub enum Kind {
     Post(MemberIndex),
     /// Frees locks.
     Release,
+    /// Fetches the ruling on a batch.
+    Ruling,
 }
 
 impl Kind {
@@ -32,6 +34,7 @@ impl Kind {
             Kind::Post(member) => (1, member.index()),
             Kind::Release => (2, 0),
             Kind::Closed => (3, 0),
+            Kind::Ruling => (4, 0),
         };
         assert!(index < 1 << INDEX_BITS, "a wave has more requests than its tags can number");
         kind << INDEX_BITS | index
@@ -45,7 +48,8 @@ impl Kind {
             0 => Kind::Lock(index),
             1 => Kind::Post(MemberIndex(index as u16)),
             2 => Kind::Release,
-            _ => Kind::Closed,
+            3 => Kind::Closed,
+            _ => Kind::Ruling,
         }
     }
 }
@@ -61,8 +65,13 @@ impl Sender<'_> {
     /// Starts a request under the writer's key.
     #[inline]
     pub fn request(&mut self, member: MemberIndex, serial: u32, kind: Kind) -> WorkRequest<'_> {
+        self.request_to(self.view.peer(member), serial, kind)
+    }
+
+    #[inline]
+    pub fn request_to(&mut self, peer: Peer, serial: u32, kind: Kind) -> WorkRequest<'_> {
         let key = self.view.map().writer_key(self.session.incarnation);
-        self.outbox.request(self.view.peer(member), key, tags::tag(purpose::BATCH, serial, kind.part()))
+        self.outbox.request(peer, key, tags::tag(purpose::BATCH, serial, kind.part()))
     }
 }
 

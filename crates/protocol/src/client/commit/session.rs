@@ -104,18 +104,13 @@ impl Writer {
         self.repeats = Default::default();
         self.locking.abandon().into_iter().rev().for_each(|pending| self.queues.try_again(shared, pending));
         for mut batch in self.batches.drain(..).rev() {
-            match session_outcome.as_ref().map(|session_outcome| batch.number <= session_outcome.last_batch) {
-                Some(true) => batch.report(shared, &mut self.queues),
-                None if batch.is_ready => batch.give_up(shared, &mut self.queues),
-                _ => batch.undo(shared, &mut self.queues),
-            }
+            batch.settle(shared, &mut self.queues, session_outcome.as_ref());
         }
         session_outcome
             .iter()
             .flat_map(|session_outcome| &session_outcome.outcomes)
             .for_each(|&request_outcome| self.queues.take_outcome(shared, request_outcome));
-        self.queues.forwarded_steps = 0;
-        for (_, mut pending) in std::mem::take(&mut self.queues.forwarded) {
+        for mut pending in self.queues.take_forwarded() {
             if session_outcome.is_some() {
                 self.queues.try_again(shared, pending)
             } else {

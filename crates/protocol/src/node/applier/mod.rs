@@ -12,7 +12,7 @@ mod replay;
 mod tail;
 
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, CutNumber, Incarnation, ShardId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, ShardId, WriterId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::model::rescued::SlotId;
 use crate::model::session_outcome::SessionOutcome;
@@ -28,7 +28,7 @@ use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
-use plan::{CutWork, Plan};
+use plan::{Batch, CutWork, Plan};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -63,7 +63,7 @@ pub struct Applier {
     pub tail: Tail,
     preparation: Preparation,
     /// Those of its batches that concern this node.
-    batches: Vec<(Incarnation, Posted)>,
+    batches: Vec<Batch>,
     has_lost_a_batch: bool,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
@@ -129,6 +129,11 @@ impl Applier {
                 self.tell(&settled, control::settled);
             }
         }
+        for ruling in &cut.rulings {
+            if let Some(&(writer, _)) = self.metadata.sessions.get(&ruling.writer_id) {
+                Posted::leave_ruling(&self.inboxes, writer, ruling);
+            }
+        }
         if self.tail.unapplied.is_empty() {
             self.preparation = Preparation::JustStored;
         }
@@ -166,11 +171,16 @@ impl Applier {
         self.tail.unapplied.push_front(cut);
     }
 
-    fn find_batches(&mut self, advances: &[Advance]) {
+    fn find_batches(&mut self, cut: &Cut) {
         self.batches.clear();
-        for (writer, batch) in batches(&self.metadata, advances) {
+        let mut rulings = cut.rulings.iter().peekable();
+        for (writer, batch) in batches(&self.metadata, &cut.advances) {
+            let ruling = rulings.next_if(|it| (it.writer_id, it.batch) == (writer.writer_id, batch));
             match Posted::find(&self.inboxes, writer, batch) {
-                Some(posted) => self.batches.push((writer.incarnation, posted)),
+                Some(posted) => {
+                    let refusals = ruling.map(|it| it.refusals.clone()).unwrap_or_default();
+                    self.batches.push(Batch { writer: writer.incarnation, posted, refusals });
+                }
                 None => self.has_lost_a_batch |= Posted::is_overwritten(&self.inboxes, writer, batch),
             }
         }
@@ -256,8 +266,8 @@ impl Applier {
         }
         // No writer uses one of these places again before this cut has settled.
         let writers = self.metadata.sessions.len();
-        self.batches.iter().for_each(|(_, posted)| posted.discard_excess(&self.inboxes, writers));
-        cut.advances.iter().for_each(|&advance| self.metadata.advance(advance));
+        self.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
+        self.metadata.take_batches(&cut);
         for event in &cut.events {
             self.change_keys(role, event);
             self.metadata.record(event);
@@ -306,13 +316,13 @@ impl Applier {
     /// Has each lane plan the cut, unless it has done so, and apply so many of its records.
     fn step_lanes(&mut self, role: &Role, cut: &Cut, step_records: usize) {
         if std::mem::replace(&mut self.preparation, Preparation::Planned) != Preparation::Planned {
-            self.find_batches(&cut.advances);
+            self.find_batches(cut);
         }
         let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.tables.stores);
         let handover = self.tables.handover();
         let work = &CutWork { role, cut: cut.number, batches, inboxes, stores, handover, step_records };
         let is_large =
-            batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
+            batches.iter().map(|batch| batch.posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
         match self.thread_pool.as_ref().filter(|_| is_large) {
             Some(thread_pool) => {

@@ -1,6 +1,7 @@
 //! Gathers one lane's part of a cut from the inboxes, record by record.
 
 use crate::index::Index;
+use crate::model::bounded::Refusals;
 use crate::model::ids::{CutNumber, Incarnation, ShardId, TableId};
 use crate::node::busiest;
 use crate::node::context::Role;
@@ -9,6 +10,7 @@ use crate::node::store::{Store, find_store};
 use crate::wire::edits::{self, Edit, Pattern};
 use crate::wire::inbox::{self, Entry, Group, Posted};
 use farline_verbs::Region;
+use farline_verbs::rules::Rule;
 use std::ops::Range;
 use zerocopy::IntoBytes;
 
@@ -22,12 +24,20 @@ pub fn lane_of(offset: u64, lanes: u64) -> u64 {
     ((offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32
 }
 
+/// A batch that concerns this node.
+#[derive(Debug)]
+pub struct Batch {
+    pub writer: Incarnation,
+    pub posted: Posted,
+    pub refusals: Refusals,
+}
+
 /// What all lanes need to know of the cut that is being applied.
 pub struct CutWork<'a> {
     pub role: &'a Role,
     pub cut: CutNumber,
     /// The batches that concern this node, in order.
-    pub batches: &'a [(Incarnation, Posted)],
+    pub batches: &'a [Batch],
     pub inboxes: &'a Region,
     pub stores: &'a [Store],
     pub handover: Option<&'a Handover>,
@@ -164,7 +174,7 @@ impl Plan {
         let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
         words.clear();
         let (lane, lanes) = self.lane;
-        for &(writer, posted) in work.batches {
+        for &Batch { writer, posted, ref refusals } in work.batches {
             let range = posted.copy_entries(work.inboxes, &mut words);
             let bytes = words.as_bytes();
             for group in inbox::groups(bytes, range) {
@@ -176,7 +186,7 @@ impl Plan {
                     count += usize::from(lane_of(entry.offset, lanes) == lane);
                 }
                 if count > 0 {
-                    self.add_group(bytes, &group, &mine[..count], writer, work.stores);
+                    self.add_group(bytes, &group, &mine[..count], (writer, refusals), work.stores);
                 }
             }
         }
@@ -193,7 +203,7 @@ impl Plan {
         bytes: &[u8],
         group: &Group,
         entries: &[Entry],
-        writer: Incarnation,
+        (writer, refusals): (Incarnation, &Refusals),
         stores: &[Store],
     ) {
         // The combiner may still be freeing the locks of a table that has been dropped.
@@ -201,7 +211,7 @@ impl Plan {
         let Some(store) = find_store(stores, group.table) else { return self.stray_writer = stray_writer };
         let (Store { shape, bounds, .. }, store) = (&stores[store], store as u16);
         let pattern = group.has_edits().then(|| self.check(bytes, group, store, shape.record_words()));
-        for &Entry { offset, operands } in entries {
+        for &entry @ Entry { offset, operands } in entries {
             let Some(shard) = bounds.shard_of(offset) else {
                 self.stray_writer = stray_writer;
                 continue;
@@ -212,6 +222,10 @@ impl Plan {
                 record.lock_holder = Some(writer);
             }
             let Some(pattern) = pattern else { continue };
+            // B2: a refused update only frees its locks.
+            if group.is_guarded() && refusals.has(group.guard(bytes, entry)) && Rule::B2.holds() {
+                continue;
+            }
             let run = self.runs.len() as u32;
             match self.runs.get_mut(record.last_run as usize) {
                 Some(last) => last.next = run,

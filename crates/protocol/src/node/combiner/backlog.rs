@@ -7,9 +7,10 @@ use super::holdings::{HoldingIndex, Holdings};
 use crate::Time;
 use crate::model::ids::{BatchNumber, Incarnation, RequestId};
 use crate::model::metadata::Metadata;
-use crate::model::session_outcome::RequestOutcome;
+use crate::model::session_outcome::{Answer, RequestOutcome};
 use crate::model::table::{Place, Shape};
 use crate::model::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
+use crate::node::arbiter::{Arbiter, Obstacle};
 use crate::node::busiest;
 use crate::wire::forwarding;
 use crate::wire::inbox::{Changes, Session};
@@ -26,7 +27,7 @@ struct ForwardedUpdates {
     position: usize,
 }
 
-/// An update that lacks a lock. Those that it has are not let go, so it only ever gains.
+/// An update that lacks a lock, or waits for the arbiter. The locks that it has are not let go, so it only ever gains.
 #[derive(Debug)]
 struct Blocked {
     writer: Session,
@@ -35,6 +36,7 @@ struct Blocked {
     wanted: Vec<HoldingIndex>,
     /// So many of `wanted`, from the start, are held.
     held: usize,
+    is_bounded: bool,
 }
 
 /// A writer has only so many updates and steps out at a time, which bounds both queues.
@@ -45,6 +47,8 @@ pub struct Backlog {
     blocked: Vec<Blocked>,
     /// Whether a blocked update may have all its locks now.
     pub lock_won: bool,
+    /// Whether one may be waiting for the arbiter.
+    awaits_arbiter: bool,
     /// The locks that a sample of the last batch's updates needed.
     pub sampled: Vec<Place>,
 }
@@ -56,6 +60,11 @@ pub struct Making<'a> {
     metadata: &'a Metadata,
     holdings: &'a mut Holdings,
     changes: &'a mut Changes,
+    /// If it is the combiner's turn at the bounded counters.
+    arbiter: Option<&'a mut Arbiter>,
+    pub has_bounded: bool,
+    /// What the update in hand has fetched.
+    fetched: Vec<u64>,
     room: BatchRoom,
     /// For each step of the update in hand, its record's holding if that is held.
     found: Vec<Option<HoldingIndex>>,
@@ -65,6 +74,7 @@ pub struct Making<'a> {
 enum Attempt {
     Over(Outcome),
     LacksLock,
+    AwaitsArbiter,
     /// No client sends such a thing.
     Malformed,
 }
@@ -99,17 +109,18 @@ impl Backlog {
     }
 
     /// Runs the updates that have all their locks, oldest first, until the batch is full.
-    pub fn decide(&mut self, mut batch: Making) -> Decided {
+    pub fn decide(&mut self, batch: &mut Making) -> Decided {
         let mut decided = Decided::new();
+        self.lock_won |= batch.arbiter.is_some() && std::mem::take(&mut self.awaits_arbiter);
         if std::mem::take(&mut self.lock_won) {
-            self.decide_blocked(&mut batch, &mut decided);
+            self.decide_blocked(batch, &mut decided);
         }
         // An update that found no room is not overtaken by smaller ones.
         while !self.lock_won
             && let Some(mut forwarding) = self.forwardings.pop_front()
         {
             let mut outcomes = decided.remove(&forwarding.writer).unwrap_or_default();
-            let finished = self.decide_forwarding(&mut batch, &mut forwarding, &mut outcomes);
+            let finished = self.decide_forwarding(batch, &mut forwarding, &mut outcomes);
             decided.extend((!outcomes.is_empty()).then_some((forwarding.writer, outcomes)));
             if !finished {
                 self.forwardings.push_front(forwarding);
@@ -120,9 +131,13 @@ impl Backlog {
     }
 
     fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) {
-        self.blocked.retain_mut(|Blocked { writer, request_id, steps, wanted, held }| {
+        self.blocked.retain_mut(|Blocked { writer, request_id, steps, wanted, held, is_bounded }| {
             *held += wanted[*held..].iter().take_while(|&&index| batch.holdings.is_held(index)).count();
             if *held < wanted.len() {
+                return true;
+            }
+            self.awaits_arbiter |= *is_bounded;
+            if *is_bounded && batch.arbiter.is_none() {
                 return true;
             }
             self.lock_won = self.lock_won || !batch.room.take(steps.len());
@@ -134,8 +149,12 @@ impl Backlog {
                 !matches!(attempt, Attempt::LacksLock),
                 "a blocked update keeps the locks that it has won"
             );
-            if let Attempt::Over(outcome) = attempt {
-                decided.entry(*writer).or_default().push(RequestOutcome { request_id: *request_id, outcome });
+            match attempt {
+                Attempt::Over(outcome) => {
+                    batch.answer(*request_id, outcome, decided.entry(*writer).or_default())
+                }
+                Attempt::AwaitsArbiter => return true,
+                Attempt::LacksLock | Attempt::Malformed => {}
             }
             wanted.iter().for_each(|&index| batch.holdings.leave(index));
             false
@@ -163,12 +182,14 @@ impl Backlog {
                     .extend(runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place));
             }
             match batch.attempt(&steps) {
-                Attempt::Over(outcome) => outcomes.push(RequestOutcome { request_id, outcome }),
-                Attempt::LacksLock => {
+                Attempt::Over(outcome) => batch.answer(request_id, outcome, outcomes),
+                Attempt::LacksLock | Attempt::AwaitsArbiter => {
+                    let is_bounded = steps.iter().any(|step| step.action.is_bounded());
+                    self.awaits_arbiter |= is_bounded;
                     let locked = steps.iter().filter(|step| step.needs_lock());
                     let wanted = locked.map(|step| batch.holdings.want(step.place)).collect();
                     let (writer, steps) = (forwarding.writer, steps.clone());
-                    self.blocked.push(Blocked { writer, request_id, steps, wanted, held: 0 });
+                    self.blocked.push(Blocked { writer, request_id, steps, wanted, held: 0, is_bounded });
                 }
                 Attempt::Malformed => {}
             }
@@ -184,9 +205,22 @@ impl<'a> Making<'a> {
         metadata: &'a Metadata,
         holdings: &'a mut Holdings,
         changes: &'a mut Changes,
+        arbiter: Option<&'a mut Arbiter>,
     ) -> Making<'a> {
         let room = BatchRoom::default();
-        Making { number, now, metadata, holdings, changes, room, found: Vec::new(), last_shape: None }
+        Making {
+            number,
+            now,
+            metadata,
+            holdings,
+            changes,
+            arbiter,
+            has_bounded: false,
+            fetched: Vec::new(),
+            room,
+            found: Vec::new(),
+            last_shape: None,
+        }
     }
 
     fn exists(&mut self, place: Place) -> bool {
@@ -218,8 +252,36 @@ impl<'a> Making<'a> {
         if lacks_lock {
             return Attempt::LacksLock;
         }
-        self.commit(steps, several);
-        Attempt::Over(Outcome::Committed)
+        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
+        let attempt = if is_bounded { self.ask_arbiter(steps) } else { Attempt::Over(Outcome::Committed) };
+        if matches!(attempt, Attempt::Over(Outcome::Committed)) {
+            self.commit(steps, several);
+        }
+        attempt
+    }
+
+    /// The combiner needs no guard, since it has the answer at once. So it can go on with a hot record's next update.
+    fn ask_arbiter(&mut self, steps: &[Step]) -> Attempt {
+        let Some(arbiter) = &mut self.arbiter else { return Attempt::AwaitsArbiter };
+        match arbiter.decide(self.metadata, steps, |value| self.fetched.push(value)) {
+            Ok(outcome) => {
+                self.has_bounded = true;
+                Attempt::Over(outcome)
+            }
+            Err(Obstacle::Waits) => Attempt::AwaitsArbiter,
+            Err(Obstacle::Malformed) => Attempt::Malformed,
+        }
+    }
+
+    /// Says what has come of the update in hand.
+    #[inline]
+    fn answer(&mut self, request_id: RequestId, outcome: Outcome, outcomes: &mut Vec<RequestOutcome>) {
+        if !self.fetched.is_empty() {
+            outcomes
+                .extend(Answer::pieces_of(&self.fetched).map(|answer| RequestOutcome { request_id, answer }));
+            self.fetched.clear();
+        }
+        outcomes.push(RequestOutcome { request_id, answer: outcome.into() });
     }
 
     #[inline]

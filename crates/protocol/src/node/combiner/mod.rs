@@ -13,9 +13,10 @@ use crate::Time;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
+use crate::node::arbiter::Arbiter;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
-use crate::wire::inbox::{Changes, Posts, Session};
+use crate::wire::inbox::{Changes, Enclosures, Posts, Session};
 use crate::wire::occupancy::Occupancy;
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
@@ -34,6 +35,7 @@ struct Posting {
     unsent: Vec<(MemberIndex, Time)>,
     unanswered: usize,
     decided: Decided,
+    has_bounded: bool,
 }
 
 impl Posting {
@@ -55,6 +57,8 @@ pub struct Combiner {
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
     decides_until: Time,
+    /// Whether its next batch may have updates of bounded counters.
+    has_turn: bool,
 }
 
 impl Combiner {
@@ -71,6 +75,7 @@ impl Combiner {
             occupancy: Occupancy::default(),
             is_behind: false,
             decides_until: Time::MAX,
+            has_turn: false,
         }
     }
 
@@ -92,6 +97,16 @@ impl Combiner {
     /// so others could be told that it is missing. To be called for each cut, which has dropped those that are too old.
     pub fn limit_decisions(&mut self, overdue_at: impl Fn(Session) -> Time) {
         self.decides_until = self.backlog.writers().map(overdue_at).min().unwrap_or(Time::MAX);
+    }
+
+    /// Whether the arbiter has decided an update for it that is in no cut yet.
+    pub fn has_decided_on_bounded(&self) -> bool {
+        self.posting.iter().any(|batch| batch.has_bounded)
+    }
+
+    /// Lets it make one batch of such updates. That is usually ready for the next cut, and so holds no petition up.
+    pub fn give_turn(&mut self) {
+        self.has_turn = true;
     }
 
     pub fn has_any_undecided(&self) -> bool {
@@ -171,25 +186,28 @@ impl Combiner {
         }
     }
 
-    /// `standing` are the writers whose locks are not stale, and `running` is the clock that times them.
-    pub fn drive(
-        &mut self,
-        shared: &mut Shared,
-        role: &Role,
-        outbox: &mut Outbox,
-        metadata: &Metadata,
-        standing: &BTreeSet<Incarnation>,
-        running: Duration,
-    ) {
+    /// Makes a batch, if one is due. [`drive`](Self::drive) then posts it.
+    pub fn decide(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata, arbiter: &mut Arbiter) {
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
             && self.occupancy.has_place_for(self.last_batch.next())
             && shared.now < self.decides_until
         {
-            self.start_batch(shared, role, metadata);
+            self.start_batch(shared, role, metadata, arbiter);
             self.is_behind = self.backlog.has_news();
         }
+    }
+
+    /// `standing` are the writers whose locks are not stale, and `running` is the clock that times them.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        outbox: &mut Outbox,
+        standing: &BTreeSet<Incarnation>,
+        running: Duration,
+    ) {
         self.holdings.pursue(shared, role, outbox, standing, running);
         for batch in &mut self.posting {
             for (member, _) in batch.unsent.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
@@ -205,20 +223,22 @@ impl Combiner {
         }
     }
 
-    fn start_batch(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata) {
+    fn start_batch(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata, arbiter: &mut Arbiter) {
         assert!(
             self.posting.len() < BATCHES_IN_FLIGHT,
             "a batch would overwrite an earlier one in the inbox"
         );
         let number = self.last_batch.next();
         self.changes.clear();
-        let decided = self.backlog.decide(Making::new(
+        let mut making = Making::new(
             number,
             shared.now,
             metadata,
             &mut self.holdings,
             &mut self.changes,
-        ));
+            std::mem::take(&mut self.has_turn).then_some(arbiter),
+        );
+        let (decided, has_bounded) = (self.backlog.decide(&mut making), making.has_bounded);
         let sample = self.backlog.sampled.drain(..).map(|place| (place.table, place.offset));
         shared.most_contended.note(shared.now, sample);
         self.holdings.let_go(shared, number, &mut self.changes);
@@ -229,7 +249,7 @@ impl Combiner {
         }
         self.last_batch = number;
         let mut posts = Posts::default();
-        posts.encode(&role.map, self.me, number, &self.changes, &[]);
+        posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
         self.occupancy.note(number, &posts);
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
         self.posting.push_back(Posting {
@@ -239,6 +259,7 @@ impl Combiner {
             unsent,
             unanswered: 0,
             decided,
+            has_bounded,
         });
     }
 }

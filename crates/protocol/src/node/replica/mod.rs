@@ -419,8 +419,9 @@ impl Replica {
         applier.control.store(control::APPLIED, role.map.began.0);
         applier.grants_keys = true;
         let opened = self.opened.as_deref().filter(|_| role.map.sequencer() == role.me);
-        let sequencer =
-            opened.map(|it| Sequencer::new(shared, role, it, applier, &self.memory)).transpose()?;
+        let sequencer = opened
+            .map(|it| Sequencer::new(shared, role, it, applier, &self.memory, &self.settings))
+            .transpose()?;
         *serving = Some(Serving {
             sequencer,
             awaiting: Vec::new(),

@@ -1,6 +1,9 @@
 //! A cut while it is being put together, with the metadata and the combiner that change as it grows.
 
+use crate::model::bounded::Ruling;
+use crate::model::ids::CutNumber;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::node::arbiter::Arbiter;
 use crate::node::combiner::Combiner;
 use crate::node::context::Role;
 
@@ -10,6 +13,7 @@ pub struct Draft<'a> {
     /// With all that is in the cut so far, but for its number.
     pub metadata: &'a mut Metadata,
     pub combiner: &'a mut Combiner,
+    pub arbiter: &'a mut Arbiter,
     /// Whether it is the first of an epoch that makes cuts. That may wait long for a replica that is catching up.
     pub is_first: bool,
 }
@@ -19,16 +23,23 @@ impl<'a> Draft<'a> {
         role: &Role,
         metadata: &'a mut Metadata,
         combiner: &'a mut Combiner,
+        arbiter: &'a mut Arbiter,
+        settled: CutNumber,
         is_first: bool,
     ) -> Draft<'a> {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { metadata.cut.next() } else { metadata.cut };
-        Draft { cut: Cut { number, ..Cut::default() }, metadata, combiner, is_first }
+        Draft { cut: Cut { number, settled, ..Cut::default() }, metadata, combiner, arbiter, is_first }
     }
 
     pub fn advance(&mut self, advance: Advance) {
         self.metadata.advance(advance);
         self.cut.advances.push(advance);
+    }
+
+    pub fn rule(&mut self, ruling: Ruling) {
+        self.metadata.keep(&ruling);
+        self.cut.rulings.push(ruling);
     }
 
     pub fn record(&mut self, event: Event) {

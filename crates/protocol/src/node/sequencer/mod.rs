@@ -13,13 +13,14 @@ mod spreading;
 pub use commands::would_take_restore;
 
 use super::applier::Applier;
+use super::arbiter::Arbiter;
 use super::combiner::Combiner;
 use crate::Time;
 use crate::map::Opened;
 use crate::model::ids::CutNumber;
 use crate::model::limits::COMBINER_ID;
-use crate::model::metadata::{Cut, Metadata};
-use crate::node::context::{Role, RpcId, Shared, purpose};
+use crate::model::metadata::Metadata;
+use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::timing::{IDLE_CUT_INTERVAL, SILENCE_LIMIT};
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
@@ -48,6 +49,7 @@ pub struct Sequencer {
     metadata: Metadata,
     control: Arc<Region>,
     combiner: Combiner,
+    arbiter: Arbiter,
     sessions: Sessions,
     commands: Commands,
     acknowledgements: Acknowledgements,
@@ -68,6 +70,7 @@ impl Sequencer {
         opened: &Opened,
         applier: &Applier,
         memory: &Memory,
+        settings: &Settings,
     ) -> std::io::Result<Sequencer> {
         let acknowledgements = Acknowledgements::new(applier, memory)?;
         applier.control.store(control::CLOSED, applier.metadata.cut.0);
@@ -76,6 +79,7 @@ impl Sequencer {
             metadata: applier.metadata.clone(),
             control: Arc::clone(&applier.control),
             combiner: Combiner::new(role.map.epoch),
+            arbiter: Arbiter::new(settings.bounded_values),
             sessions: Sessions::new(shared.now, role, applier),
             commands: Commands::new(role, applier),
             acknowledgements,
@@ -146,6 +150,7 @@ impl Sequencer {
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         match label.purpose {
             purpose::POST | purpose::LOCK => self.combiner.on_response(shared, label, words),
+            purpose::LOOKUP => self.arbiter.on_response(shared, label, words),
             purpose::ADDRESS_SPACE | purpose::CONFIRMATION => self.commands.on_response(shared, label, words),
             _ => self.spreading.on_response(shared, label, words),
         }
@@ -174,7 +179,9 @@ impl Sequencer {
         self.commands.drive(shared, role, outbox);
         self.sessions.log_evictions_if_due(shared.now);
         let (standing, running) = (self.sessions.standing(), self.sessions.running());
-        self.combiner.drive(shared, role, outbox, &self.metadata, standing, running);
+        self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
+        self.combiner.drive(shared, role, outbox, standing, running);
+        self.arbiter.drive(shared, role, outbox);
         if self.open.is_none() && self.combiner.has_ready_batch() {
             shared.wake = shared.wake.min(self.next_draft.max(shared.now));
         }
@@ -195,11 +202,13 @@ impl Sequencer {
     /// Drafts the next cut, and opens it if there is any call for one.
     fn open_next(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
         let is_first = self.is_before_first_cut(role);
-        let mut draft = Draft::new(role, &mut self.metadata, &mut self.combiner, is_first);
+        let settled = self.settled.unwrap_or(role.map.began);
+        let mut draft =
+            Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, settled, is_first);
         self.sessions.take_batches(shared, &mut draft);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
-        let cut = Cut { settled: self.settled.unwrap_or(role.map.began), ..draft.cut };
+        let cut = draft.cut;
         // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;

@@ -1,6 +1,7 @@
 //! Gathers the changes of one batch, record by record.
 
 use crate::index::Index;
+use crate::model::bounded::Guard;
 use crate::model::table::Place;
 use crate::model::update::{Action, Change, Span, Step};
 
@@ -9,6 +10,7 @@ use crate::model::update::{Action, Change, Span, Step};
 const EDITS_SEARCHED_MAX: usize = 32;
 /// A record's edits lie together. It gets room for so many, and then twice as much each time.
 const FIRST_ROOM: usize = 4;
+pub(super) const END: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Edit {
@@ -25,6 +27,12 @@ pub(super) struct Touched {
     /// No edit so far reaches this word or a later one.
     untouched_from: u16,
     pub free_lock: bool,
+    /// The edits of a guarded update stay apart, so a record may come several times.
+    pub guard: Guard,
+    /// Where it came before, if it did.
+    pub earlier: u32,
+    /// Where it comes last. That is kept only where it comes first.
+    latest: u32,
 }
 
 /// The changes of one batch, summed for each record where that is exact.
@@ -33,6 +41,8 @@ pub struct Changes {
     index: Index,
     pub(super) records: Vec<Touched>,
     edits: Vec<Edit>,
+    /// The highest so far.
+    pub(super) last_guard: Guard,
 }
 
 impl Changes {
@@ -40,6 +50,7 @@ impl Changes {
         self.index.reset(self.records.len());
         self.records.clear();
         self.edits.clear();
+        self.last_guard = Guard::NONE;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,12 +60,32 @@ impl Changes {
     /// The number by which this batch knows a record. They are given out from 0 up.
     #[inline]
     pub fn record(&mut self, place: Place) -> u32 {
-        self.index.find_or_note(&self.records, |touched| touched.place, place).unwrap_or_else(|| {
-            let touched =
-                Touched { place, first_edit: 0, edit_count: 0, untouched_from: 0, free_lock: false };
-            self.records.push(touched);
-            self.records.len() as u32 - 1
-        })
+        self.guarded_record(place, Guard::NONE)
+    }
+
+    /// The same for an update with this guard. Guards must come in rising order.
+    #[inline]
+    pub fn guarded_record(&mut self, place: Place, guard: Guard) -> u32 {
+        let (new, mut earlier) = (self.records.len() as u32, END);
+        if let Some(first) = self.index.find_or_note(&self.records, |touched| touched.place, place) {
+            earlier = self.records[first as usize].latest;
+            if self.records[earlier as usize].guard == guard {
+                return earlier;
+            }
+            self.records[first as usize].latest = new;
+        }
+        self.last_guard.0 = self.last_guard.0.max(guard.0);
+        self.records.push(Touched {
+            place,
+            first_edit: 0,
+            edit_count: 0,
+            untouched_from: 0,
+            free_lock: false,
+            guard,
+            earlier,
+            latest: new,
+        });
+        new
     }
 
     /// Has the applier free the record's lock, once its changes are in.
@@ -68,12 +99,12 @@ impl Changes {
     #[inline]
     pub fn take(&mut self, record: u32, step: &Step, slot: &mut [u64]) {
         let (change, operand) = match step.action {
-            Action::Counter(change) => (change, step.operand),
+            Action::Counter(it) | Action::Bounded(it) | Action::Fetch(it) => (it, step.operand),
             Action::Plain(change) => {
                 change.apply(step.span, step.operand, slot);
                 (Change::Set, step.span.get(slot))
             }
-            Action::Test(..) | Action::TestPrefix => return,
+            Action::Test(..) | Action::TestPrefix | Action::Bound(..) => return,
         };
         self.edit(record, step.span, change, operand);
     }

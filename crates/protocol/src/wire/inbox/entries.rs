@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! group  table (32 bits), bytes of entries (24), bytes of a line's number (3), has edits (1), frees the locks (1),
-//!        unused (3), then the pattern if it has edits, and the entries
-//! entry  the number of its slot's first line, and its operands
+//!        bytes of a guard (2), unused (1), then the pattern if it has edits, and the entries
+//! entry  the number of its slot's first line, with any guard in bytes below that, and its operands
 //! ```
 //!
 //! All entries of a group have one length, so whoever reads them checks the group and parses nothing else.
 
+use crate::model::bounded::Guard;
 use crate::model::ids::TableId;
 use crate::wire::edits::Pattern;
 use farline_verbs::LINE_BYTES;
@@ -18,6 +19,7 @@ const ENTRY_BYTES_MAX: u64 = (1 << 24) - 1;
 const NUMBER_BYTES_SHIFT: u32 = 56;
 const HAS_EDITS: u64 = 1 << 59;
 const FREES_LOCKS: u64 = 1 << 60;
+const GUARD_BYTES_SHIFT: u32 = 61;
 
 const _: () = assert!(crate::wire::layout::LARGE_PLACE_BYTES <= ENTRY_BYTES_MAX);
 
@@ -28,6 +30,8 @@ pub struct GroupHeading {
     pub entry_bytes: usize,
     /// What the number of a line takes.
     pub number_bytes: usize,
+    /// How much of that is a guard.
+    pub guard_bytes: usize,
     pub has_edits: bool,
     pub frees_locks: bool,
 }
@@ -38,6 +42,7 @@ impl GroupHeading {
         let word = u64::from(self.table.0)
             | (self.entry_bytes as u64) << ENTRY_BYTES_SHIFT
             | (self.number_bytes as u64) << NUMBER_BYTES_SHIFT
+            | (self.guard_bytes as u64) << GUARD_BYTES_SHIFT
             | (u64::from(self.has_edits) * HAS_EDITS)
             | (u64::from(self.frees_locks) * FREES_LOCKS);
         word.to_le_bytes()
@@ -50,6 +55,7 @@ impl GroupHeading {
             table: TableId(word as u32),
             entry_bytes: (word >> ENTRY_BYTES_SHIFT & ENTRY_BYTES_MAX) as usize,
             number_bytes: (word >> NUMBER_BYTES_SHIFT & 7) as usize,
+            guard_bytes: (word >> GUARD_BYTES_SHIFT & 3) as usize,
             has_edits: word & HAS_EDITS != 0,
             frees_locks: word & FREES_LOCKS != 0,
         }
@@ -64,6 +70,7 @@ pub struct Group {
     /// Where its pattern is.
     pub pattern_range: Range<usize>,
     end: usize,
+    guard_bytes: usize,
     number_bytes: usize,
     /// The length of an entry.
     stride: usize,
@@ -89,15 +96,37 @@ impl Group {
         Pattern::at(bytes, &self.pattern_range)
     }
 
+    /// The guard of one of its entries.
+    #[inline]
+    pub fn guard(&self, bytes: &[u8], entry: Entry) -> Guard {
+        Guard(
+            (number(bytes, entry.operands, self.number_bytes) & !(u64::MAX << (8 * self.guard_bytes))) as u16,
+        )
+    }
+
+    #[inline]
+    pub fn is_guarded(&self) -> bool {
+        self.guard_bytes > 0
+    }
+
     #[inline]
     pub fn entries(&self, bytes: &[u8]) -> impl ExactSizeIterator<Item = Entry> {
-        let (start, &Group { end, number_bytes, stride, .. }) = (self.pattern_range.end, self);
+        let (start, &Group { end, number_bytes, guard_bytes, stride, .. }) = (self.pattern_range.end, self);
         (0..(end - start) / stride).map(move |index| {
             let operands = start + index * stride + number_bytes;
-            let word = bytes[..operands].last_chunk().expect("a group's heading comes before its entries");
-            Entry { offset: (u64::from_le_bytes(*word) >> (64 - 8 * number_bytes)) * LINE_BYTES, operands }
+            Entry {
+                offset: (number(bytes, operands, number_bytes) >> (8 * guard_bytes)) * LINE_BYTES,
+                operands,
+            }
         })
     }
+}
+
+/// The number that comes before an entry's operands.
+#[inline]
+fn number(bytes: &[u8], operands: usize, number_bytes: usize) -> u64 {
+    let word = bytes[..operands].last_chunk().expect("a group's heading comes before its entries");
+    u64::from_le_bytes(*word) >> (64 - 8 * number_bytes)
 }
 
 /// The groups in `bytes[range]`, up to the first that is malformed.
@@ -105,13 +134,13 @@ impl Group {
 pub fn groups(bytes: &[u8], mut range: Range<usize>) -> impl Iterator<Item = Group> {
     std::iter::from_fn(move || {
         let (heading, rest) = bytes.get(range.clone())?.split_first_chunk()?;
-        let GroupHeading { table, entry_bytes, number_bytes, has_edits, frees_locks } =
+        let GroupHeading { table, entry_bytes, number_bytes, guard_bytes, has_edits, frees_locks } =
             GroupHeading::from_bytes(*heading);
         let pattern = if has_edits { Pattern::first_in(rest)? } else { Pattern::default() };
         let pattern_range = range.start + heading.len()..range.start + heading.len() + pattern.bytes();
         let (end, stride) = (pattern_range.end + entry_bytes, number_bytes + pattern.operand_bytes());
         range.start = end;
-        let group = Group { table, frees_locks, pattern_range, end, number_bytes, stride };
+        let group = Group { table, frees_locks, pattern_range, end, guard_bytes, number_bytes, stride };
         (end <= range.end && number_bytes > 0).then_some(group)
     })
 }

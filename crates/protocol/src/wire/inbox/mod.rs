@@ -1,9 +1,11 @@
 //! What a writer posts to a node: its batch's changes, and updates for the combiner.
 //!
 //! ```text
-//! heading   incarnation, batch, bytes of entries, words of forwarded updates                    (4 words)
+//! heading   incarnation, batch, and in half a word each: bytes of entries, words of the other three parts   (4 words)
+//! ruling    zeros, over which the node writes its length in words and the ruling; on the sequencer and the writer's local node
 //! groups    see `entries`
 //! forwarded see `forwarding`; only on the sequencer
+//! petition  see `petition`; only on the sequencer
 //! ```
 //!
 //! Each batch that has yet to settle has a place of its own in the inbox, with the heading at its start. A node
@@ -20,4 +22,4 @@ mod tests;
 pub use changes::Changes;
 pub use entries::{Entry, Group, groups};
 pub use posted::{Posted, Session};
-pub use posts::Posts;
+pub use posts::{Enclosures, Posts};

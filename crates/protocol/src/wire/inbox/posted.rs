@@ -1,10 +1,11 @@
 //! Finds a batch in a node's inbox.
 
 use super::entries::{Entry, Group, groups};
+use crate::model::bounded::{BOUNDED_STEPS_MAX, RULING_BYTES_MAX, Ruling};
 use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::update::STEPS_MAX;
-use crate::wire::layout::{self, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
-use farline_verbs::{LINE_BYTES, Region};
+use crate::wire::layout::{self, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
+use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use zerocopy::IntoBytes;
 
 const HEADING_WORDS: usize = 4;
@@ -21,6 +22,10 @@ const _: () = assert!(
     HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES_MAX + 8 * crate::wire::forwarding::STEP_WORDS + 8)
         <= LARGE_PLACE_BYTES as usize
 );
+// Or it becomes such an entry, of 26 bytes with its guard, and 30 bytes of a petition.
+const _: () =
+    assert!(2 * RULING_BYTES_MAX + STEPS_MAX * 26 + BOUNDED_STEPS_MAX * 30 <= LARGE_PLACE_BYTES as usize);
+const _: () = assert!(2 * RULING_BYTES_MAX <= KEPT_OF_A_PLACE_BYTES_MIN as usize);
 
 /// A writer's place in the cluster, from joining to eviction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,12 +34,14 @@ pub struct Session {
     pub incarnation: Incarnation,
 }
 
-/// Where the two parts of a batch are in a node's inbox.
+/// Where the parts of a batch are in a node's inbox.
 #[derive(Clone, Copy, Debug)]
 pub struct Posted {
     entries_offset: u64,
     pub entry_bytes: usize,
     forwarding_words: usize,
+    petition_words: usize,
+    ruling_words: usize,
     is_large: bool,
 }
 
@@ -42,16 +49,20 @@ impl Posted {
     /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
         let place = layout::batch_offset(writer.writer_id, batch);
-        let [incarnation, number, entry_bytes, forwarding_words, ..] = inboxes.read_line(place);
+        let [incarnation, number, first, second, ..] = inboxes.read_line(place);
+        let [(entry_bytes, ruling_words), (forwarding_words, petition_words)] =
+            [first, second].map(|halves| (halves & u64::from(u32::MAX), halves >> 32));
         let words =
-            entry_bytes.div_ceil(8).saturating_add(forwarding_words).saturating_add(HEADING_WORDS as u64);
+            HEADING_WORDS as u64 + ruling_words + entry_bytes.div_ceil(8) + forwarding_words + petition_words;
         let is_large = words > PLACE_BYTES / 8;
         let offset = if is_large { layout::large_batch_offset(writer.writer_id, batch) } else { place };
         let is_found = [incarnation, number] == [writer.incarnation.0, batch.0];
         (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
-            entries_offset: offset + HEADING_BYTES as u64,
+            entries_offset: offset + HEADING_BYTES as u64 + 8 * ruling_words,
             entry_bytes: entry_bytes as usize,
             forwarding_words: forwarding_words as usize,
+            petition_words: petition_words as usize,
+            ruling_words: ruling_words as usize,
             is_large,
         })
     }
@@ -86,15 +97,46 @@ impl Posted {
         let (places, place_bytes) =
             if self.is_large { (LARGE_PLACES, LARGE_PLACE_BYTES) } else { (PLACES, PLACE_BYTES) };
         let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
-        if (self.entry_bytes + 8 * self.forwarding_words) as u64 > kept_bytes {
-            let start = self.entries_offset - HEADING_BYTES as u64;
+        if (self.entry_bytes + 8 * (self.forwarding_words + self.petition_words)) as u64 > kept_bytes {
+            let start = self.entries_offset - (HEADING_BYTES + 8 * self.ruling_words) as u64;
             inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + place_bytes);
         }
     }
 
     pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
-        inboxes
-            .settled(self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64, self.forwarding_words)
-            .collect()
+        inboxes.settled(self.entries_end(), self.forwarding_words).collect()
+    }
+
+    pub fn petition(self, inboxes: &Region) -> Vec<u64> {
+        inboxes.settled(self.entries_end() + 8 * self.forwarding_words as u64, self.petition_words).collect()
+    }
+
+    fn entries_end(self) -> u64 {
+        self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64
+    }
+
+    /// Leaves a ruling in its batch's place, if the writer has made room for it on this node.
+    pub fn leave_ruling(inboxes: &Region, incarnation: Incarnation, ruling: &Ruling) {
+        let Ruling { writer_id, batch, .. } = *ruling;
+        let posted = Posted::find(inboxes, Session { writer_id, incarnation }, batch);
+        let Some(room) = posted.and_then(|posted| posted.ruling_words.checked_sub(1)) else { return };
+        let mut words = vec![0_u64; room.min(RULING_BYTES_MAX / 8)];
+        if let Ok(length) = postcard::to_slice(ruling, words.as_mut_bytes()).map(|it| it.len().div_ceil(8)) {
+            let offset = layout::batch_offset(writer_id, batch) + HEADING_BYTES as u64;
+            inboxes.write(offset + 8, &words[..length]);
+            inboxes.store(offset, length as u64);
+        }
+    }
+
+    /// READs a batch's room for its ruling, which has so many `words`.
+    pub fn ask_for_ruling(request: &mut WorkRequest, writer_id: WriterId, batch: BatchNumber, words: usize) {
+        let offset = layout::batch_offset(writer_id, batch) + HEADING_BYTES as u64;
+        request.read(INBOXES, 1, [offset]).fence().read(INBOXES, words - 1, [offset + 8]);
+    }
+
+    /// The ruling in the response to that, if the node had left it.
+    pub fn ruling_in(response: &[u64]) -> Option<Ruling> {
+        let (&length, words) = response.split_first()?;
+        postcard::from_bytes(words.get(..length as usize)?.as_bytes()).ok()
     }
 }

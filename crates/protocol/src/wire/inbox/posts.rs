@@ -14,6 +14,17 @@ use zerocopy::IntoBytes;
 /// An entry up to this length is copied as if it had just that, which needs no call.
 const SHORT_ENTRY_BYTES: usize = 32;
 
+/// What a batch's posts have besides its changes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Enclosures<'a> {
+    /// Both for the sequencer.
+    pub forwarding: &'a [u64],
+    pub petition: &'a [u64],
+    /// The room for the ruling, there and on one other member.
+    pub ruling_words: usize,
+    pub also_told: Option<MemberIndex>,
+}
+
 /// A batch, encoded for each member that it concerns.
 #[derive(Debug, Default)]
 pub struct Posts {
@@ -33,7 +44,7 @@ impl Posts {
         writer: Incarnation,
         batch: BatchNumber,
         changes: &Changes,
-        forwarding: &[u64],
+        enclosures: Enclosures,
     ) {
         assert!(batch.0 > 0, "batches are numbered from 1");
         self.by_member.resize_with(map.members.len(), Vec::new);
@@ -41,13 +52,28 @@ impl Posts {
             bytes.clear();
             bytes.extend([0; HEADING_BYTES]);
         });
+        let (sequencer, Enclosures { ruling_words, also_told, .. }) = (map.sequencer(), enclosures);
+        for member in also_told.into_iter().chain([sequencer]) {
+            self.by_member[member.index()].resize(HEADING_BYTES + 8 * ruling_words, 0);
+        }
         self.encode_groups(map, changes);
         for (member, bytes) in map.indexes().zip(&mut self.by_member) {
-            let forwarding = if member == map.sequencer() { forwarding } else { &[] };
-            let heading = [writer.0, batch.0, (bytes.len() - HEADING_BYTES) as u64, forwarding.len() as u64];
+            let Enclosures { forwarding, petition, .. } =
+                if member == sequencer { enclosures } else { Enclosures::default() };
+            let ruling_words =
+                if member == sequencer || Some(member) == also_told { ruling_words } else { 0 };
+            let entry_bytes = bytes.len() - HEADING_BYTES - 8 * ruling_words;
+            let halves = |low: usize, high: usize| (low | high << 32) as u64;
+            let heading = [
+                writer.0,
+                batch.0,
+                halves(entry_bytes, ruling_words),
+                halves(forwarding.len(), petition.len()),
+            ];
             bytes[..HEADING_BYTES].copy_from_slice(heading.as_bytes());
             bytes.resize(bytes.len().next_multiple_of(8), 0);
             bytes.extend_from_slice(forwarding.as_bytes());
+            bytes.extend_from_slice(petition.as_bytes());
         }
     }
 
@@ -121,7 +147,8 @@ impl Posts {
         assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
         if bytes.len() as u64 > PLACE_BYTES {
             request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch), bytes);
-            bytes = &bytes[..HEADING_BYTES];
+            // With the word in which a ruling will have its length, since that stays in the small place.
+            bytes = &bytes[..HEADING_BYTES + 8];
         }
         request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
     }

@@ -33,7 +33,7 @@ fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place
         let record = changes.record(place);
         changes.free_lock(record);
     }
-    posts.encode(&map, Incarnation(1), BatchNumber(1), changes, &[]);
+    posts.encode(&map, Incarnation(1), BatchNumber(1), changes, Enclosures::default());
     posts.bytes(MemberIndex(0)).as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect()
 }
 
@@ -55,7 +55,8 @@ fn draw(random: &mut fastrand::Rng) -> Vec<Edit> {
     let (places, is_plain) = (&places[..random.usize(1..=60)], random.bool());
     let count = random.usize(..400);
     let edit = |_| {
-        let (place, change) = (places[random.usize(..places.len())], Change::ALL[random.usize(..3)]);
+        let (place, change) =
+            (places[random.usize(..places.len())], Change::ALL[random.usize(..Change::ALL.len())]);
         let bytes = if change == Change::AddFloat { 4 << random.usize(..2) } else { random.usize(1..=8) };
         let span = Span::new(8 * random.usize(..place.record_words()) + random.usize(..=8 - bytes), bytes);
         let span = if is_plain { Span::new(0, 8) } else { span };

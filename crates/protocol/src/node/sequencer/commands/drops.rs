@@ -70,6 +70,7 @@ impl Drops {
         }
         for table in tables {
             draft.combiner.forget_table(table);
+            draft.arbiter.forget_table(table);
             draft.record(Event::Drop(table));
         }
         // The other drops share this eviction.

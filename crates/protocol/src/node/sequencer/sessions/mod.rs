@@ -1,8 +1,9 @@
 //! The writers that have a session: who joins, whose batches go in a cut, and who is evicted.
 //!
-//! `ready_lines` reads what they have to say, `room` bounds the load of a cut, and `settling` keeps R13.
+//! `ready_lines` reads what they have to say, `petitions` takes their batches, `room` bounds the load of a cut, and `settling` keeps R13.
 
 mod evictions;
+mod petitions;
 mod ready_lines;
 mod room;
 mod settling;
@@ -128,15 +129,19 @@ impl Sessions {
         if let Some((batch, decided)) = draft.combiner.take_ready_batches() {
             draft.advance(Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
             for (Session { writer_id, incarnation }, outcomes) in decided {
-                let committed = outcomes
-                    .iter()
-                    .filter(|request_outcome| request_outcome.outcome == Outcome::Committed)
-                    .count();
-                shared.totals.updates_combined += outcomes.len() as u64;
+                let ended = outcomes.iter().filter_map(|it| it.answer.outcome());
+                let (combined, committed) =
+                    (ended.clone().count(), ended.filter(|&it| it == Outcome::Committed).count());
+                shared.totals.updates_combined += combined as u64;
                 shared.totals.updates_committed += committed as u64;
-                shared.totals.updates_refused += (outcomes.len() - committed) as u64;
+                shared.totals.updates_refused += (combined - committed) as u64;
                 draft.record(Event::Decided(writer_id, incarnation, outcomes));
             }
+        }
+        // B5: the petitions and the combiner take turns at the bounded counters.
+        if !draft.combiner.has_decided_on_bounded() {
+            draft.arbiter.note_progress(draft.cut.number, draft.cut.settled);
+            draft.combiner.give_turn();
         }
         for writer_id in self.take_ready_lines(shared.now, &mut shared.totals, draft) {
             let awaited = draft.combiner.holders_waited_for_since(Some(self.running));

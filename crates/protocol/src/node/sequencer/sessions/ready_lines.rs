@@ -1,16 +1,18 @@
 //! Reads the writers' ready lines: which batches are ready, and how long ago each writer is known to have run.
 
 use super::Sessions;
+use super::petitions::{self, Taken};
 use crate::Time;
 use crate::model::activity::{Statistics, Totals};
-use crate::model::ids::{BatchNumber, WriterId};
+use crate::model::ids::WriterId;
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event};
 use crate::model::stages::StageTimes;
+use crate::node::arbiter::Obstacle;
 use crate::node::sequencer::draft::Draft;
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
-use crate::wire::inbox::{Posted, Session};
+use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use farline_verbs::rules::Rule;
 
@@ -61,9 +63,15 @@ impl Sessions {
             watched.is_put_off = ready > session_outcome.last_batch.0
                 && (would_overtake || !self.room.take(writer_id, ready_bytes));
             let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
-            let batch =
-                BatchNumber(ready.clamp(session_outcome.last_batch.0, session_outcome.last_batch.0 + most));
-            if batch > session_outcome.last_batch {
+            let (last_batch, has_taken_more) =
+                (session_outcome.last_batch, outcomes_taken > session_outcome.outcomes_taken);
+            let batches = (writer, last_batch.0 + 1..=ready.min(last_batch.0 + most));
+            let Taken { last: batch, obstacle, has_guarded } =
+                petitions::take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
+            watched.is_put_off |= obstacle.is_some();
+            watched.has_guarded |= has_guarded;
+            silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));
+            if batch > last_batch {
                 self.settling.note(watched.counted_from());
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
@@ -72,12 +80,8 @@ impl Sessions {
                 };
                 self.control.change_line(control::stages(writer_id), take);
             }
-            if batch > session_outcome.last_batch || outcomes_taken > session_outcome.outcomes_taken {
+            if batch > last_batch || has_taken_more {
                 advances.push(Advance { writer_id, batch, outcomes_taken });
-            }
-            let batches = (session_outcome.last_batch.0 + 1..=batch.0).map(BatchNumber);
-            for posted in batches.filter_map(|batch| Posted::find(&self.inboxes, writer, batch)) {
-                draft.combiner.take_forwarding(writer, posted.forwarding(&self.inboxes));
             }
         }
         advances.into_iter().for_each(|advance| draft.advance(advance));

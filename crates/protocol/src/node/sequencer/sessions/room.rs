@@ -15,13 +15,12 @@ const LONG_CUT: Duration = Duration::from_millis(200);
 /// They shrink no further than this, since a slow member or a large update makes cuts long at any load.
 const HALVINGS_MAX: u32 = 4;
 
-#[derive(Debug)]
-pub struct Room {
-    members: usize,
-    halvings: u32,
-    /// A load is large beyond this.
-    small_bytes: usize,
-    /// What is left for large loads in this cut.
+/// No further petition is heard for a cut once its rulings take this much, since the configuration store may have to keep them.
+const RULINGS_BYTES: usize = 64 << 10;
+
+/// Shares out some kind of room in a cut.
+#[derive(Debug, Default)]
+pub struct Turns {
     left_bytes: usize,
     /// The writers before this one have had their turn.
     turn: WriterId,
@@ -29,10 +28,44 @@ pub struct Room {
     next_turn: Option<WriterId>,
 }
 
+impl Turns {
+    fn begin_cut(&mut self, bytes: usize) {
+        self.left_bytes = bytes;
+        self.turn = self.next_turn.take().unwrap_or_default();
+    }
+
+    /// Takes room for a writer, if any is left for it. Writers must come in rising order.
+    pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
+        let fits = writer_id >= self.turn && self.left_bytes > 0;
+        if fits {
+            self.left_bytes = self.left_bytes.saturating_sub(bytes);
+        } else if writer_id >= self.turn {
+            self.next_turn.get_or_insert(writer_id);
+        }
+        fits
+    }
+}
+
+#[derive(Debug)]
+pub struct Room {
+    members: usize,
+    halvings: u32,
+    /// A load is large beyond this.
+    small_bytes: usize,
+    large_loads: Turns,
+    pub rulings: Turns,
+}
+
 impl Room {
     /// For a map with so many active members.
     pub fn new(members: usize) -> Room {
-        Room { members, halvings: 0, small_bytes: 0, left_bytes: 0, turn: WriterId(0), next_turn: None }
+        Room {
+            members,
+            halvings: 0,
+            small_bytes: 0,
+            large_loads: Turns::default(),
+            rulings: Turns::default(),
+        }
     }
 
     pub fn note_cut(&mut self, took: Duration) {
@@ -51,22 +84,13 @@ impl Room {
     pub fn begin_cut(&mut self, writers: usize) {
         // A writer's last batch may take it a quarter beyond its share.
         self.small_bytes = share_bytes(self.members, writers) / 4 * 5;
-        self.left_bytes = cluster_load_bytes(self.members);
-        self.turn = self.next_turn.take().unwrap_or_default();
+        self.large_loads.begin_cut(cluster_load_bytes(self.members));
+        self.rulings.begin_cut(RULINGS_BYTES);
     }
 
     /// Takes room for a writer's ready batches, if they may go in this cut. Writers must come in rising order.
     pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
-        if bytes <= self.small_bytes {
-            return true;
-        }
-        let fits = writer_id >= self.turn && self.left_bytes > 0;
-        if fits {
-            self.left_bytes = self.left_bytes.saturating_sub(bytes);
-        } else if writer_id >= self.turn {
-            self.next_turn.get_or_insert(writer_id);
-        }
-        fits
+        bytes <= self.small_bytes || self.large_loads.take(writer_id, bytes)
     }
 }
 

@@ -12,6 +12,8 @@ pub struct Watched {
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
     has_rejoined: bool,
+    /// Whether the arbiter has decided any of its updates.
+    pub(super) has_guarded: bool,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -40,6 +42,7 @@ impl Watched {
             incarnation,
             previous,
             has_rejoined: previous.is_some(),
+            has_guarded: false,
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
@@ -65,6 +68,7 @@ impl Watched {
 
     pub(super) fn waits_for_its_turn(&self) -> bool {
         self.has_rejoined
+            && !self.has_guarded
             && [self.statistics.committed, self.statistics.refused, self.outcomes_issued] == [0; 3]
     }
 

@@ -43,7 +43,7 @@ impl Storing {
         let mut storing = Storing::default();
         // C8: once a single witness has the cut, it may become the last of its epoch, and be acknowledged.
         if !role.spares.is_empty() && !cut.advances.is_empty() && Rule::C8.holds() {
-            let cut = Cut { advances: cut.advances.clone(), events: Vec::new(), ..*cut };
+            let cut = Cut { advances: cut.advances.clone(), rulings: Vec::new(), events: Vec::new(), ..*cut };
             // This node asks itself like any other.
             storing.ask(
                 shared,

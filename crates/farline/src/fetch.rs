@@ -1,0 +1,71 @@
+//! Fetch-and-add, and the receipts on which it leaves the values before.
+
+use crate::{Client, Field, Number, Result, Untyped, Update};
+use farline_protocol::model::bounded;
+use std::marker::PhantomData;
+
+/// Where [`Update::fetch_add`] leaves what the counter held just before its addition.
+///
+/// It is blank until the update is reported as committed. Clones of an update share its receipts, which are blank again
+/// whenever one of them is submitted.
+#[derive(Clone, Debug)]
+#[must_use = "to add without fetching costs less"]
+pub struct Receipt<T> {
+    pub(crate) inner: bounded::Receipt,
+    bytes: usize,
+    seen_as: PhantomData<T>,
+}
+
+impl<T> Receipt<T> {
+    /// The first of so many.
+    pub(crate) fn blank(field: Field<T>, count: usize) -> Receipt<T> {
+        Receipt { inner: bounded::Receipt::first_of(count), bytes: field.bytes.into(), seen_as: PhantomData }
+    }
+}
+
+impl<T: Number> Receipt<T> {
+    /// The value, if the update has committed.
+    #[inline]
+    pub fn get(&self) -> Option<T> {
+        self.inner.get().map(|word| T::decode(&word.to_le_bytes()[..self.bytes]))
+    }
+}
+
+impl Receipt<Untyped> {
+    /// The value as it lay in the record, if the update has committed.
+    pub fn bytes(&self) -> Option<impl Iterator<Item = u8> + use<>> {
+        self.inner.get().map(|word| word.to_le_bytes().into_iter().take(self.bytes))
+    }
+}
+
+/// The receipts of [`Updates::fetch_add`](crate::Updates::fetch_add): one for each item of its columns, which is usually a row.
+#[derive(Clone, Debug)]
+#[must_use = "to add without fetching costs less"]
+pub struct Receipts<T>(pub(crate) Receipt<T>);
+
+impl<T> Receipts<T> {
+    /// That of one item, if there are so many.
+    #[inline]
+    pub fn of(&self, item: usize) -> Option<Receipt<T>> {
+        Some(Receipt { inner: self.0.inner.sibling(item)?, ..self.0 })
+    }
+}
+
+impl<T: Number> Receipts<T> {
+    /// The value of one item, if its update has committed.
+    #[inline]
+    pub fn get(&self, item: usize) -> Option<T> {
+        self.of(item)?.get()
+    }
+}
+
+impl Client {
+    /// Adds to a bounded counter of record `id`, and returns what it held just before.
+    ///
+    /// To learn that even after [`Error::Unknown`](crate::Error::Unknown), use [`Update::fetch_add`].
+    pub fn fetch_add<T: Number>(&mut self, id: u64, field: Field<T>, amount: T) -> Result<T> {
+        let mut update = Update::new();
+        let receipt = update.fetch_add(id, field, amount);
+        self.update(update).map(|_| receipt.get().expect("an update with no condition is not refused"))
+    }
+}
