@@ -465,6 +465,8 @@ FarlineError farline_load_scattered(const struct FarlineClient *client,
 
 // Hands `sink` the whole table from one committed state, in order and in pieces, which need not be
 // aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
+// `sink` is never handed more records than the handle describes: if the table has grown since that was made,
+// the error is FARLINE_INVALID, and farline_reopen_table gives one that will do.
 FarlineError farline_export(const struct FarlineClient *client,
                             const struct FarlineTable *table,
                             FarlineSink sink,
@@ -902,6 +904,31 @@ FarlineError farline_create_table(const struct FarlineClient *client,
                                   uint64_t record_count,
                                   struct FarlineTable **table);
 
+// Opens the table called `name`, which must have this schema, or else creates it. Many clients may do so at
+// once. A table with fewer than `record_count` records is grown.
+FarlineError farline_open_or_create(const struct FarlineClient *client,
+                                    const char *name,
+                                    const struct FarlineFieldSpec *schema,
+                                    size_t field_count,
+                                    uint64_t record_count,
+                                    struct FarlineTable **table);
+
+// Gives a table `record_count` records in all, unless it has as many. Reads and updates go on meanwhile. The new
+// records are zeros, at earlier snapshots too. Every handle on the table or its fields reaches them.
+FarlineError farline_grow_table(const struct FarlineClient *client,
+                                const struct FarlineTable *table,
+                                uint64_t record_count);
+
+// Gives a table a `name` that no other has. Every handle on it keeps working.
+FarlineError farline_rename_table(const struct FarlineClient *client,
+                                  const struct FarlineTable *table,
+                                  const char *name);
+
+// A new handle, which describes a table with the name and the count of records that it has now.
+FarlineError farline_reopen_table(const struct FarlineClient *client,
+                                  const struct FarlineTable *table,
+                                  struct FarlineTable **reopened);
+
 // Opens the table called `name`.
 FarlineError farline_open_table(const struct FarlineClient *client,
                                 const char *name,
@@ -918,7 +945,7 @@ FarlineError farline_drop_table(const struct FarlineClient *client, const struct
 // Frees a handle and its fields. The table stays.
 void farline_table_free(struct FarlineTable *table);
 
-// Says what a table is.
+// Says what a table was when the handle was made.
 FarlineError farline_table_describe(const struct FarlineTable *table, struct FarlineDescription *description);
 
 // The field called `name`, which must have type `kind`.

@@ -49,6 +49,8 @@ pub unsafe extern "C" fn farline_load_scattered(
 
 /// Hands `sink` the whole table from one committed state, in order and in pieces, which need not be
 /// aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
+/// `sink` is never handed more records than the handle describes: if the table has grown since that was made,
+/// the error is FARLINE_INVALID, and farline_reopen_table gives one that will do.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_export(
     client: Option<&FarlineClient>,
@@ -57,8 +59,17 @@ pub extern "C" fn farline_export(
     context: *mut c_void,
 ) -> FarlineError {
     guard(|| {
-        let sink = calling(sink, context)?;
-        enter(client)?.export(&given("table", table)?.table, sink)
+        let (mut sink, mut client) = (calling(sink, context)?, enter(client)?);
+        let table = &given("table", table)?.table;
+        let fields = table.all_fields();
+        let export = client.begin_export(&fields, None)?;
+        if export.row_count() > table.record_count() {
+            let (name, count) = (table.name(), export.row_count());
+            return invalid(format!(
+                "table {name:?} has grown to {count} records, so reopen it to export them"
+            ));
+        }
+        export.run(|ids, rows| sink(ids[0], rows))
     })
 }
 

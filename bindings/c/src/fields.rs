@@ -82,7 +82,7 @@ pub extern "C" fn farline_read_range(
 ) -> FarlineError {
     give("records", records, || {
         let (fields, ids) = (&given("fields", fields)?.0, first_id..end_id);
-        fields.table().check_range(&ids)?;
+        enter(client)?.check_range(fields.table(), &ids)?;
         Ok(Box::new(FarlineRecords(enter(client)?.read_fields(fields, state(snapshot)?, ids)?)))
     })
 }

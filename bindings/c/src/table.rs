@@ -1,4 +1,4 @@
-//! Creating, opening, listing and dropping tables, and finding their fields.
+//! Creating, opening, listing, growing, renaming and dropping tables, and finding their fields.
 
 use crate::arguments::{array, chosen, given, invalid, text};
 use crate::client::{FarlineClient, enter};
@@ -91,6 +91,21 @@ fn boxed(table: Table) -> Result<Box<FarlineTable>> {
     Ok(Box::new(FarlineTable { name: c_text(table.name()), table, fields, specs }))
 }
 
+/// The names must be text.
+unsafe fn declared(specs: &[FarlineFieldSpec]) -> Result<Schema> {
+    let mut schema = Schema::new();
+    for (index, spec) in specs.iter().enumerate() {
+        // SAFETY: by the header's rules it is text.
+        let field = unsafe { text(&format!("schema[{index}].name"), spec.name) }?;
+        let kind = chosen(&format!("schema[{index}].kind"), &types(spec.bytes), spec.kind)?;
+        if ![0, kind.bytes()].contains(&spec.bytes.into()) {
+            return invalid(format!("field {field:?} is {kind}, which does not take {} bytes", spec.bytes));
+        }
+        schema = schema.with(FieldSpec { name: field.into(), kind, counter: spec.counter });
+    }
+    Ok(schema)
+}
+
 /// Creates a table of `record_count` records, all zeros.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_create_table(
@@ -102,23 +117,65 @@ pub unsafe extern "C" fn farline_create_table(
     table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
 ) -> FarlineError {
     give("table", table, || {
-        // SAFETY: by the header's rules they are text, and an array of that length.
-        let (name, specs) = unsafe { (text("name", name)?, array("schema", schema, field_count)?) };
-        let mut schema = Schema::new();
-        for (index, spec) in specs.iter().enumerate() {
-            // SAFETY: by the header's rules it is text.
-            let field = unsafe { text(&format!("schema[{index}].name"), spec.name) }?;
-            let kind = chosen(&format!("schema[{index}].kind"), &types(spec.bytes), spec.kind)?;
-            if ![0, kind.bytes()].contains(&spec.bytes.into()) {
-                return invalid(format!(
-                    "field {field:?} is {kind}, which does not take {} bytes",
-                    spec.bytes
-                ));
-            }
-            schema = schema.with(FieldSpec { name: field.into(), kind, counter: spec.counter });
-        }
+        // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
+        let (name, schema) =
+            unsafe { (text("name", name)?, declared(array("schema", schema, field_count)?)?) };
         boxed(enter(client)?.create_table(name, &schema, record_count)?)
     })
+}
+
+/// Opens the table called `name`, which must have this schema, or else creates it. Many clients may do so at
+/// once. A table with fewer than `record_count` records is grown.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_open_or_create(
+    client: Option<&FarlineClient>,
+    name: *const c_char,
+    schema: *const FarlineFieldSpec,
+    field_count: usize,
+    record_count: u64,
+    table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
+) -> FarlineError {
+    give("table", table, || {
+        // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
+        let (name, schema) =
+            unsafe { (text("name", name)?, declared(array("schema", schema, field_count)?)?) };
+        boxed(enter(client)?.open_or_create(name, &schema, record_count)?)
+    })
+}
+
+/// Gives a table `record_count` records in all, unless it has as many. Reads and updates go on meanwhile. The new
+/// records are zeros, at earlier snapshots too. Every handle on the table or its fields reaches them.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_grow_table(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    record_count: u64,
+) -> FarlineError {
+    guard(|| enter(client)?.grow_table(&given("table", table)?.table, record_count).map(drop))
+}
+
+/// Gives a table a `name` that no other has. Every handle on it keeps working.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_rename_table(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    name: *const c_char,
+) -> FarlineError {
+    guard(|| {
+        // SAFETY: by the header's rules it is text.
+        let name = unsafe { text("name", name) }?;
+        enter(client)?.rename_table(&given("table", table)?.table, name).map(drop)
+    })
+}
+
+/// A new handle, which describes a table with the name and the count of records that it has now.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_reopen_table(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    reopened: Option<&mut MaybeUninit<Box<FarlineTable>>>,
+) -> FarlineError {
+    give("reopened", reopened, || boxed(enter(client)?.reopen_table(&given("table", table)?.table)?))
 }
 
 /// Opens the table called `name`.
@@ -163,7 +220,7 @@ pub extern "C" fn farline_table_free(table: Option<Box<FarlineTable>>) {
     drop(table);
 }
 
-/// Says what a table is.
+/// Says what a table was when the handle was made.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_table_describe(
     table: Option<&FarlineTable>,

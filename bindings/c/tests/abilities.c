@@ -169,12 +169,44 @@ static void a_forked_child_is_not_taken_for_its_parent(Bank *bank) {
     farline_table_free(table);
 }
 
+static int32_t count_bytes(void *context, uint64_t first_id, const void *records, size_t bytes) {
+    (void)first_id, (void)records;
+    *(size_t *)context += bytes;
+    return 0;
+}
+
+static void growth(Bank *bank, FarlineUpdate *update) {
+    FarlineTable *table, *again;
+    const FarlineField *balance;
+    OK(farline_open_or_create(bank->client, "small", bank_schema, 4, 10, &table));
+    OK(farline_table_field(table, "balance", FARLINE_I64, &balance));
+    INVALID(farline_open_or_create(bank->client, "small", bank_schema, 3, 10, &again), "other fields");
+    OK(farline_grow_table(bank->client, table, 1000));
+    OK(farline_rename_table(bank->client, table, "large"));
+    FarlineOutcome outcome;
+    farline_update_clear(update);
+    farline_update_set(update, 999, balance, I64(7));
+    OK(farline_update(bank->client, update, &outcome));
+    EXPECT(outcome.committed);
+    size_t bytes = 0;
+    INVALID(farline_export(bank->client, table, count_bytes, &bytes), "has grown");
+    OK(farline_reopen_table(bank->client, table, &again));
+    OK(farline_export(bank->client, again, count_bytes, &bytes));
+    FarlineDescription description;
+    OK(farline_table_describe(again, &description));
+    EXPECT(bytes == 1000 * sizeof(Account) && strcmp(description.name, "large") == 0);
+    OK(farline_drop_table(bank->client, table));
+    farline_table_free(table);
+    farline_table_free(again);
+}
+
 void test_abilities(Bank *bank) {
     FarlineUpdate *update = farline_update_new();
     tables(bank);
     updates(bank, update);
     snapshots_and_pipelining(bank, update);
     transactions(bank, update);
+    growth(bank, update);
     a_forked_child_is_not_taken_for_its_parent(bank);
     farline_update_free(update);
 }

@@ -191,6 +191,36 @@ impl Client {
         self.change(python, receipt, |client| client.create_table(name, &schema, record_count).map(Table))
     }
 
+    fn open_or_create(
+        &self,
+        python: Python<'_>,
+        receipt: &Receipt,
+        name: &str,
+        declarations: Vec<Declaration>,
+        record_count: u64,
+    ) -> PyResult<()> {
+        let schema = schema(declarations)?;
+        self.change(python, receipt, |client| client.open_or_create(name, &schema, record_count).map(Table))
+    }
+
+    fn grow_table(
+        &self,
+        python: Python<'_>,
+        receipt: &Receipt,
+        table: &Table,
+        record_count: u64,
+    ) -> PyResult<()> {
+        self.change(python, receipt, |client| client.grow_table(&table.0, record_count).map(Table))
+    }
+
+    fn rename_table(&self, python: Python<'_>, receipt: &Receipt, table: &Table, name: &str) -> PyResult<()> {
+        self.change(python, receipt, |client| client.rename_table(&table.0, name).map(Table))
+    }
+
+    fn reopen_table(&self, python: Python<'_>, table: &Table) -> PyResult<Table> {
+        self.call(python, |client| client.reopen_table(&table.0).map(Table))
+    }
+
     fn open_table(&self, python: Python<'_>, name: &str) -> PyResult<Table> {
         self.call(python, |client| client.open_table(name).map(Table))
     }
@@ -344,14 +374,25 @@ impl Client {
         })
     }
 
-    fn export(&self, python: Python<'_>, fields: &Fields, ids: (u64, u64), sink: Py<PyAny>) -> PyResult<()> {
-        let hand_over = |first_id: u64, bytes: &[u8]| {
-            call_back(|python| {
-                call(&sink, &(first_id, PyArray1::from_slice(python, bytes)).into_pyobject(python)?).map(drop)
+    /// `sink` is given the count of all rows, and then the first id of a piece and its rows.
+    fn export(
+        &self,
+        python: Python<'_>,
+        fields: &Fields,
+        ids: Option<(u64, u64)>,
+        sink: Py<PyAny>,
+    ) -> PyResult<()> {
+        self.call(python, |client| {
+            let export = client.begin_export(&fields.0, ids.map(|(start, end)| start..end))?;
+            let count = export.row_count();
+            export.run(|ids, rows| {
+                call_back(|python| {
+                    let piece = (count, ids[0], PyArray1::from_slice(python, rows));
+                    call(&sink, &piece.into_pyobject(python)?).map(drop)
+                })
+                .map_err(std::io::Error::other)
             })
-            .map_err(std::io::Error::other)
-        };
-        self.call(python, |client| client.export_fields(&fields.0, ids.0..ids.1, hand_over))
+        })
     }
 
     fn status(&self, python: Python<'_>) -> PyResult<String> {

@@ -38,7 +38,10 @@ pub struct GivenUp {
 pub fn held(region: &Region, place: Place) -> (Option<u64>, Vec<u64>) {
     let mut record = vec![0; place.record_words()];
     let mut lines = vec![0; slot::words(record.len())];
-    region.read(place.offset(), &mut lines);
+    // The node may never have heard of the growth that made the record.
+    if place.offset() < region.bytes() {
+        region.read(place.offset(), &mut lines);
+    }
     slot::unpack(&lines, &mut record);
     (slot::stamp(&lines), record)
 }

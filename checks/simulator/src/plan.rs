@@ -95,6 +95,9 @@ pub struct Tuning {
     log_bytes: Option<u64>,
 }
 
+/// So far into each range of seeds, and for as many again, tables grow and are renamed during the runs.
+pub const GROWING_SEEDS_FROM: u64 = 50_000_000;
+
 /// Where a worker runs, and how it behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Habits {
@@ -148,6 +151,7 @@ impl Plan {
             (plan.costs, plan.spree) = (Costs::high(dice), 8);
         }
         plan.mix.reserves = seed >= HICCUPING_SEEDS.end && seed % 4 >= 2;
+        plan.mix.grows = seed % (2 * GROWING_SEEDS_FROM) >= GROWING_SEEDS_FROM;
         plan.workers = (0..workers).map(|_| Habits::draw(dice, &plan.nodes)).collect();
         plan
     }

@@ -8,6 +8,7 @@ use farline_protocol::model::table::{Place, Shape, TableSpec};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step, Steps};
 
 const CELLS_PER_RECORD_MAX: u32 = 10;
+const RECORDS_PER_GROWTH: usize = 3;
 
 /// A record of any table, counting from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +90,19 @@ impl Tables {
         self.records.extend((0..shape.record_count).map(|id| (shape.place(id), self.shapes.len())));
         self.fields.push(fields.collect());
         self.shapes.push(shape);
+    }
+
+    /// Takes in the last few of the records that a table has gained, if it has, and returns the first of those.
+    pub fn follow(&mut self, shape: Shape) -> Option<Record> {
+        let index = self
+            .shapes
+            .iter()
+            .position(|it| it.table == shape.table && it.record_count < shape.record_count)?;
+        let (first, had) =
+            (Record(self.records.len() as u32), std::mem::replace(&mut self.shapes[index], shape));
+        let ids = (had.record_count..shape.record_count).rev().take(RECORDS_PER_GROWTH);
+        self.records.extend(ids.map(|id| (shape.place(id), index)));
+        Some(first)
     }
 
     pub fn records(&self) -> impl ExactSizeIterator<Item = Record> + use<> {

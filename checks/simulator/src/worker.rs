@@ -1,6 +1,7 @@
 //! A client process: it drives a [`ClientEngine`] as the library does, and records all that it sends and gets.
 
 pub mod fence;
+mod growth;
 pub mod trading;
 
 use super::Violation;
@@ -141,6 +142,8 @@ pub struct Worker {
     habits: Habits,
     /// It keeps a guard until an update has failed by it, as the member of a group does.
     guard: Option<Shape>,
+    /// How many records there were when it last asked for a description.
+    records_when_asked: usize,
     last_serial: u64,
     last_turn: Time,
     absences: Absences,
@@ -176,6 +179,7 @@ impl Worker {
             held_up: Vec::new(),
             habits,
             guard: None,
+            records_when_asked: 0,
             last_serial: 0,
             last_turn: stage.now,
             absences: Absences::default(),
@@ -234,8 +238,17 @@ impl Worker {
         let is_connected = workload.tables.shapes.last().is_some_and(|shape| knows(shape.table));
         if is_connected {
             self.choose_jobs(stage, workload);
-            while let Some(task) = self.queued.pop_front() {
-                self.submit(stage, workload, history, task);
+            for task in std::mem::take(&mut self.queued) {
+                if self.engine.description().is_some_and(|known| workload.is_known(known, &task)) {
+                    self.submit(stage, workload, history, task);
+                } else {
+                    self.queued.push_back(task);
+                }
+            }
+            // As the library does for a record that is news to it.
+            if !self.queued.is_empty() && self.records_when_asked < workload.tables.records().len() {
+                self.records_when_asked = workload.tables.records().len();
+                self.ask(None, Request::Command(Command::Describe));
             }
         }
         let mut wake = self.engine.drive(stage.clock(self.id), &mut self.outbox);
@@ -247,7 +260,7 @@ impl Worker {
             if self.has_read_across_a_return(workload, maps, &done) {
                 stage.diary.count("read: of a pinned snapshot, on a replica that has trailed since");
             }
-            self.finish(stage, workload, history, done)?;
+            self.finish(stage, workload, history, maps, done)?;
             wake = Time::ZERO;
         }
         self.has_chosen_to_sleep = wake > stage.clock(self.id) + millis(30);
@@ -334,6 +347,19 @@ impl Worker {
                 // To the history it is a read of no cells, to which the reads at its snapshot are added.
                 Some(history::Request::Read)
             }
+            &Task::Grow(table, record_count) => {
+                self.engine.ask(token, deadline, None, &Request::Command(Command::Grow(table, record_count)));
+                None
+            }
+            Task::Rename(table, name) => {
+                self.engine.ask(
+                    token,
+                    deadline,
+                    None,
+                    &Request::Command(Command::Rename(*table, name.clone())),
+                );
+                None
+            }
             Task::Churn => {
                 let command = match scratch {
                     Some(shape) => Command::Drop(shape.table),
@@ -379,6 +405,7 @@ impl Worker {
         stage: &mut Stage,
         workload: &mut Workload,
         history: &mut History,
+        maps: &[(Time, Arc<Map>)],
         done: Done,
     ) -> Result<(), Violation> {
         let (Done::Read(token, _) | Done::Update(token, _) | Done::Late(token, _) | Done::Asked(token, _)) =
@@ -487,7 +514,10 @@ impl Worker {
                     }
                     ("order: table created or dropped", Reply::Nothing)
                 }
-                (_, response, _) => return Err(format!("{task:?} was answered with {response:?}")),
+                (_, response, _) => match growth::judge(workload, task, &response, maps) {
+                    Some(what) => (what, Reply::Nothing),
+                    None => return Err(format!("{task:?} was answered with {response:?}")),
+                },
             },
             (_, Done::Asked(_, Err(Failure::TimedOut(_) | Failure::Unknown(_)))) if is_overdue => {
                 ("order: timed out", Reply::Nothing)

@@ -5,16 +5,20 @@ use super::tables::{Record, Tables};
 use super::worker::fence::Fence;
 use super::worker::trading::{Move, Trading};
 use farline_history::{Cell, Condition, OperationId};
+use farline_protocol::model::ids::TableId;
 use farline_protocol::model::lines::Lines;
 use farline_protocol::model::metadata::Pin;
-use farline_protocol::model::table::Place;
+use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::Span;
+use farline_protocol::wire::message::ClientMetadata;
 use farline_protocol::wire::snapshot::Snapshot;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
 const SNAPSHOTS_MAX: usize = 16;
+/// That makes three extents. With more, a copy that takes one slot at a time would outlast the run.
+const GROWN_RECORDS_MAX: u64 = 500;
 
 /// One operation, before it is sent.
 #[derive(Clone, Debug)]
@@ -30,6 +34,9 @@ pub enum Task {
     /// Read the communities, and then make some moves.
     Survey,
     Move(Move),
+    /// Give a table so many records.
+    Grow(TableId, u64),
+    Rename(TableId, String),
 }
 
 /// What a new job is to be.
@@ -66,6 +73,9 @@ pub struct Mix {
     /// Whether most counters are bounded, and communities trade members beside the rest.
     #[serde(default)]
     pub is_bounded: bool,
+    /// Whether tables grow and are renamed.
+    #[serde(default)]
+    pub grows: bool,
 }
 
 impl Mix {
@@ -83,6 +93,7 @@ impl Mix {
             is_guarded: false,
             reserves: false,
             is_bounded: false,
+            grows: false,
         }
     }
 }
@@ -129,6 +140,14 @@ impl Workload {
             let record = self.pick_record(dice);
             return if dice.one_in(5) { self.question(dice, record) } else { Task::Survey };
         }
+        if self.mix.grows && dice.one_in(30) {
+            let Shape { table, record_count, .. } = dice.pick(&self.tables.shapes);
+            return if dice.one_in(5) {
+                Task::Rename(table, format!("table {}", dice.u8(..5)))
+            } else {
+                Task::Grow(table, GROWN_RECORDS_MAX.min(record_count + dice.spread(1, 128)))
+            };
+        }
         let count = if dice.one_in(self.mix.wide_one_in) { dice.spread(8, 80) } else { dice.u64(1..=4) };
         let records: Vec<_> = (0..count).map(|_| self.pick_record(dice)).collect();
         let snapshot = dice.choice(&self.snapshots).copied();
@@ -141,6 +160,35 @@ impl Workload {
             Kind::Ask => self.question(dice, records[0]),
             Kind::Pin if dice.bool() => Task::Pin(Pin::ALL),
             Kind::Pin => Task::Pin(Pin::Table(dice.pick(&self.tables.shapes).table)),
+        }
+    }
+
+    /// Goes on with the records that the tables have gained, which are the hot ones now.
+    pub fn follow_growth(&mut self, known: &ClientMetadata) {
+        let gained = known.tables.iter().filter_map(|entry| self.tables.follow(entry.shape));
+        self.first_hot = gained.fold(self.first_hot, |_, first| first.0);
+    }
+
+    /// Whether a worker has heard of every record that a task names.
+    pub fn is_known(&self, known: &ClientMetadata, task: &Task) -> bool {
+        let exists = |record: Record| {
+            let place = self.tables.place(record);
+            known.table(place.table()).is_none_or(|entry| entry.shape.has_record_at(place))
+        };
+        match task {
+            Task::Read(records, _) | Task::Transact(records, _) => records.iter().copied().all(exists),
+            Task::Update(conditions, additions) => {
+                let cells = conditions
+                    .iter()
+                    .map(
+                        |&(Condition::Equal(cell, _)
+                         | Condition::AtLeast(cell, _)
+                         | Condition::Unequal(cell, _))| cell,
+                    )
+                    .chain(additions.iter().map(|it| it.0));
+                cells.map(|cell| self.tables.record_of(cell)).all(exists)
+            }
+            _ => true,
         }
     }
 

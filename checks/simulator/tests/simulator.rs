@@ -4,9 +4,9 @@
 mod sources;
 
 use farline_simulator::{
-    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS,
-    OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS, Script, Summary, TRAILING_SEEDS,
-    run, sweep,
+    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS,
+    LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
+    Script, Summary, TRAILING_SEEDS, run, sweep,
 };
 use std::ops::Range;
 
@@ -110,6 +110,14 @@ fn require_range_passes(range: Range<u64>, count: usize) -> Summary {
 fn clusters_of_13_to_24_keep_every_promise() {
     let summary = require_range_passes(LARGE_SEEDS, 32);
     require_all_happened(&summary, ["fault: lost peers overlap with two crashes"]);
+}
+
+#[test]
+fn tables_that_grow_and_are_renamed_among_faults_keep_every_promise() {
+    let ranges = [FIXED_SEEDS, TRAILING_SEEDS, CRASHING_SEEDS, HICCUPING_SEEDS];
+    let summary =
+        require_all_pass(ranges.into_iter().flat_map(|it| (it.start + GROWING_SEEDS_FROM..).take(40)));
+    require_all_happened(&summary, ["order: table grown while a shard was short", "order: table renamed"]);
 }
 
 #[test]

@@ -139,7 +139,8 @@ impl Files {
     pub fn trimmed(mut self, after: Option<&ClientMetadata>) -> Vec<PerhapsOld> {
         self.tables.retain(|&table, kept| {
             if let Some((after, entry)) = after.and_then(|after| Some((after, after.table(table)?))) {
-                let is_lost = |id| after.losses().is_lost(entry.shape.place(id));
+                let is_lost =
+                    |id| id >= entry.shape.record_count || after.losses().is_lost(entry.shape.place(id));
                 kept.records = keep_rows(&kept.file, is_lost).unwrap_or(kept.records);
             }
             kept.records > 0 || fs::remove_file(&kept.file).is_err()

@@ -1,24 +1,26 @@
-//! `farline export`: writes one committed state of a table to a file.
+//! `farline export`: writes one committed state of a table to a file, or to standard output.
 //!
 //! The file gets its name only when it is whole and synced, so a failure leaves an older one as it was.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IsTerminal};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use farline::{Client, Fields};
+use farline::{Export, Fields, Options};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
-use crate::files::Format;
+use crate::files::{Format, STANDARD_OUTPUT};
 use crate::progress;
 use crate::selection::{FieldNames, parse_ids};
 
 #[derive(clap::Args)]
+#[command(after_help = "A FILE of - is standard output, which gets CSV unless --format says otherwise.")]
 pub struct Arguments {
     #[command(flatten)]
     target: TableFile,
@@ -36,18 +38,19 @@ pub struct Arguments {
 
 pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()> {
     let (format, TableFile { cluster, table, file, .. }) = (target.format()?, target);
+    let export = |options: Options, output: File| {
+        let mut client = cluster.connect_with(options)?;
+        let fields = fields.of(&client.open_table(&table)?)?;
+        write(client.begin_export(&fields, ids)?, &fields, surviving, format, output)
+    };
+    if file == Path::new(STANDARD_OUTPUT) {
+        let output = io::stdout();
+        ensure!(matches!(format, Format::Csv) || !output.is_terminal(), "only CSV can go to a terminal");
+        return export(Options::default(), output.as_fd().try_clone_to_owned()?.into()).map(drop);
+    }
     // Signals end the export with an error, and not the process, so that the draft is removed.
     let interrupted = interruption::by_any_signal()?;
-
-    let export = || {
-        let mut client = cluster.connect_with(interruption::ending_calls(&interrupted))?;
-        let table = client.open_table(&table)?;
-        let (fields, ids) = (fields.of(&table)?, ids.unwrap_or(0..table.record_count()));
-        table.check_range(&ids)?;
-        let write_rows = if surviving { write_surviving } else { write_all };
-        replace(&file, |draft| write_rows(&mut client, &fields, ids, format, draft))
-    };
-    let count = export()
+    let count = replace(&file, |draft| export(interruption::ending_calls(&interrupted), draft))
         .map_err(
             |error| if interrupted.load(Ordering::Relaxed) { anyhow::anyhow!("interrupted") } else { error },
         )
@@ -57,47 +60,25 @@ pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()
 }
 
 /// Returns how many rows it has written.
-fn write_all(
-    client: &mut Client,
-    fields: &Fields,
-    ids: Range<u64>,
-    format: Format,
-    file: File,
-) -> Result<u64> {
-    let rows = ids.end - ids.start;
-    let (mut writer, bar) =
-        (format.writer(file, fields.schema(), rows)?, progress::records("exporting", rows));
-    client.export_fields(fields, ids, |_, records| {
-        bar.inc((records.len() / fields.row_bytes()) as u64);
-        writer.write(records).map_err(io::Error::other)
-    })?;
-    writer.finish().map(|()| rows)
-}
-
-/// With records left out, a row's number is no longer its id, so the id gets a column.
-fn write_surviving(
-    client: &mut Client,
-    fields: &Fields,
-    ids: Range<u64>,
-    format: Format,
-    file: File,
-) -> Result<u64> {
-    let lost = client.lost_ids(fields.table())?.filter(|id| ids.contains(id)).count() as u64;
-    let (schema, rows) = (fields.schema().with_id(), ids.end - ids.start - lost);
+fn write(export: Export, fields: &Fields, surviving: bool, format: Format, file: File) -> Result<u64> {
+    // With records left out, a row's number is no longer its id, so the id gets a column.
+    let (export, schema) = if surviving {
+        (export.surviving(), fields.schema().with_id())
+    } else {
+        (export, fields.schema().clone())
+    };
+    let (rows, row_bytes, mut piece) = (export.row_count(), schema.record_bytes(), Vec::new());
     let (mut writer, bar) = (format.writer(file, &schema, rows)?, progress::records("exporting", rows));
-    let (row_bytes, mut piece, mut written) = (schema.record_bytes(), Vec::new(), 0);
-    client.export_surviving_fields(fields, ids, |ids, records| {
+    export.run(|ids, records| {
         piece.clear();
-        for (id, record) in ids.iter().zip(records.chunks(fields.row_bytes())) {
+        for (id, record) in ids.iter().zip(records.chunks(fields.row_bytes())).take_while(|_| surviving) {
             piece.extend_from_slice(&id.to_le_bytes());
             piece.extend_from_slice(record);
             piece.resize(piece.len().next_multiple_of(row_bytes), 0);
         }
-        written += ids.len() as u64;
-        bar.set_position(written);
-        writer.write(&piece).map_err(io::Error::other)
+        bar.inc(ids.len() as u64);
+        writer.write(if surviving { &piece } else { records }).map_err(io::Error::other)
     })?;
-    ensure!(written == rows, "more records were lost as the export began");
     writer.finish().map(|()| rows)
 }
 

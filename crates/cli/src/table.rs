@@ -1,4 +1,4 @@
-//! `farline table`: creates, lists, describes and drops tables, and lists their lost records.
+//! `farline table`: creates, lists, describes, grows, renames and drops tables, and lists their lost records.
 
 use std::io::{BufWriter, Write};
 
@@ -36,6 +36,24 @@ enum Action {
         /// counter is added to without a lock, but no condition can test it
         #[arg(required = true, value_name = "FIELD:TYPE[:counter]", value_parser = parse_field)]
         fields: Vec<FieldSpec>,
+        /// If the table exists with these fields, keep it and its records, and grow it if it has fewer
+        #[arg(long)]
+        or_open: bool,
+    },
+    /// Give a table more records, all zeros, while it is in use
+    Grow {
+        /// The table's name
+        name: String,
+        /// How many records in all. A table that has as many stays as it is
+        #[arg(long, value_name = "COUNT")]
+        records: u64,
+    },
+    /// Give a table another name. Programs that have it open go on
+    Rename {
+        /// The table's name
+        name: String,
+        /// A name that no table has
+        new_name: String,
     },
     /// List the tables
     List,
@@ -58,7 +76,7 @@ enum Action {
 
 impl Arguments {
     pub fn makes_a_change(&self) -> bool {
-        matches!(self.action, Action::Create { .. } | Action::Drop { .. })
+        !matches!(self.action, Action::List | Action::Describe { .. } | Action::Lost { .. })
     }
 }
 
@@ -67,10 +85,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cluster, json, action } = arguments;
     let mut client = if makes_a_change { cluster.connect_for_change() } else { cluster.connect() }?;
     let (object, text) = match action {
-        Action::Create { name, records, fields } => {
-            let table =
-                client.create_table(&name, &fields.into_iter().fold(Schema::new(), Schema::with), records)?;
-            (to_json(&table), format!("created {}", summary(&table)))
+        Action::Create { name, records, fields, or_open } => {
+            let schema = fields.into_iter().fold(Schema::new(), Schema::with);
+            let (table, done) = if or_open {
+                (client.open_or_create(&name, &schema, records)?, "")
+            } else {
+                (client.create_table(&name, &schema, records)?, "created ")
+            };
+            (to_json(&table), format!("{done}{}", summary(&table)))
+        }
+        Action::Grow { name, records } => {
+            let table = client.open_table(&name).and_then(|table| client.grow_table(&table, records))?;
+            (to_json(&table), summary(&table))
+        }
+        Action::Rename { name, new_name } => {
+            let table = client.open_table(&name).and_then(|table| client.rename_table(&table, &new_name))?;
+            (to_json(&table), format!("renamed {name} to {new_name}\n"))
         }
         Action::List => {
             let tables = client.tables()?;

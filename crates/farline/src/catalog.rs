@@ -1,12 +1,13 @@
-//! Creating, opening, listing and dropping tables.
+//! Creating, opening, listing, growing, renaming and dropping tables.
 
 use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::schema::check_name;
-use farline_protocol::model::table::TableSpec;
+use farline_protocol::model::table::{Place, TableSpec};
 use farline_protocol::wire::message::{Command, Request, Response};
+use std::ops::Range;
 use std::time::Instant;
 
 impl Client {
@@ -30,6 +31,78 @@ impl Client {
     /// Opens the table called `name`.
     pub fn open_table(&mut self, name: &str) -> Result<Table> {
         find(self.tables()?, name)
+    }
+
+    /// Opens the table called `name`, which must have this `schema`, or else creates it. Many clients may do so at once.
+    /// A table with fewer than `record_count` records is [grown](Self::grow_table).
+    pub fn open_or_create(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        let table = loop {
+            match self.open_table(name) {
+                Err(Error::NoSuchTable(_)) => {}
+                opened => break opened?,
+            }
+            match self.create_table(name, schema, record_count) {
+                Err(Error::TableExists(_)) => {}
+                created => return created,
+            }
+        };
+        if table.schema() != schema {
+            let mut pairs = table.schema().fields().zip(schema.fields());
+            let difference = match pairs.find(|(has, asked)| has != asked) {
+                Some(((has, _), _)) => format!("the first that differs is {:?}", has.name),
+                None => format!("it has {}", table.schema().fields().count()),
+            };
+            return Err(Error::Invalid(format!("table {name:?} exists with other fields: {difference}")));
+        }
+        if table.record_count() < record_count { self.grow_table(&table, record_count) } else { Ok(table) }
+    }
+
+    /// Gives a table `record_count` records in all, unless it has as many, and returns it as it is then. It waits as
+    /// [`create_table`](Self::create_table) does.
+    ///
+    /// Reads and updates go on meanwhile. The new records are zeros, at earlier snapshots too. Every handle on the table
+    /// or its fields reaches them, whenever and by whichever client it was opened.
+    pub fn grow_table(&mut self, table: &Table, record_count: u64) -> Result<Table> {
+        let started = Instant::now();
+        let grown = self.table_after(table, Command::Grow(table.shape().table, record_count))?;
+        self.await_touched_memory(started);
+        Ok(grown)
+    }
+
+    /// Gives a table a `name` that no other has, and returns it as it is then. Every handle on it keeps working.
+    pub fn rename_table(&mut self, table: &Table, name: &str) -> Result<Table> {
+        check_name("table", name).map_err(Error::Invalid)?;
+        self.table_after(table, Command::Rename(table.shape().table, name.into()))
+    }
+
+    /// A handle with the name and the count of records that a table has now.
+    pub fn reopen_table(&mut self, table: &Table) -> Result<Table> {
+        self.table_after(table, Command::Describe).map_err(Error::harmless)
+    }
+
+    fn table_after(&mut self, table: &Table, command: Command) -> Result<Table> {
+        let id = table.shape().table;
+        let found = self.command(command)?.into_iter().find(|table| table.shape().table == id);
+        found.ok_or_else(|| self.connection.driver().no_such_table(id))
+    }
+
+    /// Fails unless a record exists. Its table, or the growth that made it, may be news to this client.
+    #[cold]
+    pub(crate) fn check_place(&mut self, place: Place) -> Result<()> {
+        if !self.description().table(place.table()).is_some_and(|entry| entry.shape.has_record_at(place)) {
+            self.tables()?;
+        }
+        let table = self.described_table(place.table())?;
+        let shape = table.shape();
+        if shape.has_record_at(place) { Ok(()) } else { Err(table.out_of_range(shape.id_of(place))) }
+    }
+
+    /// Fails unless `ids` runs forwards, and the table has them all.
+    pub fn check_range(&mut self, table: &Table, ids: &Range<u64>) -> Result<()> {
+        if ids.start > ids.end {
+            return Err(Error::Invalid(format!("the range {ids:?} ends before it starts")));
+        }
+        if ids.end > table.record_count() { self.check_place(table.record(ids.end - 1).0) } else { Ok(()) }
     }
 
     /// All the tables, oldest first.
@@ -66,6 +139,10 @@ impl Client {
         if !self.is_live(table) {
             self.tables()?;
         }
+        self.described_table(table)
+    }
+
+    fn described_table(&self, table: TableId) -> Result<Table> {
         self.description()
             .table(table)
             .cloned()

@@ -62,14 +62,6 @@ impl Table {
         check_read_words(ids.size_hint().0.saturating_mul(self.record_bytes().div_ceil(8)))?;
         Ok(ids.map(|id| self.record(id)))
     }
-
-    /// Fails unless `ids` runs forwards, and the table has them all.
-    pub fn check_range(&self, ids: &Range<u64>) -> Result<()> {
-        if ids.start > ids.end {
-            return Err(Error::Invalid(format!("the range {ids:?} ends before it starts")));
-        }
-        if ids.end > self.record_count() { Err(self.out_of_range(ids.end - 1)) } else { Ok(()) }
-    }
 }
 
 impl Fields {
@@ -113,7 +105,7 @@ impl Fields {
 impl Client {
     /// Reads consecutive records of one table from one committed state.
     pub fn read_range(&mut self, table: &Table, ids: Range<u64>) -> Result<Records> {
-        table.check_range(&ids)?;
+        self.check_range(table, &ids)?;
         self.read_set(table.records(ids)?)
     }
 

@@ -48,10 +48,7 @@ impl Client {
     /// [`Error::GroupChanged`](crate::Error::GroupChanged). A group of workers (the crate `farline-group`) sets the guard by itself.
     pub fn set_guard(&mut self, counter: Field<u64>, id: u64) -> crate::Result<()> {
         self.connection.driver().results.guard_tables.insert(counter.shape.table);
-        let table = self.live_table(counter.shape.table)?;
-        if id >= table.record_count() {
-            return Err(table.out_of_range(id));
-        }
+        self.check_place(counter.shape.place(id))?;
         self.guard.step = Some(Update::new().add(id, counter, 1).steps[0]);
         self.connection.driver().results.guard_table = Some(counter.shape.table);
         Ok(())

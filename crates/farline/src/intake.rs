@@ -3,13 +3,14 @@
 use crate::driver::Driver;
 use crate::guard::Guard;
 use crate::results::is_awaited;
+use crate::rpc::Rpc;
 use crate::update::Mistake;
 use crate::{Client, Error, Handover, RecordId, Result, Snapshot, Update, Updates};
 use farline_protocol::Time;
 use farline_protocol::client::{READ_WORDS_MAX, ReadOptions, Selection, Token};
 use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
-use farline_protocol::model::table::Place;
+use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::{Action, STEPS_MAX, Step};
 use std::ops::Range;
 use std::sync::Arc;
@@ -232,16 +233,17 @@ impl Client {
         now..now.saturating_add(self.connection.options.timeout)
     }
 
-    /// Fetches the view if a table is news. That may show that an earlier one has gone, which the engine then finds.
+    /// Fetches the view if a table or a record is news. That may show that an earlier one has gone, which the engine then finds.
     #[inline]
     pub(crate) fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
-        let mut checked = None;
+        let mut known = None::<Shape>;
         for place in places {
-            if checked.replace(place.table()) != Some(place.table()) && !self.is_live(place.table()) {
-                self.live_table(place.table())?;
+            if known.is_none_or(|shape| shape.table != place.table()) {
+                known = self.description().table(place.table()).map(|entry| entry.shape);
             }
-            if let Some(id) = place.id_out_of_range() {
-                return Err(self.live_table(place.table())?.out_of_range(id));
+            if !known.is_some_and(|shape| shape.has_record_at(place)) {
+                self.check_place(place)?;
+                known = None;
             }
         }
         Ok(())

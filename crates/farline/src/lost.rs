@@ -6,17 +6,16 @@ use crate::{Client, Error, Result, Table};
 impl Client {
     /// The ids of the table's records that a salvage has given up, in rising order.
     pub fn lost_ids(&mut self, table: &Table) -> Result<impl Iterator<Item = u64> + use<>> {
-        self.tables()?;
-        self.live_table(table.shape().table)?;
+        let table = self.reopen_table(table)?;
         Ok(self.description().losses().lost_ids(table.shape()))
     }
 
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
     pub(crate) fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
-        let (losses, shape) = (self.description().losses(), table.shape());
-        if !self.is_live(shape.table) || !losses.affect(shape) {
+        let (losses, entry) = (self.description().losses(), self.description().table(table.shape().table));
+        let Some(shape) = entry.map(|entry| entry.shape).filter(|&shape| losses.affect(shape)) else {
             return Ok(());
-        }
+        };
         let lost = ids.find(|&id| losses.is_lost(shape.place(id)));
         lost.map_or(Ok(()), |id| Err(Error::Lost { table: table.name().into(), id }))
     }

@@ -3,7 +3,7 @@
 use crate::update::operand;
 use crate::{Table, Update};
 use farline_protocol::model::form::{Filled, Form};
-use farline_protocol::model::table::{Place, Shape};
+use farline_protocol::model::table::Place;
 use farline_protocol::model::update::Step;
 use std::sync::Arc;
 
@@ -20,17 +20,18 @@ impl Overwriting {
     pub fn fill<'a>(&mut self, table: &Table, records: impl Iterator<Item = (u64, &'a [u8])>) -> Filled<'_> {
         self.places.clear();
         self.operands.clear();
-        let (shape, bounded) = (table.shape(), Vec::from_iter(table.bounded_ranges()));
+        let (shape, bounded) = (table.shape().fully_grown(), Vec::from_iter(table.bounded_ranges()));
         for (id, record) in records {
             self.places.push(shape.place(id));
             self.operands.extend(record.chunks(8).map(operand));
             self.operands.extend(bounded.iter().map(|range| operand(&record[range.clone()])));
         }
         if self.form.records() != self.places.len() {
-            let (mut one, roomy) = (Update::new(), Shape { record_count: self.places.len() as u64, ..shape });
+            let mut one = Update::new();
             one.set_record(table, 0, &vec![0; table.record_bytes()]);
             let steps_at = |place| one.steps.iter().map(move |&step| Step { place, ..step });
-            let steps = Vec::from_iter((0..roomy.record_count).map(|id| roomy.place(id)).flat_map(steps_at));
+            let steps =
+                Vec::from_iter((0..self.places.len() as u64).map(|id| shape.place(id)).flat_map(steps_at));
             self.form = Arc::new(Form::of(&steps, &mut Vec::new()));
         }
         Filled { form: &self.form, places: &self.places, operands: &self.operands, receipts: &[] }

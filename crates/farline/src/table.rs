@@ -14,7 +14,7 @@ pub struct Table(pub(crate) Arc<TableEntry>);
 pub struct RecordId(pub(crate) Place);
 
 impl Table {
-    /// Its name.
+    /// Its name when this handle was made.
     pub fn name(&self) -> &str {
         &self.0.spec.name
     }
@@ -24,7 +24,7 @@ impl Table {
         &self.0.spec.schema
     }
 
-    /// Ids run from 0 to one below this.
+    /// Ids run from 0 to one below this, unless the table has [grown](crate::Client::grow_table) since this handle was made.
     pub fn record_count(&self) -> u64 {
         self.shape().record_count
     }
@@ -42,7 +42,7 @@ impl Table {
     /// Names record `id`. An id that is out of range is an error when it is used.
     #[inline]
     pub fn record(&self, id: u64) -> RecordId {
-        RecordId(self.shape().place(id))
+        RecordId(self.shape().fully_grown().place(id))
     }
 
     /// The field called `name`, which must have type `T`. Any field is [`Untyped`](crate::Untyped).
@@ -64,7 +64,7 @@ impl Table {
         }
         let (offset, bytes) = (offset as u16, spec.kind.bytes() as u16);
         Ok(Field {
-            shape: self.shape(),
+            shape: self.shape().fully_grown(),
             offset,
             bytes,
             counter: spec.counter,

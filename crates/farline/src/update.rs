@@ -141,7 +141,7 @@ impl Update {
             }));
             return self;
         }
-        let place = table.shape().place(id);
+        let place = table.record(id).0;
         self.push_bytes(place, 0, record, |_| Action::Plain(Change::Set));
         // B1: the sequencer must hear of these.
         let set =

@@ -210,9 +210,8 @@ impl<'a> Updates<'a> {
             self.records.push(named);
             self.records.len() - 1
         });
-        let roomy = Field { shape: Shape { record_count: u32::MAX.into(), ..field.shape }, ..field };
         let steps = self.sample.len()
-            ..add(&mut self.sample, record as u64, roomy, &[0; RECORD_BYTES_MAX][..bytes]).len();
+            ..add(&mut self.sample, record as u64, field, &[0; RECORD_BYTES_MAX][..bytes]).len();
         self.clauses.push(Clause {
             field,
             record,

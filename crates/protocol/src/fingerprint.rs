@@ -98,6 +98,7 @@ const FINGERPRINTS: &[&str] = &[
     "f4e43747a99a7750",
     "bde91a7c212c6c60",
     "ac479735c1ae30e0",
+    "6f977554cd44c2f0",
 ];
 
 #[test]
@@ -180,12 +181,7 @@ fn layouts() -> Vec<String> {
         ..Placement::default()
     };
     let map = Map { shards: vec![replicas; 64], ..Map::first(77, Epoch(2), vec![member()]) };
-    let shape = Shape {
-        table: crate::model::limits::FIRST_TABLE,
-        record_bytes: 96,
-        shard_bits: 6,
-        record_count: 1 << 20,
-    };
+    let shape = Shape::new(crate::model::limits::FIRST_TABLE, 96, 6, 1 << 20);
     let words = |words: &[u64]| format!("{words:?}");
 
     let regions = [layout::CONTROL, layout::INBOXES, layout::HISTORY, layout::OUTCOMES];

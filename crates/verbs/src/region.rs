@@ -10,6 +10,7 @@ use crate::rules::Rule;
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use std::io;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 
@@ -26,6 +27,8 @@ pub type Line = [u64; LINE_WORDS];
 const HUGE_PAGES_UP_TO_PAGE_BYTES: u64 = 4096;
 /// Smaller regions would only waste a huge page.
 const HUGE_PAGES_FROM_BYTES: u64 = 8 << 20;
+/// With so many, even one line has grown beyond any address space.
+const LATER_MAPPINGS_MAX: usize = 48;
 const STRIPE_COUNT: usize = 1 << 16;
 
 /// Odd while a line of the stripe is being changed. Each starts just before its wrap, so that every run has some.
@@ -39,34 +42,22 @@ type SharedLine = [AtomicU64; LINE_WORDS];
 /// is outside the region: the agent checks what comes from the network first.
 #[derive(Debug)]
 pub struct Region {
-    map: MmapRaw,
-    bytes: u64,
+    first: Mapping,
+    /// What it has been [extended](Self::extend) by. Each is twice as large as the one before.
+    later: Box<[OnceLock<Mapping>; LATER_MAPPINGS_MAX]>,
+    bytes: AtomicU64,
 }
 
-impl Region {
-    /// Reserves address space. Memory is spent only on the parts that are written or touched.
-    pub fn new(bytes: u64) -> io::Result<Region> {
-        let pages = match bytes {
-            _ if page_bytes() > HUGE_PAGES_UP_TO_PAGE_BYTES => Advice::NoHugePage,
-            HUGE_PAGES_FROM_BYTES.. => Advice::HugePage,
-            _ => Advice::Normal,
-        };
-        Region::reserve(bytes, pages)
-    }
+/// A part of a region that has consecutive addresses.
+#[derive(Debug)]
+struct Mapping {
+    map: MmapRaw,
+    /// Its offset in the region.
+    start: u64,
+}
 
-    /// As [`new`](Self::new), for a region of which only scattered parts will be used.
-    pub fn sparse(bytes: u64) -> io::Result<Region> {
-        Region::reserve(bytes, Advice::NoHugePage)
-    }
-
-    /// The first `bytes` of a file, which must stay that long, in common with all who map it. The locks of lines are each
-    /// process's own, so it is only good for a [`BackOff`](crate::BackOff).
-    pub fn of_file(file: &std::fs::File, bytes: u64) -> io::Result<Region> {
-        assert!(bytes.is_multiple_of(LINE_BYTES), "a region has whole lines");
-        Ok(Region { map: MmapOptions::new().len(bytes as usize).map_raw(file)?, bytes })
-    }
-
-    fn reserve(bytes: u64, pages: Advice) -> io::Result<Region> {
+impl Mapping {
+    fn reserve(start: u64, bytes: u64, pages: Advice) -> io::Result<Mapping> {
         let bytes = bytes.max(1).checked_next_multiple_of(LINE_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
         let map = MmapRaw::from(
             MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon().map_err(|error| {
@@ -79,7 +70,81 @@ impl Region {
         );
         // Only a hint: where huge pages are off, the region works the same.
         let _ = map.advise(pages);
-        Ok(Region { map, bytes })
+        Ok(Mapping { map, start })
+    }
+
+    fn end(&self) -> u64 {
+        self.start + self.map.len() as u64
+    }
+
+    #[inline]
+    fn lines(&self) -> &[SharedLine] {
+        // SAFETY: the mapping is page-aligned, that long, readable and writable, and lives as long
+        // as `self`. Any content is valid, and it is only ever reached through these atomics.
+        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / LINE_BYTES as usize) }
+    }
+
+    /// The whole pages in a part of it. Advice is rounded out to pages, so it may cover no more.
+    fn pages_in(&self, part: &Range<u64>) -> Range<usize> {
+        let (page_bytes, end) = (page_bytes(), part.end - self.start);
+        let start = (part.start - self.start).next_multiple_of(page_bytes).min(end);
+        start as usize..(end / page_bytes * page_bytes).max(start) as usize
+    }
+}
+
+impl Region {
+    /// Reserves address space. Memory is spent only on the parts that are written or touched.
+    pub fn new(bytes: u64) -> io::Result<Region> {
+        let pages = match bytes {
+            _ if page_bytes() > HUGE_PAGES_UP_TO_PAGE_BYTES => Advice::NoHugePage,
+            HUGE_PAGES_FROM_BYTES.. => Advice::HugePage,
+            _ => Advice::Normal,
+        };
+        Mapping::reserve(0, bytes, pages).map(Region::of)
+    }
+
+    /// As [`new`](Self::new), for a region of which only scattered parts will be used.
+    pub fn sparse(bytes: u64) -> io::Result<Region> {
+        Mapping::reserve(0, bytes, Advice::NoHugePage).map(Region::of)
+    }
+
+    /// The first `bytes` of a file, which must stay that long, in common with all who map it. The locks of lines are each
+    /// process's own, so it is only good for a [`BackOff`](crate::BackOff).
+    pub fn of_file(file: &std::fs::File, bytes: u64) -> io::Result<Region> {
+        assert!(bytes.is_multiple_of(LINE_BYTES), "a region has whole lines");
+        Ok(Region::of(Mapping { map: MmapOptions::new().len(bytes as usize).map_raw(file)?, start: 0 }))
+    }
+
+    fn of(first: Mapping) -> Region {
+        Region { bytes: first.end().into(), first, later: Box::new([const { OnceLock::new() }; _]) }
+    }
+
+    /// Makes a [`sparse`](Self::sparse) region at least so large, while it is in use. Nothing moves: it gains mappings,
+    /// each twice as large as the last. A run of words that is used without the locks must lie within one.
+    pub fn extend(&self, bytes: u64) -> io::Result<()> {
+        let mut last = &self.first;
+        for next in self.later.iter() {
+            if last.end() >= bytes {
+                return Ok(());
+            }
+            last = match next.get() {
+                Some(next) => next,
+                None => {
+                    let new = Mapping::reserve(last.end(), 2 * last.map.len() as u64, Advice::NoHugePage)?;
+                    next.get_or_init(|| new)
+                }
+            };
+            // Whoever sees the size also sees the mapping.
+            self.bytes.fetch_max(last.end(), Release);
+        }
+        Err(io::ErrorKind::OutOfMemory.into())
+    }
+
+    /// The part of `range` that lies in each mapping.
+    fn parts(&self, range: Range<u64>) -> impl Iterator<Item = (&Mapping, Range<u64>)> {
+        let mappings = std::iter::once(&self.first).chain(self.later.iter().map_while(OnceLock::get));
+        let parts = mappings.map(move |it| (it, range.start.max(it.start)..range.end.min(it.end())));
+        parts.filter(|(_, part)| !part.is_empty())
     }
 
     /// For a [`sparse`](Self::sparse) region: allows the huge pages that lie wholly in `range`, all of which will be used.
@@ -93,29 +158,43 @@ impl Region {
     }
 
     fn advise(&self, advice: Advice, range: Range<u64>) {
-        let page_bytes = page_bytes();
-        let (start, end) =
-            (range.start.next_multiple_of(page_bytes), range.end.min(self.bytes) / page_bytes * page_bytes);
-        if page_bytes <= HUGE_PAGES_UP_TO_PAGE_BYTES && start < end {
-            let _only_a_hint = self.map.advise_range(advice, start as usize, (end - start) as usize);
+        for (mapping, part) in self.parts(range) {
+            let pages = mapping.pages_in(&part);
+            if page_bytes() <= HUGE_PAGES_UP_TO_PAGE_BYTES && !pages.is_empty() {
+                let _only_a_hint = mapping.map.advise_range(advice, pages.start, pages.len());
+            }
         }
     }
 
     /// The region's size.
+    #[inline]
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes.load(Acquire)
     }
 
-    #[inline]
-    fn lines(&self) -> &[SharedLine] {
-        // SAFETY: the mapping is page-aligned, `bytes` long, readable and writable, and lives as long
-        // as `self`. Any content is valid, and it is only ever reached through these atomics.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), (self.bytes / LINE_BYTES) as usize) }
+    /// From the line that holds `offset` to the end of its mapping. There are none outside the region.
+    #[inline(always)]
+    fn lines_from(&self, offset: u64) -> &[SharedLine] {
+        let (first, index) = (self.first.lines(), (offset / LINE_BYTES) as usize);
+        if index < first.len() { &first[index..] } else { self.later_lines_from(offset) }
+    }
+
+    /// It is kept out of line, so that a region that was never extended pays only for its check of bounds.
+    #[cold]
+    fn later_lines_from(&self, offset: u64) -> &[SharedLine] {
+        let index = (offset / self.first.end() + 1).ilog2() as usize - 1;
+        let mapping = self.later.get(index).and_then(OnceLock::get);
+        mapping.map_or(&[], |it| &it.lines()[((offset - it.start) / LINE_BYTES) as usize..])
     }
 
     #[inline]
     fn line(&self, offset: u64) -> &SharedLine {
-        &self.lines()[(offset / LINE_BYTES) as usize]
+        &self.lines_from(offset)[0]
+    }
+
+    #[inline]
+    fn words(&self, offset: u64, count: usize) -> &[AtomicU64] {
+        &self.lines_from(offset).as_flattened()[word_in_line(offset)..][..count]
     }
 
     /// A word that has nothing to do with the rest of its line.
@@ -223,7 +302,7 @@ impl Region {
     /// The same, for a caller that has yet to make room.
     #[inline]
     pub fn settled(&self, offset: u64, words: usize) -> impl Iterator<Item = u64> {
-        self.lines().as_flattened()[offset as usize / 8..][..words].iter().map(|source| source.load(Relaxed))
+        self.words(offset, words).iter().map(|source| source.load(Relaxed))
     }
 
     /// As [`write`](Self::write) without the locks, for words that nobody uses until a later, locked
@@ -233,7 +312,7 @@ impl Region {
         // Whoever sees one of the stores below also sees what this thread wrote before, such as the
         // notice that these words are being reused. It pairs with the fence in `read_line`.
         fence(Release);
-        let targets = &self.lines().as_flattened()[offset as usize / 8..][..words.len()];
+        let targets = self.words(offset, words.len());
         targets.iter().zip(words).for_each(|(target, &word)| target.store(word, Relaxed));
     }
 
@@ -241,7 +320,7 @@ impl Region {
     /// others may CAS, becomes what `decide` makes of the value found there.
     #[inline(always)]
     pub fn write_around(&self, offset: u64, lines: &[Line], shared: usize, decide: impl FnOnce(u64) -> u64) {
-        let targets = &self.lines()[(offset / LINE_BYTES) as usize..][..lines.len()];
+        let targets = &self.lines_from(offset)[..lines.len()];
         let store = |index: usize, line: &Line| {
             targets[index].iter().zip(line).for_each(|(target, &word)| target.store(word, Relaxed))
         };
@@ -267,7 +346,7 @@ impl Region {
     /// cores a second time, which would stall the lock.
     #[inline]
     pub fn prefetch_to_change(&self, offset: u64) {
-        if let Some(line) = self.lines().get((offset / LINE_BYTES) as usize) {
+        if let Some(line) = self.lines_from(offset).first() {
             prefetch_to_change(line);
             prefetch_to_change(stripe(line));
         }
@@ -276,13 +355,13 @@ impl Region {
     /// The same for a line that [`write_unpublished`](Self::write_unpublished) will write, whose lock is left to others.
     #[inline]
     pub fn prefetch_unpublished(&self, offset: u64) {
-        self.lines().get((offset / LINE_BYTES) as usize).inspect(|line| prefetch_to_change(*line));
+        self.lines_from(offset).first().inspect(|line| prefetch_to_change(*line));
     }
 
     /// Starts fetching the line that holds `offset`, and its lock, into the processor's cache.
     #[inline]
     pub fn prefetch(&self, offset: u64) {
-        if let Some(line) = self.lines().get((offset / LINE_BYTES) as usize) {
+        if let Some(line) = self.lines_from(offset).first() {
             prefetch(line);
             prefetch(stripe(line));
         }
@@ -294,33 +373,34 @@ impl Region {
     /// meanwhile, and stop every thread whose heap has to grow.
     pub fn touch(&self, range: Range<u64>) {
         let page_bytes = page_bytes();
-        let pages = range.start / page_bytes * page_bytes..range.end.min(self.bytes);
-        for page in pages.step_by(page_bytes as usize) {
-            // A write that changes nothing, so it needs no stripe, which others would wait for.
-            let _ = self.line(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
+        for (mapping, part) in self.parts(range) {
+            let pages = part.start - (part.start - mapping.start) % page_bytes..part.end;
+            for page in pages.step_by(page_bytes as usize) {
+                // A write that changes nothing, so it needs no stripe, which others would wait for.
+                let _ = self.line(page)[0].compare_exchange(0, 0, Relaxed, Relaxed);
+            }
         }
     }
 
     /// Zeroes a range of whole lines and gives its pages back. Nobody may be relying on its content.
     pub fn discard(&self, range: Range<u64>) {
-        assert!(range.start <= range.end && range.end <= self.bytes);
-        // Advice is rounded out to whole pages, so it may cover only those that lie wholly in the range.
-        let page_bytes = page_bytes();
-        let start = range.start.next_multiple_of(page_bytes).min(range.end);
-        let end = (range.end / page_bytes * page_bytes).max(start);
-        // SAFETY: the range is inside this private anonymous mapping, where the advice acts as a
-        // store of zeros. The words are atomics, so no reference assumes that they stay the same.
-        let give_back = || unsafe {
-            self.map.unchecked_advise_range(UncheckedAdvice::DontNeed, start as usize, (end - start) as usize)
-        };
-        // An empty range inside a page would be rounded out to that page, and zero its neighbours.
-        let by_hand = if start < end && give_back().is_ok() {
-            [range.start..start, end..range.end]
-        } else {
-            [range, 0..0]
-        };
-        for offset in by_hand.into_iter().flat_map(|part| part.step_by(LINE_BYTES as usize)) {
-            self.write_words(offset, &[0; LINE_WORDS]);
+        assert!(range.start <= range.end && range.end <= self.bytes());
+        for (mapping, part) in self.parts(range) {
+            let pages = mapping.pages_in(&part);
+            // SAFETY: the range is inside this private anonymous mapping, where the advice acts as a
+            // store of zeros. The words are atomics, so no reference assumes that they stay the same.
+            let give_back = || unsafe {
+                mapping.map.unchecked_advise_range(UncheckedAdvice::DontNeed, pages.start, pages.len())
+            };
+            // An empty range inside a page would be rounded out to that page, and zero its neighbours.
+            let by_hand = if !pages.is_empty() && give_back().is_ok() {
+                [part.start..mapping.start + pages.start as u64, mapping.start + pages.end as u64..part.end]
+            } else {
+                [part, 0..0]
+            };
+            for offset in by_hand.into_iter().flat_map(|part| part.step_by(LINE_BYTES as usize)) {
+                self.write_words(offset, &[0; LINE_WORDS]);
+            }
         }
     }
 }
@@ -409,10 +489,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_extended_region_keeps_its_words_and_gains_zeros() {
+        let (region, mut found) = (Region::sparse(192).unwrap(), [9; 168]);
+        region.write(0, &[1; 24]);
+        region.extend(600).unwrap();
+        assert_eq!(region.bytes(), 192 + 384 + 768);
+        region.write(184, &[2; 50]);
+        region.read(0, &mut found);
+        assert_eq!(found[..], [&[1; 23][..], &[2; 50], &[0; 95]].concat());
+    }
+
+    #[test]
     fn discarding_zeroes_its_range_and_nothing_else() {
         let page = page_bytes();
-        for range in [128..256, 128..128, page - 64..page + 64, 64..3 * page - 64, page..2 * page] {
-            let region = Region::new(4 * page).unwrap();
+        let ranges = [128..256, 128..128, page - 64..page + 64, 64..3 * page - 64, page..2 * page];
+        let with = |first_bytes| ranges.clone().map(|range| (first_bytes, range));
+        for (first_bytes, range) in [4 * page, page + 64, 64].into_iter().flat_map(with) {
+            let region = Region::sparse(first_bytes).unwrap();
+            region.extend(4 * page).unwrap();
             let lines = || (0..region.bytes()).step_by(LINE_BYTES as usize);
             lines().for_each(|offset| region.store(offset, 1));
             region.discard(range.clone());

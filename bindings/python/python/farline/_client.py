@@ -21,7 +21,7 @@ from ._local import LocalCluster
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
-from ._table import Table
+from ._table import Table, declarations_of
 from ._transaction import Transaction
 from ._update import Update
 from .errors import ForkedError, InvalidError
@@ -34,6 +34,19 @@ Observer: TypeAlias = Callable[[str, int, int], object]
 
 def _nothing(_: object) -> None:
     return None
+
+
+def _bounds(ids: range | None) -> tuple[int, int] | None:
+    if ids is None:
+        return None
+    if not isinstance(ids, range) or ids.step != 1 or not 0 <= ids.start <= ids.stop < 2**64:
+        raise InvalidError(f"ids must be a range of step 1 that runs forwards from 0 or more, not {ids!r}")
+    return ids.start, ids.stop
+
+
+def _count(records: int) -> int:
+    _arrays.check_integers(flat(records, "counts of records"), 0, 2**64 - 1, "counts of records")
+    return records
 
 
 class Client(Reader):
@@ -86,15 +99,37 @@ class Client(Reader):
 
         The fields named in `counters` are added to without a lock, but no condition can test them.
         """
-        fields = _arrays.declarations(np.dtype(dtype))
-        counters = {counters} if isinstance(counters, str) else set(counters)
-        if unknown := counters - {field for field, _ in fields}:
-            raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
-        _arrays.check_integers(flat(record_count, "counts of records"), 0, 2**64 - 1, "counts of records")
-        declarations = [(field, kind, field in counters) for field, kind in fields]
+        declared, count = declarations_of(dtype, counters), _count(record_count)
+        return carry_out(lambda receipt: self._client.create_table(receipt, name, declared, count), Table)
+
+    def open_or_create(
+        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = ()
+    ) -> Table:
+        """Opens the table called `name`, which must have these fields, or else creates it.
+
+        Many clients may do so at once. A table with fewer than `record_count` records is grown.
+        """
+        declared, count = declarations_of(dtype, counters), _count(record_count)
+        return carry_out(lambda receipt: self._client.open_or_create(receipt, name, declared, count), Table)
+
+    def grow_table(self, table: Table, record_count: int) -> Table:
+        """Gives `table` so many records in all, unless it has as many, and returns it.
+
+        Reads and updates go on meanwhile. The new records are zeros, at earlier snapshots too. Every handle
+        on the table or its fields reaches them, whenever and by whichever client it was opened.
+        """
+        count = _count(record_count)
+        return carry_out(lambda receipt: self._client.grow_table(receipt, table._native, count), table._renew)
+
+    def rename_table(self, table: Table, name: str) -> Table:
+        """Gives `table` a name that no other has, and returns it. Every handle on it keeps working."""
         return carry_out(
-            lambda receipt: self._client.create_table(receipt, name, declarations, record_count), Table
+            lambda receipt: self._client.rename_table(receipt, table._native, name), table._renew
         )
+
+    def reopen_table(self, table: Table) -> Table:
+        """Brings the `name` and `record_count` of `table` up to date, and returns it."""
+        return table._renew(self._client.reopen_table(table._native))
 
     def open_table(self, name: str) -> Table:
         """Opens the table called `name`."""
@@ -188,7 +223,7 @@ class Client(Reader):
         After a PartialError a part may have happened, and loading again does no harm.
         """
         with closing(_native.Preparation()) as call:
-            _arrays.check_integers(flat(first_id, "first ids"), 0, table.record_count, "first ids")
+            _arrays.check_integers(flat(first_id, "first ids"), 0, 2**64 - 1, "first ids")
             raw = _arrays.raw(table._records(records))
             carry_out(
                 lambda receipt: self._client.load(receipt, call, table._native, first_id, raw), _nothing
@@ -208,24 +243,26 @@ class Client(Reader):
 
     def export(self, table: Table, *, ids: range | None = None, fields: Sequence[str] | None = None) -> Array:
         """The table, or a range of `ids` and some `fields`, from one committed state. Updates go on."""
-        start, stop = table._bounds(ids)
-        records = np.empty(stop - start, table._select(fields)[1])
+        selected, dtype = table._select(fields)
+        records = np.empty(0, dtype)
 
-        def keep(first_id: int, piece: Array) -> None:
-            _arrays.raw(records[first_id - start :][: len(piece)])[:] = _arrays.raw(piece)
+        def keep(count: int, first_id: int, rows: Array) -> None:
+            nonlocal records
+            if len(records) < count:
+                records = np.empty(count, dtype)
+            _arrays.raw(records[first_id - (ids.start if ids else 0) :])[: len(rows)] = rows
 
-        self._export(table, keep, ids, fields)
+        self._client.export(selected, _bounds(ids), keep)
         return records
 
     def export_to(
         self, table: Table, sink: Sink, *, ids: range | None = None, fields: Sequence[str] | None = None
     ) -> None:
         """As `export`, in order and in pieces: `sink` is given the first id of each, and its records."""
-        self._export(table, in_turn(sink), ids, fields)
-
-    def _export(self, table: Table, sink: Sink, ids: range | None, names: Sequence[str] | None) -> None:
-        fields, dtype = table._select(names)
-        self._client.export(fields, table._bounds(ids), lambda first, piece: sink(first, piece.view(dtype)))
+        selected, dtype = table._select(fields)
+        self._client.export(
+            selected, _bounds(ids), in_turn(lambda _, first, rows: sink(first, rows.view(dtype)))
+        )
 
     def status(self) -> Status:
         """Asks the cluster how it is."""

@@ -1,14 +1,17 @@
 """Handles on tables and fields. Any client of the same cluster may use them, in a forked process too."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _arrays, _native
 from ._given import Array, flat
 from .errors import InvalidError
+
+UNKNOWN_IDS_MAX = 2**24
+"""A range that is longer than this and than the table is refused before its ids are listed."""
 
 
 def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
@@ -24,20 +27,33 @@ def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
     )
 
 
+def declarations_of(dtype: DTypeLike, counters: Iterable[str]) -> list[tuple[str, str, bool]]:
+    fields = _arrays.declarations(np.dtype(dtype))
+    counters = {counters} if isinstance(counters, str) else set(counters)
+    if unknown := counters - {field for field, _ in fields}:
+        raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
+    return [(field, kind, field in counters) for field, kind in fields]
+
+
 class Table:
     """Fixed-size records whose ids run from 0 to one below `record_count`.
 
-    `dtype` has the fields that were declared, laid out as a C compiler would.
+    `dtype` has the fields that were declared, laid out as a C compiler would. If the table is grown or
+    renamed through another handle, this one keeps working, and `Client.reopen_table` updates what it says.
     """
 
     def __init__(self, native: _native.Table) -> None:
-        self._native = native
-        self.name = native.name()
-        self.record_count = native.record_count()
+        self._renew(native)
         fields = native.declarations()
         self.counters = tuple(name for (name, _, counter), _ in fields if counter)
         self.dtype = dtype_of(native)
         self._selections: dict[tuple[str, ...], tuple[_native.Fields, np.dtype[np.void]]] = {}
+
+    def _renew(self, native: _native.Table) -> "Table":
+        self._native = native
+        self.name = native.name()
+        self.record_count = native.record_count()
+        return self
 
     def field(self, name: str) -> "Field":
         """The field called `name`, for updates and transactions."""
@@ -57,23 +73,20 @@ class Table:
             self._selections[key] = fields, dtype_of(fields)
         return self._selections[key]
 
-    def _bounds(self, ids: range | None) -> tuple[int, int]:
-        """Where these consecutive ids, or else all, start and stop."""
-        if ids is None:
-            return 0, self.record_count
-        if not isinstance(ids, range) or ids.step != 1 or not 0 <= ids.start <= ids.stop <= self.record_count:
-            raise InvalidError(f"ids must be a range of step 1 in range({self.record_count}), not {ids!r}")
-        return ids.start, ids.stop
-
     def _ids(self, given: ArrayLike) -> NDArray[np.uint64]:
-        """A copy, so that the ids that were checked are the ids that are used."""
+        """A copy, so that the ids that were checked are the ids that are used.
+
+        The table may have grown, so only a client can tell whether it has them.
+        """
         what = f"ids of table {self.name!r}"
         if isinstance(given, range) and given[1:]:
             # NumPy would take it item by item, however far out of range it reaches.
             self._ids([given[0], given[-1]])
+            if given[max(self.record_count, UNKNOWN_IDS_MAX) :]:
+                raise InvalidError(f"{what} are out of range: it had {self.record_count} records when opened")
             return (given.start + given.step * np.arange(len(given))).view(np.uint64)
         ids = flat(given, what)
-        _arrays.check_integers(ids, 0, self.record_count - 1, what)
+        _arrays.check_integers(ids, 0, 2**64 - 1, what)
         return ids.astype(np.uint64, order="C")
 
     def _records(self, given: ArrayLike) -> Array:

@@ -245,7 +245,7 @@ mod tests {
 
     /// Vertex 5 has been sent to community 7, and would then be the record that is returned.
     fn with_a_move() -> (Ledger, Move, [u64; WORDS]) {
-        let shape = Shape { table: TableId(16), record_bytes: 96, shard_bits: 4, record_count: 1000 };
+        let shape = Shape::new(TableId(16), 96, 4, 1000);
         let (mut ledger, mut moved) = (Ledger::new(shape, 1000), ZEROS);
         let (sent, steps) = ledger.propose(5, &ZEROS, 7).unwrap();
         (moved[LABEL], moved[LABEL_CHECK]) = (steps[7].operand, steps[8].operand);

@@ -19,6 +19,8 @@ use crate::value;
 
 /// About how much a reader hands over at a time.
 const PIECE_BYTES: usize = 8 << 20;
+/// What stands for it in place of a file's name.
+pub const STANDARD_OUTPUT: &str = "-";
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum Format {
@@ -63,7 +65,7 @@ pub trait Writer {
 impl Format {
     pub fn of(path: &Path) -> Result<Format> {
         let format = path.extension().and_then(|ending| Format::from_str(ending.to_str()?, true).ok());
-        format.with_context(|| {
+        format.or((path == Path::new(STANDARD_OUTPUT)).then_some(Format::Csv)).with_context(|| {
             format!("{} does not end in .npy, .csv or .parquet; give --format", path.display())
         })
     }

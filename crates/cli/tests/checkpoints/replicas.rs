@@ -19,7 +19,7 @@ fn corrupt(lab: &Lab, table: &str, shard: u16) -> Difference {
     let address = map.members[map.placement(shard).serving()[2].index()].address;
     let shape = wire.shape(address, table);
     let (region, offset) =
-        (table_region(shape.table), shape.shard_range(shard).start + shape.slot_bytes() - 8);
+        (table_region(shape.table), shape.runs(shard, 0).next().unwrap().start + shape.slot_bytes() - 8);
     wire.request(address, map.member_key(), |request| {
         _ = request.write(region, offset, &[0xBAD]).flush(region)
     });

@@ -8,6 +8,7 @@ mod etcd;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 mod forgetful_store;
+mod growth;
 mod kills;
 mod lagging;
 mod links;

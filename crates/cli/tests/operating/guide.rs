@@ -97,6 +97,10 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     let after = client.read(&graph, &[43, 52])?;
     assert_eq!((after.get(0, total), after.get(1, weight)), (20, 6));
 
+    let grown = client.grow_table(&graph, 200_000)?;
+    assert_eq!((grown.record_count(), graph.record_count()), (200_000, 100_000));
+    assert_eq!(client.read(&graph, &[199_999])?.get(0, label), 0);
+
     let mut update = Update::new();
     update.require(9, weight, GreaterOrEqual, 1).add(9, weight, -1).add(9, total, -1);
     let outcome = match client.update(update) {

@@ -116,12 +116,7 @@ fn create_table(client: &mut Client, name: &str) -> Table {
 
 fn ids_on_three_primaries(map: &Map) -> [u64; 3] {
     // A record's shard depends on nothing but its id and the number of shards.
-    let shape = Shape {
-        table: TableId(0),
-        record_bytes: 8,
-        shard_bits: map.shard_bits(),
-        record_count: RECORD_COUNT,
-    };
+    let shape = Shape::new(TableId(0), 8, map.shard_bits(), RECORD_COUNT);
     let by_primary: BTreeMap<_, _> =
         (0..RECORD_COUNT).map(|id| (map.primary(shape.place(id).shard()), id)).collect();
     *by_primary.into_values().collect::<Vec<_>>().first_chunk().unwrap()

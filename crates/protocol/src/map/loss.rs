@@ -45,10 +45,9 @@ impl Loss {
     /// The offset of the first record that it costs this table.
     pub(super) fn first_in(&self, shape: Shape) -> Option<u64> {
         let Position { shard, table, offset } = self.from;
-        let range = shape.shard_range(shard);
-        let offset = if shape.table == table { offset.max(range.start) } else { range.start };
+        let offset = shape.runs_from(shard, if shape.table == table { offset } else { 0 }).next()?.start;
         // The last slot of a shard may have no record.
-        let is_record = offset < range.end && shape.occupant(offset).1 < shape.record_count;
+        let is_record = shape.occupant(offset).1 < shape.record_count;
         (is_record && self.covers(Position { shard, table: shape.table, offset })).then_some(offset)
     }
 }

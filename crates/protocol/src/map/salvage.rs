@@ -55,11 +55,15 @@ impl<'a> Losses<'a> {
     /// The offset of the first record that a loss has cost a table.
     fn first_lost(&self, loss: Loss, shape: Shape) -> Option<u64> {
         let (first, shard) = (loss.first_in(shape)?, loss.from.shard);
-        let rescued = self.rescued.within(shape.table, first..shape.shard_range(shard).end);
-        let tail = (first..).step_by(shape.slot_bytes() as usize);
-        let run = rescued.zip(tail).take_while(|&((_, rescued), offset)| rescued == offset).count();
-        let from = Position { shard, table: shape.table, offset: first + run as u64 * shape.slot_bytes() };
-        Loss { from, ..loss }.first_in(shape)
+        let mut tail = shape.runs_from(shard, first).flat_map(|run| run.step_by(shape.slot_bytes() as usize));
+        let mut rescued = self.rescued_from(shape, shard, first);
+        let offset = tail.find(|&offset| rescued.next() != Some((shape.table, offset)))?;
+        Loss { from: Position { shard, table: shape.table, offset }, ..loss }.first_in(shape)
+    }
+
+    /// The rescued records of one shard of a table, from an offset on.
+    fn rescued_from(&self, shape: Shape, shard: ShardId, offset: u64) -> impl Iterator<Item = SlotId> {
+        shape.runs_from(shard, offset).flat_map(move |run| self.rescued.within(shape.table, run))
     }
 
     /// For each shard in which a table has lost a tail, the offset of its first record. All later ones are lost too, unless
@@ -78,10 +82,9 @@ impl<'a> Losses<'a> {
     /// How many records a table has lost.
     pub fn lost_count(&self, shape: Shape) -> u64 {
         let in_shard = |(shard, first): (ShardId, u64)| {
-            let end = shape.shard_range(shard).end;
-            let ends_empty = shape.occupant(end - shape.slot_bytes()).1 >= shape.record_count;
-            let rescued = self.rescued.within(shape.table, first..end).count() as u64;
-            ((end - first) / shape.slot_bytes()).saturating_sub(rescued + u64::from(ends_empty))
+            let ends_empty = shape.occupant(shape.offset_of(shard, shape.rows() - 1)).1 >= shape.record_count;
+            let rescued = self.rescued_from(shape, shard, first).count() as u64;
+            (shape.rows() - shape.row_from(shard, first)).saturating_sub(rescued + u64::from(ends_empty))
         };
         self.lost_tails(shape).into_iter().map(in_shard).sum::<u64>()
             + self.rescued.doubted_in(shape.table).count() as u64
@@ -90,19 +93,18 @@ impl<'a> Losses<'a> {
     /// The ids of a table's lost records, in rising order.
     pub fn lost_ids(&self, shape: Shape) -> impl Iterator<Item = u64> + use<> {
         let (tails, rescued) = (self.lost_tails(shape), self.rescued.clone());
-        let row_bytes = if self.affect(shape) { shape.shard_bytes() } else { 0 };
+        let rows = if self.affect(shape) { shape.rows() } else { 0 };
         let mut doubted = BTreeMap::<u64, Vec<u64>>::new();
         for offset in rescued.doubted_in(shape.table) {
-            let (shard, id) = shape.occupant(offset);
-            doubted.entry(offset - shape.shard_range(shard).start).or_default().push(id);
+            let (_, id) = shape.occupant(offset);
+            doubted.entry(id >> shape.shard_bits).or_default().push(id);
         }
-        (0..row_bytes).step_by(shape.slot_bytes() as usize).flat_map(move |distance| {
-            let slots =
-                tails.iter().map(|(&shard, &first)| (shape.shard_range(shard).start + distance, first));
+        (0..rows).flat_map(move |row| {
+            let slots = tails.iter().map(|(&shard, &first)| (shape.offset_of(shard, row), first));
             let lost =
                 slots.filter(|&(offset, first)| offset >= first && !rescued.contains((shape.table, offset)));
             let mut ids: Vec<_> = lost.map(|(offset, _)| shape.occupant(offset).1).collect();
-            ids.extend(doubted.remove(&distance).unwrap_or_default());
+            ids.extend(doubted.remove(&row).unwrap_or_default());
             ids.retain(|&id| id < shape.record_count);
             ids.sort_unstable();
             ids
@@ -162,7 +164,7 @@ impl Map {
 /// Where a slot is, if it has a record.
 fn position_of((table, offset): SlotId, metadata: &Metadata) -> Option<Position> {
     let shape =
-        metadata.tables.get(&table).map(|entry| entry.shape).filter(|it| offset < it.region_bytes())?;
+        metadata.tables.get(&table).map(|entry| entry.shape).filter(|it| offset < it.reserved_bytes())?;
     let (shard, id) = shape.occupant(offset);
     (id < shape.record_count && shape.place(id).offset == offset).then_some(Position { shard, table, offset })
 }
@@ -242,7 +244,7 @@ mod tests {
             Member { id: NodeId(1), address, machine, pid: 2, network: 0, memory_bytes: 0, draining: false };
         let (mut map, mut metadata) = (Map::first(1, Epoch(1), vec![member]), Metadata::new(1));
         let (table, record_count) = (metadata.next_table, 2_000_000_000);
-        let shape = Shape { table, record_bytes: 8, shard_bits: map.shard_bits(), record_count };
+        let shape = Shape::new(table, 8, map.shard_bits(), record_count);
         let schema = Schema::new().plain("value", Type::U64);
         let spec = TableSpec { name: "t".into(), schema, record_count, nonce: 0 };
         metadata.record(&Event::Create(TableEntry { spec, shape, since: CutNumber(0) }.into()));

@@ -100,8 +100,7 @@ mod tests {
         let step = |_| {
             let table = TableId(random.u32(1..3));
             Step {
-                place: Shape { table, record_bytes: 96, shard_bits: 2, record_count: 3 }
-                    .place(random.u64(..3)),
+                place: Shape::new(table, 96, 2, 3).place(random.u64(..3)),
                 operand: random.u64(..),
                 span: Span::new(56 * random.usize(..2), 8),
                 action: actions[random.usize(..actions.len())],

@@ -110,6 +110,10 @@ pub enum Event {
     Ordered(OrderId),
     /// A stop has come this far, or is over.
     Stop(Option<Stop>),
+    /// A table has so many records from now on. The new ones are zeros.
+    Grow(TableId, u64),
+    /// A table takes another name.
+    Rename(TableId, String),
 }
 
 /// How far a cut takes one writer.
@@ -179,7 +183,7 @@ pub struct Metadata {
     pub cut: CutNumber,
     /// The tables that exist.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
-    /// How many times tables have been created, dropped or renamed.
+    /// How many times tables have been created, dropped, grown or renamed.
     pub table_changes: u64,
     /// The id of the next table.
     pub next_table: TableId,
@@ -264,12 +268,7 @@ impl Metadata {
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
             let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: 0 };
-            let shape = Shape {
-                table: TableId(metadata.next_table.0 - 1),
-                record_bytes: 1,
-                shard_bits,
-                record_count: 1,
-            };
+            let shape = Shape::new(TableId(metadata.next_table.0 - 1), 1, shard_bits, 1);
             metadata.tables.insert(shape.table, Arc::new(TableEntry { spec, shape, since: metadata.cut }));
         }
         (!metadata.next_incarnation.is_combiner()).then_some(metadata)
@@ -350,6 +349,10 @@ impl Metadata {
         self.cut = cut.number;
     }
 
+    fn entry_mut(&mut self, table: TableId) -> &mut TableEntry {
+        Arc::make_mut(self.tables.get_mut(&table).expect("only a table that exists is changed"))
+    }
+
     /// Records one event of the next cut.
     pub fn record(&mut self, event: &Event) {
         match event {
@@ -392,12 +395,21 @@ impl Metadata {
             Event::Restored(state, names) => {
                 self.last_restore.iter_mut().for_each(|restore| restore.is_finished = true);
                 for (table, name) in names {
-                    let entry = self.tables.get_mut(table).expect("only a table that exists is renamed");
-                    let entry = Arc::make_mut(entry);
+                    let (since, entry) = (self.cut.next(), self.entry_mut(*table));
                     entry.spec.name.clone_from(name);
-                    entry.since = self.cut.next();
+                    entry.since = since;
                 }
                 self.restored_from = Some(*state);
+                self.table_changes += 1;
+            }
+            &Event::Grow(table, record_count) => {
+                let entry = self.entry_mut(table);
+                entry.shape = entry.shape.grown_to(record_count);
+                entry.spec.record_count = entry.shape.record_count;
+                self.table_changes += 1;
+            }
+            Event::Rename(table, name) => {
+                self.entry_mut(*table).spec.name.clone_from(name);
                 self.table_changes += 1;
             }
             Event::Pin(pin) => {

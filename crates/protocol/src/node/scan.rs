@@ -32,8 +32,8 @@ pub struct Handover {
 
 #[derive(Debug)]
 pub struct Pile {
-    /// The scan has read everything before this table and offset.
-    scanned: (TableId, u64),
+    /// The scan has read everything before this table, shard and offset.
+    scanned: (TableId, ShardId, u64),
     /// For each old version: its table, its offset, and its slot.
     words: Vec<u64>,
     /// Why nothing more is handed over.
@@ -60,9 +60,10 @@ impl Handover {
             return None;
         }
         let shape = self.shapes[self.shapes.binary_search_by_key(&table, |shape| shape.table).ok()?];
-        self.shards.binary_search(&shape.occupant(offset).0).ok()?;
+        // The table may have grown since.
+        let shard = shape.shard_of(offset).filter(|shard| self.shards.binary_search(shard).is_ok())?;
         let mut pile = self.pile();
-        if pile.ended.is_some() || (table, offset) < pile.scanned {
+        if pile.ended.is_some() || (table, shard, offset) < pile.scanned {
             return None;
         }
         if pile.words.len() + 2 + slot.len() > self.words_max {
@@ -115,7 +116,7 @@ pub struct Scan {
     /// Those among them that are not lost after all, and the others that are.
     pub(super) rescued: Rescued,
     pub(super) handover: Arc<Handover>,
-    /// Which of the digests the scan is at, and how far into that shard.
+    /// Which of the digests the scan is at, and at which row of that shard.
     position: (usize, u64),
     scanned_bytes: u64,
     scanned: Vec<u64>,
@@ -138,7 +139,8 @@ impl Scan {
             .flat_map(|shape| shards.iter().map(|&shard| Digest { table: shape.table, shard, sum: 0 }))
             .collect();
         // Only address space until it is used, and the applier never has to move it.
-        let pile = Pile { scanned: (TableId(0), 0), words: Vec::with_capacity(words_max), ended: None };
+        let pile =
+            Pile { scanned: (TableId(0), ShardId(0), 0), words: Vec::with_capacity(words_max), ended: None };
         Scan {
             handover: Arc::new(Handover {
                 cut: state.cut,
@@ -176,13 +178,12 @@ impl Scan {
 
     /// Visits some more records, in no set order. Returns `false` once all have been, or why it failed.
     pub fn step(&mut self, mut visit: impl FnMut(Visited<'_>)) -> Result<bool, &'static str> {
-        let (index, start) = self.position;
+        let (index, row) = self.position;
         let Some(&Digest { shard, .. }) = self.digests.get(index) else { return Ok(false) };
         let table = index / self.shards.len();
         let shape = self.tables[table].shape;
-        let (slot_bytes, whole) = (shape.slot_bytes(), shape.shard_range(shard));
-        let range =
-            whole.start + start..whole.end.min(whole.start + start + STEP_BYTES / slot_bytes * slot_bytes);
+        let (slot_bytes, run) = (shape.slot_bytes(), shape.runs(shard, row).next().expect("the row exists"));
+        let range = run.start..run.end.min(run.start + STEP_BYTES / slot_bytes * slot_bytes);
         let (mut scanned, mut handed) = (std::mem::take(&mut self.scanned), std::mem::take(&mut self.handed));
         scanned.resize((range.end - range.start) as usize / 8, 0);
         self.regions[table].read(range.start, &mut scanned);
@@ -190,7 +191,7 @@ impl Scan {
         {
             let mut pile = self.handover.pile();
             pile.ended.map_or(Ok(()), Err)?;
-            pile.scanned = (shape.table, range.end);
+            pile.scanned = (shape.table, shard, range.end);
             std::mem::swap(&mut pile.words, &mut handed);
         }
         let mut rest = &handed[..];
@@ -209,8 +210,8 @@ impl Scan {
         for (slot, offset) in scanned.chunks_exact(slot_bytes as usize / 8).zip(offsets) {
             self.take(table, offset, slot, &mut visit);
         }
-        self.position =
-            if range.end == whole.end { (index + 1, 0) } else { (index, range.end - whole.start) };
+        let row = row + (range.end - range.start) / slot_bytes;
+        self.position = if row == shape.rows() { (index + 1, 0) } else { (index, row) };
         self.scanned_bytes += range.end - range.start;
         (self.scanned, self.handed) = (scanned, handed);
         Ok(true)
@@ -259,11 +260,11 @@ mod tests {
     use crate::model::schema::{Schema, Type};
     use crate::model::table::TableSpec;
 
-    const SHAPE: Shape = Shape { table: TableId(20), record_bytes: 96, shard_bits: 2, record_count: 50_001 };
+    const SHAPE: Shape = Shape { added_count: 40_000, ..Shape::new(TableId(20), 96, 2, 50_001) };
     const STATE: StateId = StateId { unix_milliseconds: 0, history: 0, epoch: Epoch(1), cut: CutNumber(5) };
 
     fn overwrite(region: &Region, handover: Option<&Handover>, id: u64, stamp: u64, value: u64) {
-        let (offset, mut slot) = (SHAPE.place(id).offset, [0; 16]);
+        let (offset, mut slot) = (SHAPE.fully_grown().place(id).offset, [0; 16]);
         region.read(offset, &mut slot);
         let _held = handover.and_then(|handover| handover.offer(SHAPE.table, offset, &slot));
         slot.fill(value);
@@ -273,7 +274,7 @@ mod tests {
 
     /// Each record holds its id.
     fn scan(words_max: usize) -> Scan {
-        let region = Arc::new(Region::new(SHAPE.region_bytes()).unwrap());
+        let region = Arc::new(Region::new(SHAPE.reserved_bytes()).unwrap());
         (0..SHAPE.record_count).for_each(|id| overwrite(&region, None, id, id % 6, id));
         let schema = Schema::new().plain("all", Type::Bytes(96));
         let spec = TableSpec { name: "t".into(), schema, record_count: SHAPE.record_count, nonce: 0 };
@@ -289,9 +290,11 @@ mod tests {
             let (mut scan, mut visits) = (scan(1 << 20), vec![0; SHAPE.record_count as usize]);
             let (region, handover) = (Arc::clone(&scan.regions[0]), Arc::clone(&scan.handover));
             let (mut random, mut stamp) = (fastrand::Rng::with_seed(seed), STATE.cut.0);
+            let grown = SHAPE.grown_to(SHAPE.record_count * (1 + seed % 2));
+            region.extend(grown.reserved_bytes()).unwrap();
             let mut change = move || {
                 stamp += 1;
-                overwrite(&region, Some(&handover), random.u64(..SHAPE.record_count), stamp, u64::MAX);
+                overwrite(&region, Some(&handover), random.u64(..grown.record_count), stamp, u64::MAX);
             };
             (0..1000).for_each(|_| change());
             let handover = Arc::clone(&scan.handover);

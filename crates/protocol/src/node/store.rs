@@ -13,32 +13,38 @@ use std::ops::Range;
 use std::sync::Arc;
 
 const DISCARD_STEP_BYTES: u64 = 8 << 20;
-/// A smaller shard has no room for a huge page.
-const HUGE_SHARD_BYTES_MIN: u64 = 2 << 20;
-/// Each shard with huge pages may split a region in two more mappings, of which a process has 65,530 by default.
-const HUGE_SHARDS_MAX: usize = 16 << 10;
+/// A shorter run of a shard's slots has no room for a huge page.
+const HUGE_RUN_BYTES_MIN: u64 = 2 << 20;
+/// Each run with huge pages may split a region in two more mappings, of which a process has 65,530 by default.
+const HUGE_RUNS_MAX: u32 = 16 << 10;
 
 /// The sizes that a table's shape implies, worked out once.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
     pub slot_words: usize,
+    /// These two are of the first extent.
     shard_lines: u64,
     shards: u64,
+    shape: Shape,
 }
 
 impl Bounds {
     fn of(shape: Shape) -> Bounds {
         let slot_words = shape.slot_bytes() as usize / 8;
-        Bounds { slot_words, shard_lines: shape.shard_bytes() / LINE_BYTES, shards: 1 << shape.shard_bits }
+        let shard_lines = shape.runs(ShardId(0), 0).next().expect("a table has a row").end / LINE_BYTES;
+        Bounds { slot_words, shard_lines, shards: 1 << shape.shard_bits, shape }
     }
 
-    /// The shard in which a slot at `offset`, which came from the wire, lies wholly.
+    /// As [`Shape::shard_of`], but quicker in the first extent.
     #[inline]
     pub fn shard_of(self, offset: u64) -> Option<ShardId> {
         let line = offset / LINE_BYTES;
         let (shard, end) =
             (line / self.shard_lines, line % self.shard_lines + (self.slot_words / LINE_WORDS) as u64);
-        (shard < self.shards && end <= self.shard_lines).then_some(ShardId(shard as u16))
+        if shard >= self.shards {
+            return self.shape.shard_of(offset);
+        }
+        (end <= self.shard_lines).then_some(ShardId(shard as u16))
     }
 }
 
@@ -49,16 +55,31 @@ pub struct Store {
     pub bounds: Bounds,
     pub region: Arc<Region>,
     pub pinned: LastPins,
-    has_huge_pages: bool,
+    /// A bit for each extent that has huge pages.
+    huge_extents: u64,
 }
 
 impl Store {
-    fn prefault(&self, shared: &mut Shared, shard: ShardId) {
-        // A huge page that reached beyond the shard would spend memory on those of other nodes.
-        if self.has_huge_pages {
-            self.region.allow_huge_pages(self.shape.shard_range(shard));
-        }
-        shared.effects.push_back(Effect::Prefault(Arc::clone(&self.region), self.shape.shard_range(shard)));
+    /// The runs of a shard that have huge pages. One that reached beyond its run would spend memory on other nodes' shards.
+    fn huge_runs(&self, shard: ShardId) -> impl Iterator<Item = Range<u64>> {
+        let runs = self.shape.runs(shard, 0).enumerate();
+        runs.filter(|(extent, _)| self.huge_extents >> extent & 1 != 0).map(|(_, run)| run)
+    }
+
+    /// Gives huge pages to at most so many more of its extents, the last and largest first.
+    fn choose_huge_extents(&mut self, count: u32) {
+        let runs = Vec::from_iter(self.shape.runs(ShardId(0), 0).enumerate());
+        let had = self.huge_extents;
+        let large =
+            runs.iter().filter(|(it, run)| had >> it & 1 == 0 && run.end - run.start >= HUGE_RUN_BYTES_MIN);
+        large.rev().take(count as usize).for_each(|(extent, _)| self.huge_extents |= 1 << extent);
+    }
+
+    /// Backs a shard with memory, from a row on.
+    fn prefault(&self, shared: &mut Shared, shard: ShardId, first_row: u64) {
+        self.huge_runs(shard).for_each(|run| self.region.allow_huge_pages(run));
+        let runs = self.shape.runs(shard, first_row);
+        shared.effects.extend(runs.map(|run| Effect::Prefault(Arc::clone(&self.region), run)));
     }
 
     /// Asks for the slot at `offset` to be brought into the cache.
@@ -109,7 +130,7 @@ impl Tables {
         self.stores.iter().map(|store| store.shape)
     }
 
-    /// Creates and drops tables until they are `shapes`, unless that is old news. No id is ever used twice.
+    /// Creates, grows and drops tables until they are `shapes`, unless that is old news. No id is ever used twice.
     pub fn follow(
         &mut self,
         shared: &mut Shared,
@@ -121,28 +142,34 @@ impl Tables {
             return Ok(());
         }
         self.changes = changes;
-        for dropped in self.stores.extract_if(.., |store| !shapes.contains(&store.shape)) {
+        // Only a salvage that gives up every record can make a table smaller again.
+        let stays = |had: Shape| shapes.iter().any(|shape| had.grown_to(shape.record_count) == *shape);
+        for dropped in self.stores.extract_if(.., |store| !stays(store.shape)) {
             self.unwanted.retain(|(table, ..)| *table != dropped.shape.table);
             dropped.release(shared, &self.memory);
         }
         for &shape in shapes {
-            let Err(index) = self.stores.binary_search_by_key(&shape.table, |store| store.shape.table) else {
-                continue;
-            };
-            let huge_tables = self.stores.iter().filter(|store| store.has_huge_pages).count();
-            let has_huge_pages = shape.shard_bytes() >= HUGE_SHARD_BYTES_MIN
-                && (huge_tables + 1) << shape.shard_bits <= HUGE_SHARDS_MAX;
-            let region = Arc::new(Region::sparse(shape.reserved_bytes())?);
-            let store = Store {
-                shape,
-                bounds: Bounds::of(shape),
-                region,
-                pinned: LastPins::default(),
-                has_huge_pages,
-            };
-            self.memory.register(layout::table_region(shape.table), Arc::clone(&store.region));
-            role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard));
-            self.stores.insert(index, store);
+            let (index, first_new_row) =
+                match self.stores.binary_search_by_key(&shape.table, |store| store.shape.table) {
+                    Ok(index) if self.stores[index].shape == shape => continue,
+                    Ok(index) => {
+                        let store = &mut self.stores[index];
+                        store.region.extend(shape.reserved_bytes())?;
+                        store.bounds = Bounds::of(shape);
+                        (index, std::mem::replace(&mut store.shape, shape).rows())
+                    }
+                    Err(index) => {
+                        let region = Arc::new(Region::sparse(shape.reserved_bytes())?);
+                        self.memory.register(layout::table_region(shape.table), Arc::clone(&region));
+                        let (bounds, pinned) = (Bounds::of(shape), LastPins::default());
+                        self.stores.insert(index, Store { shape, bounds, region, pinned, huge_extents: 0 });
+                        (index, 0)
+                    }
+                };
+            let huge_extents: u32 = self.stores.iter().map(|store| store.huge_extents.count_ones()).sum();
+            let store = &mut self.stores[index];
+            store.choose_huge_extents((HUGE_RUNS_MAX >> shape.shard_bits).saturating_sub(huge_extents));
+            role.map.shards_of(role.me).for_each(|shard| store.prefault(shared, shard, first_new_row));
             self.make_room_beside_scan(shared, role);
         }
         Ok(())
@@ -174,18 +201,18 @@ impl Tables {
 
     /// Backs all of a shard with memory.
     pub fn prefault(&self, shared: &mut Shared, shard: ShardId) {
-        self.stores.iter().for_each(|store| store.prefault(shared, shard));
+        self.stores.iter().for_each(|store| store.prefault(shared, shard, 0));
     }
 
     /// Marks a shard's memory for [`discard_some`](Self::discard_some).
     pub fn give_back(&mut self, shard: ShardId) {
-        for Store { shape, region, pinned, has_huge_pages, .. } in &self.stores {
+        for store @ Store { shape, region, pinned, .. } in &self.stores {
             // A salvage may put single records there.
-            if *has_huge_pages {
-                region.forbid_huge_pages(shape.shard_range(shard));
+            store.huge_runs(shard).for_each(|run| region.forbid_huge_pages(run));
+            for run in shape.runs(shard, 0) {
+                let links = pinned.lasting.map(|_| shape.lasting_links(&run));
+                self.unwanted.extend([run].into_iter().chain(links).map(|range| (shape.table, shard, range)));
             }
-            self.unwanted.push((shape.table, shard, shape.shard_range(shard)));
-            self.unwanted.extend(pinned.lasting.map(|_| (shape.table, shard, shape.lasting_links(shard))));
         }
     }
 
@@ -264,7 +291,7 @@ impl Tables {
         let dropped = handover.shapes.iter().copied().filter(|shape| self.get(shape.table).is_none());
         let shard_bytes: u64 = dropped.chain(self.shapes()).map(Shape::shard_bytes).sum();
         if shard_bytes.saturating_mul(role.shard_count) > shared.me.memory_bytes {
-            handover.end("a new table needs the memory of one that was dropped meanwhile");
+            handover.end("new records need the memory of a table that was dropped meanwhile");
         }
     }
 }

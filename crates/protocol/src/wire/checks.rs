@@ -10,16 +10,15 @@ use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID, FIRST_TABLE, MEMBERS_MAX, WRITERS_MAX};
 use crate::model::metadata::{Cut, Event, Metadata};
 use crate::model::schema::RECORD_BYTES_MAX;
-use crate::model::table::{Shape, TableEntry};
+use crate::model::table::{Shape, TABLE_BYTES_MAX, TableEntry};
 use crate::wire::log::LogResponse;
 use crate::wire::message::ClientMetadata;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 /// A parcel has twelve bits for a shard.
 const SHARD_BITS_MAX: u8 = 12;
-/// An inbox entry has forty bits for a line.
-const TABLE_BYTES_MAX: u64 = 1 << 46;
 /// No count gets this far by itself, and one that has not can go on without overflowing.
 const COUNT_MAX: u64 = 1 << 62;
 /// The same for epochs, of which one a second would take 68 years to get there.
@@ -105,7 +104,8 @@ impl Shape {
         (FIRST_TABLE..TableId(u32::MAX)).contains(&self.table)
             && (1..=RECORD_BYTES_MAX).contains(&usize::from(self.record_bytes))
             && self.shard_bits <= SHARD_BITS_MAX
-            && self.region_bytes() <= TABLE_BYTES_MAX
+            && self.added_count <= self.record_count
+            && self.reserved_bytes() <= TABLE_BYTES_MAX
     }
 }
 
@@ -206,6 +206,12 @@ impl Metadata {
             Event::Restored(_, ref names) => names.iter().all(|(table, _)| {
                 exists.get(table).copied().unwrap_or_else(|| self.tables.contains_key(table))
             }),
+            // No client knows of a table before the cut that creates it.
+            Event::Grow(table, record_count) => {
+                let fits = |entry: &Arc<TableEntry>| entry.shape.grown_to(record_count).is_sound();
+                !exists.contains_key(&table) && self.tables.get(&table).is_some_and(fits)
+            }
+            Event::Rename(table, _) => !exists.contains_key(&table) && self.tables.contains_key(&table),
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)

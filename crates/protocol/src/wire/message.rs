@@ -220,6 +220,10 @@ pub enum Command {
     },
     /// Take this attempt at a stop one step further.
     Stop(JobId, StopStep),
+    /// Give a table so many records, if it exists and has fewer.
+    Grow(TableId, u64),
+    /// Give a table another name, if it exists.
+    Rename(TableId, String),
 }
 
 impl Command {
@@ -486,7 +490,7 @@ pub enum Rejection {
     Stopping,
 }
 
-/// Orders descriptions: the epoch, and how many times tables have been created, dropped or renamed.
+/// Orders descriptions: the epoch, and how many times tables have been created, dropped, grown or renamed.
 pub type Version = (Epoch, u64);
 
 /// Names one description: the cluster, since one that is founded anew counts from the start, and the version.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 64;
+pub const PROTOCOL: u32 = 65;
 
 /// What a build speaks. These two fields keep their names in every version. Zero is for a build from
 /// before the configuration store had them.

@@ -18,7 +18,7 @@ use std::sync::Arc;
 const CLUSTER: u64 = 7;
 /// The last cut before any [`map`].
 const BEGAN: CutNumber = CutNumber(5);
-const SHAPE: Shape = Shape { table: TableId(16), record_bytes: 8, shard_bits: 0, record_count: 1 };
+const SHAPE: Shape = Shape::new(TableId(16), 8, 0, 1);
 
 /// Those from 900 share a machine, and so does each hundred from 1,000.
 fn member(number: u16) -> Member {

@@ -273,7 +273,9 @@ impl Applier {
             self.metadata.record(event);
         }
         self.metadata.cut = cut.number;
-        if cut.events.iter().any(|event| matches!(event, Event::Create(_) | Event::Drop(_) | Event::Pin(_))) {
+        let concerns_memory =
+            |it: &Event| matches!(it, Event::Create(_) | Event::Drop(_) | Event::Grow(..) | Event::Pin(_));
+        if cut.events.iter().any(concerns_memory) {
             if self.metadata.table_changes > self.tables.changes {
                 self.tables_changed_in = cut.number;
             }

@@ -118,14 +118,16 @@ impl Follower {
         tables: &'a Tables,
     ) -> impl Iterator<Item = (&'a Store, Range<u64>)> + use<'a> {
         let base = self.base;
-        tables.stores.iter().filter_map(move |store| {
+        let of_each_table = tables.stores.iter().filter_map(move |store| {
             let (Base::Partial { reached, new_tables }, table) = (base, store.shape.table) else {
                 return None;
             };
-            let all = store.shape.shard_range(reached.shard);
-            let range = if table == reached.table { reached.offset..all.end } else { all };
-            ((reached.table..new_tables).contains(&table) && !range.is_empty()).then_some((store, range))
-        })
+            // What a table gains once the copy has passed it begins as zeros, and the log has every change to that.
+            let runs =
+                store.shape.runs_from(reached.shard, if table == reached.table { reached.offset } else { 0 });
+            (reached.table..new_tables).contains(&table).then(|| runs.map(move |run| (store, run)))
+        });
+        of_each_table.flatten()
     }
 
     pub fn report(&self, shard: ShardId) -> CopyReport {

@@ -20,32 +20,34 @@ use std::collections::BTreeMap;
 /// Which slots of one shard of one table are images.
 #[derive(Debug)]
 struct Marks {
-    start: u64,
-    slot_bytes: u64,
+    shard: ShardId,
+    /// As it was when the last was marked.
+    shape: Shape,
     words: Vec<u64>,
 }
 
 impl Marks {
-    fn new(shape: Shape, shard: ShardId) -> Marks {
-        let words = vec![0; (shape.shard_bytes() / shape.slot_bytes()).div_ceil(64) as usize];
-        Marks { start: shape.shard_range(shard).start, slot_bytes: shape.slot_bytes(), words }
+    /// Makes room for all the slots of a table, which may have grown.
+    fn fit(&mut self, shape: Shape) {
+        self.shape = shape;
+        self.words.resize(shape.rows().div_ceil(64) as usize, 0);
     }
 
     /// The word and the bit of the slot at `offset`.
     fn locate(&self, offset: u64) -> Option<(usize, u64)> {
-        let distance = offset.checked_sub(self.start).filter(|it| it.is_multiple_of(self.slot_bytes))?;
-        let row = distance / self.slot_bytes;
-        Some(((row / 64) as usize, 1 << (row % 64))).filter(|&(word, _)| word < self.words.len())
+        let (shard, row) = self.shape.shard_and_row(offset);
+        let is_slot = shard == u64::from(self.shard.0) && offset.is_multiple_of(self.shape.slot_bytes());
+        Some(((row / 64) as usize, 1 << (row % 64))).filter(|&(word, _)| is_slot && word < self.words.len())
     }
 
     /// The offsets of the images, from this one on.
     fn from(&self, offset: u64) -> impl Iterator<Item = u64> {
-        let first = offset.saturating_sub(self.start).div_ceil(self.slot_bytes);
+        let first = self.shape.row_from(self.shard, offset);
         let words = (0..).zip(&self.words).skip((first / 64) as usize).filter(|&(_, &word)| word != 0);
         let rows = words.flat_map(|(index, &word)| {
             (0..64).filter(move |bit| word >> bit & 1 != 0).map(move |bit| 64 * index + bit)
         });
-        rows.filter(move |&row| row >= first).map(|row: u64| self.start + row * self.slot_bytes)
+        rows.filter(move |&row| row >= first).map(|row: u64| self.shape.offset_of(self.shard, row))
     }
 }
 
@@ -80,7 +82,9 @@ impl Term {
     /// Takes a record's slot as it is now, and returns whether the table has a place for it.
     pub fn insert(&mut self, tables: &Tables, at: Position, slot: &mut [u64]) -> bool {
         let Some(store) = tables.get(at.table) else { return false };
-        let marks = self.marks.entry(at.table).or_insert_with(|| Marks::new(store.shape, at.shard));
+        let none = Marks { shard: at.shard, shape: store.shape, words: Vec::new() };
+        let marks = self.marks.entry(at.table).or_insert(none);
+        marks.fit(store.shape);
         let Some((word, bit)) = marks.locate(at.offset) else { return false };
         // An image that is here already has had every cut, so nothing can be newer.
         if marks.words[word] & bit == 0 {

@@ -56,15 +56,9 @@ impl Replica {
         };
         let (losses, mut left_bytes) = (role.map.losses_but(&applier.metadata.rescued), STEP_BYTES);
         for store in tables.stores.iter().filter(|store| store.shape.table >= from.table) {
-            let (shape, range) = (store.shape, store.shape.shard_range(shard));
-            let start = if shape.table == from.table {
-                from.offset.clamp(range.start, range.end)
-            } else {
-                range.start
-            };
-            for offset in
-                (start.next_multiple_of(shape.slot_bytes())..range.end).step_by(shape.slot_bytes() as usize)
-            {
+            let shape = store.shape;
+            let runs = shape.runs_from(shard, if shape.table == from.table { from.offset } else { 0 });
+            for offset in runs.flat_map(|run| run.step_by(shape.slot_bytes() as usize)) {
                 let at = Position { shard, table: shape.table, offset };
                 if left_bytes == 0 {
                     return Remnants { found, next: Some(at) };

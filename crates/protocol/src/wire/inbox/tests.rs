@@ -14,9 +14,9 @@ use zerocopy::IntoBytes;
 type Edit = (Place, Span, Change, u64);
 
 const SHAPES: [Shape; 3] = [
-    Shape { table: TableId(16), record_bytes: 96, shard_bits: 0, record_count: 2_000_000_000 },
-    Shape { table: TableId(17), record_bytes: 8, shard_bits: 0, record_count: 1 << 40 },
-    Shape { table: TableId(u32::MAX - 1), record_bytes: 4096, shard_bits: 0, record_count: 3 },
+    Shape::new(TableId(16), 96, 0, 2_000_000_000),
+    Shape::new(TableId(17), 8, 0, 1 << 40),
+    Shape::new(TableId(u32::MAX - 1), 4096, 0, 3),
 ];
 
 /// What the one holder gets, behind the heading.

@@ -91,7 +91,7 @@ fn lost_records_are_counted_as_they_are_listed_though_the_last_row_is_not_full()
     let mut map = Map::first(crate::CLUSTER, Epoch(1), (1..=3).map(member).collect());
     let shape = Shape { shard_bits: map.shard_bits(), record_count: 200, ..crate::SHAPE };
     let loss = |shard: ShardId| {
-        let offset = shape.shard_range(shard).start + u64::from(shard.0 % 4) * shape.slot_bytes();
+        let offset = shape.runs(shard, 0).next().unwrap().start + u64::from(shard.0 % 4) * shape.slot_bytes();
         Loss { from: Position { shard, table: shape.table, offset }, until: shape.table.next() }
     };
     map.losses = map.shard_ids().map(loss).collect();
@@ -108,7 +108,7 @@ fn lost_records_are_counted_as_they_are_listed_wherever_a_table_and_a_loss_end()
         (0..13 * 4 * 4).map(|case| (1 + case % 13, case / 13 % 4, case / 52))
     {
         let (shape, shard) = (Shape { record_count, shard_bits: 2, ..crate::SHAPE }, ShardId(shard as u16));
-        let offset = shape.shard_range(shard).start + rows_kept * shape.slot_bytes();
+        let offset = shape.runs(shard, 0).next().unwrap().start + rows_kept * shape.slot_bytes();
         let loss = Loss { from: Position { shard, table: shape.table, offset }, until: shape.table.next() };
         let map = Map { losses: vec![loss], ..Map::clone(&crate::map(1, &[1], 1)) };
         let none = Default::default();

@@ -64,13 +64,20 @@ impl Commands {
                     return Ok(None);
                 }
             }
-            Command::Create(_) | Command::Drop(_) | Command::Restore(_) | Command::Restored(..)
+            Command::Create(_)
+            | Command::Grow(..)
+            | Command::Rename(..)
+            | Command::Drop(_)
+            | Command::Restore(_)
+            | Command::Restored(..)
                 if draft.metadata.stop.is_some() =>
             {
                 return Err(Response::Rejected(Rejection::Stopping).into());
             }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
-            Command::Create(_) | Command::Join { .. } if !role.takes_updates => {
+            Command::Create(_) | Command::Grow(..) | Command::Rename(..) | Command::Join { .. }
+                if !role.takes_updates =>
+            {
                 return Err(Response::NotNow(why_no_updates(&role.map)).into());
             }
             // It would drop the old tables, and then stop when the new ones have filled a spare's log.
@@ -111,6 +118,20 @@ impl Commands {
                         return Ok(None);
                     }
                     draft.record(Event::Create(Arc::new(entry)));
+                }
+            }
+            Command::Grow(table, record_count) => {
+                let growth = tables::admit_growth(&role.map, draft.metadata, table, record_count);
+                if let Some(bytes) = growth.map_err(Response::Rejected)? {
+                    if !self.has_addresses_for(shared, role, draft.metadata, bytes)? {
+                        return Ok(None);
+                    }
+                    draft.record(Event::Grow(table, record_count));
+                }
+            }
+            Command::Rename(table, ref name) => {
+                if tables::admit_name(draft.metadata, table, name).map_err(Response::Rejected)? {
+                    draft.record(Event::Rename(table, name.clone()));
                 }
             }
             Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {

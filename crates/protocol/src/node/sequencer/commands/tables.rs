@@ -1,11 +1,11 @@
-//! Whether a table may be created, or renamed.
+//! Whether a table may be created, grown or renamed.
 
 use crate::map::Map;
 use crate::model::departed;
 use crate::model::ids::TableId;
 use crate::model::metadata::Metadata;
 use crate::model::schema;
-use crate::model::table::{Shape, TableEntry, TableSpec};
+use crate::model::table::{Shape, TABLE_BYTES_MAX, TableEntry, TableSpec};
 use crate::wire::message::{self, Rejection};
 
 /// Keeps the description of the cluster, which every client fetches, small.
@@ -26,16 +26,57 @@ pub fn admit(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Option<T
     if let Some(entry) = metadata.tables.values().find(|entry| entry.spec.name == *name) {
         return if entry.spec == spec { Ok(None) } else { Err(Rejection::TableExists(spec.name)) };
     }
-    // It could take a name that the restore gives only at its end, when the old tables have long gone.
-    if metadata.is_restoring() {
-        return Err(Rejection::Invalid(format!(
-            "table {name:?} cannot be created during a restore; if that was cut short, run it again or drop its tables"
-        )));
-    }
+    refuse_during_restore(metadata, name, "created")?;
     check_limits(metadata.tables.values().map(|entry| &entry.spec), &spec)?;
     let entry = next_entry(map, metadata, spec)?;
     check_memory(map, metadata, &entry.spec.name, entry.shape)?;
     Ok(Some(entry))
+}
+
+/// It could take a name that the restore gives only at its end, when the old tables have long gone.
+fn refuse_during_restore(metadata: &Metadata, name: &str, done: &str) -> Result<(), Rejection> {
+    if metadata.is_restoring() {
+        return Err(Rejection::Invalid(format!(
+            "table {name:?} cannot be {done} during a restore; if that was cut short, run it again or drop its tables"
+        )));
+    }
+    Ok(())
+}
+
+/// The addresses that it takes to grow a table, or `None` if that is gone or large enough.
+pub fn admit_growth(
+    map: &Map,
+    metadata: &Metadata,
+    table: TableId,
+    record_count: u64,
+) -> Result<Option<u64>, Rejection> {
+    let Some(entry) = metadata.tables.get(&table).filter(|it| it.shape.record_count < record_count) else {
+        return Ok(None);
+    };
+    let (name, grown) = (&entry.spec.name, entry.shape.grown_to(record_count));
+    refuse_during_restore(metadata, name, "grown")?;
+    check_limits(others(metadata, table), &TableSpec { record_count, ..entry.spec.clone() })?;
+    check_memory(map, metadata, name, grown)?;
+    // A loss is a tail of its shard, so it would take in the new records.
+    if map.losses_but(&metadata.rescued).affect(grown) {
+        return Err(Rejection::Invalid(format!(
+            "table {name:?} cannot be grown after a salvage, until the tables that lost records have been dropped"
+        )));
+    }
+    Ok(Some(grown.reserved_bytes() - entry.shape.reserved_bytes()))
+}
+
+/// Whether a table is to be renamed. It is not if it is gone, or has that name.
+pub fn admit_name(metadata: &Metadata, table: TableId, name: &str) -> Result<bool, Rejection> {
+    let Some(entry) = metadata.tables.get(&table).filter(|it| it.spec.name != name) else { return Ok(false) };
+    refuse_during_restore(metadata, &entry.spec.name, "renamed")?;
+    admit_names(metadata, &[(table, name.into())])?;
+    check_limits(others(metadata, table), &TableSpec { name: name.into(), ..entry.spec.clone() })?;
+    Ok(true)
+}
+
+fn others(metadata: &Metadata, table: TableId) -> impl Iterator<Item = &TableSpec> {
+    metadata.tables.values().filter(move |entry| entry.shape.table != table).map(|entry| &entry.spec)
 }
 
 /// Whether any cluster may have a table beside `others`. This counts only what a checkpoint holds of them, so
@@ -59,13 +100,14 @@ pub fn check_limits<'a>(
     Ok(())
 }
 
-/// Whether every member has room for one more table.
+/// Whether every member has room for one more table, or for what one has grown by.
 pub fn check_memory(map: &Map, metadata: &Metadata, name: &str, shape: Shape) -> Result<(), Rejection> {
-    let shard_bytes_in_use = metadata.shard_bytes();
+    let (shard_bytes_in_use, before) = (metadata.shard_bytes(), metadata.tables.get(&shape.table));
+    let more_bytes = shape.shard_bytes() - before.map_or(0, |entry| entry.shape.shard_bytes());
     for (index, member) in map.indexes().zip(&map.members) {
         let shards = map.shards_of(index).count() as u64;
         let free_bytes = member.memory_bytes.saturating_sub(shard_bytes_in_use.saturating_mul(shards));
-        let needed_bytes = shape.shard_bytes().saturating_mul(shards);
+        let needed_bytes = more_bytes.saturating_mul(shards);
         if needed_bytes > free_bytes {
             return Err(Rejection::TooLarge(format!(
                 "table {name:?} needs {} MiB of memory on node {}, which has {} MiB free",
@@ -74,6 +116,10 @@ pub fn check_memory(map: &Map, metadata: &Metadata, name: &str, shape: Shape) ->
                 free_bytes >> 20
             )));
         }
+    }
+    if shape.reserved_bytes() > TABLE_BYTES_MAX {
+        let most = TABLE_BYTES_MAX >> 40;
+        return Err(Rejection::TooLarge(format!("table {name:?} would take over {most} TiB of addresses")));
     }
     Ok(())
 }
@@ -92,12 +138,12 @@ pub fn next_entry(map: &Map, metadata: &Metadata, spec: TableSpec) -> Result<Tab
             spec.name
         )));
     }
-    let shape = Shape {
-        table: metadata.next_table,
-        record_bytes: spec.schema.record_bytes() as u16,
-        shard_bits: map.shard_bits(),
-        record_count: spec.record_count,
-    };
+    let shape = Shape::new(
+        metadata.next_table,
+        spec.schema.record_bytes() as u16,
+        map.shard_bits(),
+        spec.record_count,
+    );
     Ok(TableEntry { spec, shape, since: metadata.cut.next() })
 }
 
