@@ -68,7 +68,7 @@ fn holders(map: &Map, shard: ShardId) -> BTreeSet<NodeId> {
 }
 
 impl World {
-    fn table_region(&self, node: ProcessId, table: TableId) -> Option<Arc<Region>> {
+    pub fn table_region(&self, node: ProcessId, table: TableId) -> Option<Arc<Region>> {
         self.stage[node].region(layout::table_region(table))
     }
 

@@ -2,8 +2,10 @@
 //! than the promises allow.
 
 use super::Violation;
+use super::audit::held;
 use super::host::Host;
 use super::network::paths::machine_of;
+use super::stage::ProcessId;
 use super::tables::Record;
 use super::world::World;
 use farline_history::{Cell, Operation, Reply};
@@ -23,6 +25,14 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const TRIES_MAX: usize = 5;
 /// `farline salvage` repeats its order this often.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An entry that waits in a node's inboxes.
+struct Posted {
+    node: ProcessId,
+    place: Place,
+    /// What it would make of a record of zeros.
+    bits: Vec<u64>,
+}
 
 impl World {
     /// A map with no under-replicated shard promises to survive any two crashes that it does not know of.
@@ -53,8 +63,10 @@ impl World {
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
                 let rescued = self.rescued();
+                // A change that its member has applied since was in a cut that it knew of.
+                in_doubt.retain(|posted| !self.has_applied(posted));
                 self.audit_losses(|place, _, _| {
-                    map.losses_but(&rescued).is_lost(place) && !in_doubt.contains(&place)
+                    map.losses_but(&rescued).is_lost(place) && in_doubt.iter().all(|it| it.place != place)
                 })?;
                 self.stage
                     .diary
@@ -81,10 +93,7 @@ impl World {
                 self.remember_stores();
                 self.stage.diary.count("operator: has only members left that may have lagged");
                 self.audit_losses(|_, cell, bit| !self.is_with_a_survivor(cell, bit))?;
-                let places = self.workload.tables.records().map(|record| self.workload.tables.place(record));
-                let waits =
-                    |&place: &Place| self.hosts.values().any(|it| !it.node.posted_changes(place).is_empty());
-                in_doubt.extend(places.filter(waits));
+                in_doubt.extend(self.posted_to_active_members(&map));
             }
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
@@ -102,6 +111,25 @@ impl World {
         let left = map.active().filter(|&member| !self.is_dead(map, member)).count();
         map.witnesses().iter().all(|&member| self.is_dead(map, member))
             && (1..=map.lagging_max()).contains(&left)
+    }
+
+    fn posted_to_active_members(&self, map: &Map) -> Vec<Posted> {
+        let (tables, mut posted) = (&self.workload.tables, Vec::new());
+        let is_active = |host: &&Host| map.index_of(host.member.id).is_some_and(|it| map.is_active(it));
+        for host in self.hosts.values().filter(is_active) {
+            for place in tables.records().map(|record| tables.place(record)) {
+                let changes = host.node.posted_changes(place).into_iter();
+                posted.extend(changes.map(|bits| Posted { node: host.id, place, bits }));
+            }
+        }
+        posted
+    }
+
+    /// A change that sets no bit leaves no sign.
+    fn has_applied(&self, Posted { node, place, bits }: &Posted) -> bool {
+        let record = self.table_region(*node, place.table()).map(|region| held(&region, *place).1);
+        bits.iter().any(|&word| word != 0)
+            && record.is_some_and(|record| record.iter().zip(bits).all(|(word, bits)| word & bits == *bits))
     }
 
     /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
