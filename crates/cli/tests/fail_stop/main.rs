@@ -2,12 +2,15 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../../../config/tests/etcd_server/mod.rs"]
+mod etcd_server;
 
 use std::fs::{self, File};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::Command;
 
 use common::{Sandbox, assert_serves, succeed, wait_until};
+use etcd_server::free_endpoint;
 use farline::{Client, Schema, Type, Update};
 
 /// `thread` is the kernel's name for it, and `logged` is Rust's.
@@ -19,8 +22,7 @@ fn a_panic_ends_the_node(thread: &str, logged: &str) {
     succeed(&mut sandbox.farline("secret --cluster lab"));
     let node = |options: &str| sandbox.farline(&format!("node --cluster lab --nodes 4 {options}"));
     let others = ["b", "c", "d"].map(|name| node(&format!("--machine {name}")).spawn().unwrap());
-    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [agent, metrics] = listeners.map(|listener| listener.local_addr().unwrap());
+    let (agent, metrics) = (free_endpoint(), free_endpoint());
     // It bears this machine's name, so the test's client goes through its relay.
     let mut victim =
         node(&format!("--disorder harsh --agent-threads 1 --listen {agent} --metrics {metrics}"));
@@ -39,7 +41,7 @@ fn a_panic_ends_the_node(thread: &str, logged: &str) {
             update.add(id, value, 1);
         }
         let _ = client.update(update);
-        let _ = [agent, metrics].map(TcpStream::connect);
+        let _ = [&agent, &metrics].map(TcpStream::connect);
         victim.try_wait().unwrap().is_some()
     });
     let log = fs::read_to_string(sandbox.path("log")).unwrap();

@@ -4,13 +4,14 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use farline_config::ClusterName;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, bind, getsockname, socket_with, sockopt};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tempfile::TempDir;
 
@@ -44,13 +45,8 @@ impl EtcdServer {
             let ended = servers.iter_mut().any(|server| server.child.try_wait().unwrap().is_some());
             let read_log = |server: &Self| fs::read_to_string(server.folder.path().join("log")).unwrap();
             let log: String = servers.iter().map(read_log).collect();
-            if ended && log.contains("address already in use") {
-                // Someone took a port between our finding it free and etcd's binding it.
-                servers = Self::spawn_group(count, tls);
-            } else {
-                let in_time = !ended && Instant::now() < deadline;
-                assert!(in_time, "etcd did not start (scripts/check installs it): {error}\n{log}");
-            }
+            let in_time = !ended && Instant::now() < deadline;
+            assert!(in_time, "etcd did not start (scripts/check installs it): {error}\n{log}");
             thread::sleep(Duration::from_millis(20));
         }
         servers
@@ -154,7 +150,7 @@ impl EtcdServer {
             .args(tls_options)
             .args(["--advertise-client-urls", &format!("http://{endpoint}")])
             .args(["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
-            .args(["--initial-cluster", &members.join(","), "--name", &index.to_string()])
+            .args(["--initial-cluster", &members.join(","), "--name", &index.to_string(), "--pre-vote"])
             .args(haste.iter().filter(|_| peers.len() == 1))
             .stderr(File::create(folder.path().join("log")).unwrap())
             .spawn()
@@ -185,7 +181,13 @@ pub fn cluster_in(members: &[EtcdServer]) -> String {
     format!("etcd://{}/lab", endpoints.join(","))
 }
 
-/// A loopback `host:port` on which nothing listens just now.
+/// A loopback `host:port` on which nothing listens, and which the system gives to nobody who does not ask for it by number.
 pub fn free_endpoint() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    let holder = socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None).unwrap();
+    sockopt::set_socket_reuseaddr(&holder, true).unwrap();
+    bind(&holder, &SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    let address = SocketAddr::try_from(getsockname(&holder).unwrap()).unwrap();
+    // It stays bound for as long as the test runs. Since it does not listen, a server can bind beside it.
+    std::mem::forget(holder);
+    address.to_string()
 }
