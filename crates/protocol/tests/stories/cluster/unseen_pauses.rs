@@ -291,6 +291,7 @@ fn a_hidden_pause_is_reported_though_a_member_that_might_rule_it_out_stays_silen
     rig.freeze(5);
     hide_a_pause(&mut rig, 2000);
     assert_eq!((rig.map().members.len(), rig.map().active().count()), (5, 4));
+    rig.run_until(1200, |rig| rig.client.has_done());
     assert_eq!(await_failure(&mut rig), Some(Failure::Paused));
     rig.assert_reads(table, 1);
 }
