@@ -483,7 +483,8 @@ mod without {
 /// In half of the runs one node trails by then, so that survivors have spares' images and logs too.
 #[test]
 fn a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for() {
-    let summary = require_runs_pass(0..96, |seed: usize| {
+    // In the last three a survivor has yet to apply a cut that it knows of, whose records it must not doubt.
+    let summary = require_runs_pass((0..96).chain([225, 238, 314]), |seed: usize| {
         let (nodes, left) = [(5, 1), (10, 2), (6, 1), (10, 2)][seed % 4];
         let (first, mut faults) = (seed / 4, String::new());
         if seed % 4 >= 2 {
