@@ -156,6 +156,7 @@ fn the_far_side_of_a_split_serves_nothing_old_but_does_without_c3() {
         let (stale, report, output) = run_without("R13");
         require_glances(&report);
         assert_eq!(stale, 0, "C3 does not suffice: {output:?}");
+        assert!(output.status.success(), "the run fails without R13 alone: {output:?}");
     }
     std::fs::remove_dir_all(scratch).unwrap();
 }
