@@ -70,7 +70,7 @@ client.load(graph, 0, client.read(graph, [0]))
 
 
 @contextmanager
-def held(call):
+def held(call, release=lambda: None):
     """Another thread is in `call` meanwhile, whose argument is a callback that waits for this block's end."""
     has_begun, may_end, results = threading.Event(), threading.Event(), []
 
@@ -86,6 +86,7 @@ def held(call):
         assert holder.is_alive()
     finally:
         may_end.set()
+        release()
     holder.join()
     assert len(results) == 1
 
@@ -109,14 +110,11 @@ def test_ctrl_c_ends_a_result_at_once_and_spares_the_thread_that_has_the_client(
         outage.__enter__()
         pending = client.submit_update_each(additions)
         client.poll()
-        with held(call):
-            try:
-                began = time.monotonic()
-                with interrupted() as interruption:
-                    pending.result()
-                assert time.monotonic() - began < 1
-            finally:
-                threading.Timer(0.2, outage.__exit__, [None, None, None]).start()
+        with held(call, release=lambda: outage.__exit__(None, None, None)):
+            began = time.monotonic()
+            with interrupted() as interruption:
+                pending.result()
+            assert time.monotonic() - began < 1
         error = interruption.value.__cause__
         assert error.unknown and not error.outcomes["committed"].any()
         happened = np.zeros(VERTICES, int)

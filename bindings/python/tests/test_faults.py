@@ -72,6 +72,7 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
     before, total, (*gone, survivor) = client.export(graph), graph.field("total"), client.status()["nodes"]
     if is_survivor_paused:
         os.kill(survivor["pid"], signal.SIGSTOP)
+        wait_until(lambda: thread_states(survivor["pid"]) == {"T"})
         # This commits only once the survivor trails, so that its records are stale.
         client.update_each(farline.Update().add(EVERY_ID, total, 1))
         before["total"] += 1

@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from conftest import wait_until
+from test_faults import interrupted
 
 import farline
 
@@ -171,7 +172,6 @@ def test_keys_of_different_kinds_are_different_and_bad_input_is_refused(client, 
 def test_ctrl_c_ends_a_wait_for_the_other_members(client, name):
     group = farline.Group(client, name, min_members=2)
     began = time.monotonic()
-    with pytest.raises(KeyboardInterrupt):
-        threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), signal.SIGINT]).start()
+    with interrupted():
         group.run(lambda _: pytest.fail("it began alone"))
     assert time.monotonic() - began < 10

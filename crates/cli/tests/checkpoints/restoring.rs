@@ -167,7 +167,7 @@ fn a_forced_restore_takes_in_the_survivors_of_a_cluster_that_waits() {
     let map = calm_map(&lab.name());
     let holders = map.placement(ShardId(0)).serving().iter();
     let pids: Vec<_> = holders.map(|member| map.members[member.index()].pid).collect();
-    pids.iter().for_each(|&pid| signal(pid, Signal::STOP));
+    pids.iter().copied().for_each(stop);
     succeed(&mut lab.farline("restore --force --confirm-ended --nodes 3"));
     assert!(lab.contents() == before);
 

@@ -145,7 +145,7 @@ fn an_update_or_a_load_that_is_paused_while_it_connects_changes_nothing() {
         .map(|line| lab.command(line).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
     for command in &commands {
         wait_until("it has begun", || catches(command, Signal::TERM));
-        signal(command.id(), Signal::STOP);
+        stop(command.id());
     }
     lab.cluster.pids().into_iter().for_each(|pid| signal(pid, Signal::CONT));
     thread::sleep(Duration::from_millis(2500));
