@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 
 /// How many machines hold each record.
 pub const COPIES: usize = 3;
-/// One active member in so many may lag, once they are on so many machines.
-const MEMBERS_PER_LAGGARD: usize = 8;
+/// Of the active members besides the witnesses, one in so many may lag, once all are on so many machines.
+const MEMBERS_PER_LAGGARD: usize = 3;
 const LAGGING_FROM_MACHINES: usize = 5;
 const SMALL_MACHINES_MAX: usize = 16;
 
@@ -241,7 +241,7 @@ impl Map {
     /// nearly every update needs them all, so nothing would be gained.
     pub fn lagging_max(&self) -> usize {
         let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
-        if may_lag { self.active().count().div_ceil(MEMBERS_PER_LAGGARD) } else { 0 }
+        if may_lag { ((self.active().count() - COPIES) / MEMBERS_PER_LAGGARD).max(1) } else { 0 }
     }
 
     /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.
