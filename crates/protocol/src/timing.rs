@@ -116,8 +116,10 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 pub const TICK: Duration = Duration::from_millis(25);
 /// How often a monitor probes each node.
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(50);
-/// In a large cluster, it sends at most one probe in this time.
+/// In a large cluster, each node adds this much to that,
 pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
+/// up to this.
+pub const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 /// How often a node that is no monitor probes another, once that has responded under the present map.
 pub const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
@@ -229,9 +231,9 @@ const _: () = assert!(SNAPSHOT_WAIT_MAX.as_millis() < PROMISED_FAILOVER.as_milli
 pub const CHANGE_ALLOWANCE: Duration = Duration::from_millis(400);
 /// Nor this: what they allow for replaying the log, if a replica that trails has to serve.
 const REPLAY_ALLOWANCE: Duration = Duration::from_millis(1000);
-/// The longest time between two probes of one node, in a cluster of 256.
-const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 
+// However large the cluster is, no member becomes a monitor between two probes.
+const _: () = assert!(total_ms(&[PROBE_INTERVAL_MAX, PROBE_INTERVAL_MAX]) < SILENCE_LIMIT.as_millis());
 // A member that stops is set aside within half a second in a small, quiet cluster, and a client has asked for the map by then.
 const _: () = assert!(
     total_ms(&[PROBE_INTERVAL, TICK, COPY_READ_TIME, DELAY_LIMIT, TICK, CLIENT_RETRY_INTERVAL]) <= 400

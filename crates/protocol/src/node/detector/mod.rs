@@ -20,8 +20,8 @@ use crate::model::limits::MEMBERS_MAX;
 use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
-    CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_SPACING,
-    RELAPSE_WITHIN, rest_after,
+    CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_INTERVAL_MAX,
+    PROBE_SPACING, RELAPSE_WITHIN, rest_after,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -233,7 +233,7 @@ impl FailureDetector {
 
     /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.
     pub fn is_due(&self, now: Time) -> bool {
-        let interval = PROBE_INTERVAL.max(PROBE_SPACING * self.nodes.len() as u32);
+        let interval = (PROBE_SPACING * self.nodes.len() as u32).clamp(PROBE_INTERVAL, PROBE_INTERVAL_MAX);
         !self.is_probing || now >= self.rounds.sent_at + rest_after(self.usual, interval)
     }
 
