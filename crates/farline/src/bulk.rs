@@ -1,13 +1,17 @@
 //! Loading many records.
 
 use crate::overwriting::Overwriting;
+use crate::rpc::Rpc;
 use crate::{Client, Error, Handover, Result, Table};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
-const LOADS_IN_FLIGHT: usize = 4;
+/// Commits take longer in a larger cluster, so within these bounds a load has one in flight for every few members.
+const LOADS_IN_FLIGHT_MIN: usize = 4;
+const LOADS_IN_FLIGHT_MAX: usize = 16;
+const MEMBERS_PER_LOAD_IN_FLIGHT: usize = 4;
 
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
@@ -79,12 +83,14 @@ impl Client {
         self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
         let step_records =
             LOAD_STEP_BYTES / (table.record_bytes() + 8 * table.bounded_ranges().count()).max(64);
+        let most_in_flight = (self.description().map.members.len() / MEMBERS_PER_LOAD_IN_FLIGHT)
+            .clamp(LOADS_IN_FLIGHT_MIN, LOADS_IN_FLIGHT_MAX);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         let (mut is_in_doubt, mut step) = (false, Overwriting::default());
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
-            while failure.is_none() && in_flight.len() < LOADS_IN_FLIGHT && records.peek().is_some() {
+            while failure.is_none() && in_flight.len() < most_in_flight && records.peek().is_some() {
                 // Updates in flight together take effect in any order, so none may have an id of another.
                 let mut ids = Vec::new();
                 if may_repeat {

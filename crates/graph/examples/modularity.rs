@@ -4,18 +4,20 @@
 //!
 //! Start it PROCESSES times, on any machines of the cluster that `FARLINE_CLUSTER` names. Give each a share of the
 //! "vertex community" lines, or /dev/null, and a share of the "vertex vertex" lines, as from
-//! `farline louvain --write-graph /dev/stdout --parts PROCESSES --part N`. The vertices must be numbered from 0.
+//! `farline louvain --write-graph /dev/stdout --parts PROCESSES --part N`. The vertices must be numbered from 0,
+//! and each community must have the number of some vertex.
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use farline::{Client, Schema, Type};
+use farline::{Client, Schema, Type, Updates};
 use farline_group::{Group, Operation::Sum, Plan};
 
 const NAME: &str = "modularity";
-const CHUNK_LINES: usize = 30_000;
+const CHUNK_LINES: usize = 60_000;
 
 fn pair(line: std::io::Result<String>) -> Result<[u64; 2]> {
     let line = line?;
@@ -29,14 +31,16 @@ fn main() -> Result<()> {
     };
     let processes: u32 = processes.parse()?;
     // Zero stands for no community.
-    let record = |line| pair(line).map(|[vertex, community]| (vertex, (community + 1).to_le_bytes()));
+    let record =
+        |line| pair(line).map(|[vertex, community]| (vertex, u128::from(community + 1).to_le_bytes()));
     let own = BufReader::new(File::open(path)?).lines().map(record).collect::<Result<Vec<_>>>()?;
 
     let client = &mut farline_workers::connect(&Client::from_environment()?.cluster())?;
-    let mut group = Group::new(client, NAME, &Plan { min_members: processes, ..Plan::new(processes) })?;
+    let plan = Plan { min_members: processes, silence: Duration::from_secs(120), ..Plan::new(processes) };
+    let mut group = Group::new(client, NAME, &plan)?;
     let view = group.join(client)?.context("drop the tables modularity/* of the last check first")?;
     let vertices = group.all_reduce(client, &[own.len() as u64], Sum)?[0];
-    let schema = Schema::new().plain("label", Type::U64);
+    let schema = Schema::new().counter("label", Type::U64).counter("total", Type::U64);
     if view.rank == 0 {
         group.table(client, "labels", &schema, vertices)?;
     }
@@ -45,6 +49,8 @@ fn main() -> Result<()> {
     client.load_scattered(&table, own.iter().map(|(vertex, label)| (*vertex, &label[..])))?;
     group.barrier(client)?;
 
+    let (label, total) = (table.field::<u64>("label")?, table.field::<u64>("total")?);
+    let (only_labels, only_totals) = (table.select(["label"])?, table.select(["total"])?);
     let (mut lines, mut totals) = (std::io::stdin().lines().peekable(), HashMap::<u64, u64>::new());
     let (mut edges, mut inside) = (0u64, 0);
     while lines.peek().is_some() {
@@ -52,26 +58,27 @@ fn main() -> Result<()> {
         let mut ids = chunk.concat();
         ids.sort_unstable();
         ids.dedup();
-        let records = client.read(&table, &ids)?;
+        let records = client.read_fields(&only_labels, None, ids.iter().copied())?;
         for ends in chunk {
-            let labels = ends.map(|end| records.words(ids.partition_point(|&id| id < end))[0]);
+            let labels = ends.map(|end| records.get(ids.partition_point(|&id| id < end), label));
             ensure!(!labels.contains(&0), "an end of {ends:?} has no community");
-            labels.into_iter().for_each(|label| *totals.entry(label).or_default() += 1);
+            labels.into_iter().for_each(|label| *totals.entry(label - 1).or_default() += 1);
             edges += 1;
             inside += u64::from(labels[0] == labels[1]);
         }
     }
 
-    let parcels = totals.into_iter().map(|(label, total)| {
-        ((label % u64::from(processes)) as u32, [label, total].map(u64::to_le_bytes).concat())
-    });
-    let mut totals = HashMap::<[u8; 8], u64>::new();
-    group.exchange(client, parcels, None, |_, parcel| {
-        let (words, _) = parcel.bytes.as_chunks();
-        *totals.entry(words[0]).or_default() += u64::from_le_bytes(words[1]);
-        Ok(())
-    })?;
-    let squares = totals.values().map(|&total| (total as f64).powi(2)).sum();
+    let (communities, amounts): (Vec<u64>, Vec<u64>) = totals.into_iter().unzip();
+    for result in client.update_each(Updates::new().add(&communities, total, &amounts))? {
+        let _unconditional = result?;
+    }
+    group.barrier(client)?;
+    let mut squares = 0.0;
+    for first in (0..vertices).step_by(CHUNK_LINES).skip(view.rank).step_by(view.members.len()) {
+        let records =
+            client.read_fields(&only_totals, None, first..vertices.min(first + CHUNK_LINES as u64))?;
+        squares += (0..records.len()).map(|at| (records.get(at, total) as f64).powi(2)).sum::<f64>();
+    }
     let sums = group.all_reduce(client, &[edges as f64, inside as f64, squares], Sum)?;
     if view.rank == 0 {
         let modularity = sums[1] / sums[0] - sums[2] / (2.0 * sums[0]).powi(2);

@@ -1,6 +1,7 @@
 //! The workers of a run as one generation of their group sees them, with calls that address them by rank.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -8,6 +9,8 @@ use farline::{Client, Schema, Table};
 use farline_group::{Group, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+const LARGE_RUN_WORKERS: usize = 128;
 
 /// An error that every worker has, and that would only come again if others took over.
 #[derive(Debug)]
@@ -55,6 +58,12 @@ impl<'a> Crew<'a> {
             reads: 0,
             is_in_order: false,
         }
+    }
+
+    /// An amount of work to have under way. A small one stays in the cache. But a large run is on many machines, where
+    /// a trip is long, and is a message to each.
+    pub fn scaled(&self, bounds: RangeInclusive<usize>) -> usize {
+        (bounds.end() * self.size / LARGE_RUN_WORKERS).clamp(*bounds.start(), *bounds.end())
     }
 
     pub fn barrier(&mut self) -> Result<()> {

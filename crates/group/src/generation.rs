@@ -47,7 +47,10 @@ impl Layout {
         owners.iter().flatten().for_each(|&rank| counts[rank] += 1);
 
         let mut richest = Vec::from_iter(0..members.len());
-        richest.sort_by_key(|&rank| std::cmp::Reverse(counts[rank]));
+        // Neighbouring ranks tend to share a machine, so those that inherit one more are far apart.
+        let apart =
+            |rank: usize| if self.owners.is_empty() { 0 } else { members[rank].number.reverse_bits() };
+        richest.sort_by_key(|&rank| (std::cmp::Reverse(counts[rank]), apart(rank)));
         let mut room = vec![owners.len() / members.len(); members.len()];
         richest[..owners.len() % members.len()].iter().for_each(|&rank| room[rank] += 1);
 
@@ -147,6 +150,11 @@ mod tests {
         let lost = moves(&whole, &reduced);
         assert!(lost.len() == 64 && lost.iter().all(|&(from, _)| from < 8));
         assert_eq!(std::collections::BTreeSet::from_iter(lost.iter().map(|&(_, to)| to)).len(), 64);
+
+        let after_two = next(&reduced, (8..512).filter(|number| number / 8 != 30), 4096);
+        let mut by_machine = [0; 64];
+        holders(&after_two).into_iter().for_each(|number| by_machine[number as usize / 8] += 1);
+        assert!(by_machine.iter().all(|count| [0, 66, 67].contains(count)), "{by_machine:?}");
 
         let mended = next(&reduced, 8..520, 4096);
         let gained = moves(&reduced, &mended);

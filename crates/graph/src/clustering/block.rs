@@ -5,25 +5,24 @@ use std::iter::Peekable;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use farline::{Client, Completion, Error, Outcome, Records, Snapshot};
+use anyhow::Result;
+use farline::{Client, Completion, Records};
 
 use super::level::{Entry, Level, Marks, Moves};
 use super::numbering::{Numbering, Tally};
 use super::share::Share;
 use crate::crew::Crew;
 
-/// The most visits that one read or snapshot may serve.
+/// The most visits that one read may serve.
 const VISITS_MAX: usize = 4096;
-/// A small block stays in the cache. But every trip is a message to each node, so a block grows with
-/// the run, up to what an ordinary read takes. Only a single vertex may have more links.
+/// The most is what an ordinary read takes. Only a single vertex may have more links.
 const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
-const BLOCK_LINKS_PER_WORKER: usize = 512;
-const LANES_MAX: usize = 3;
+/// So many blocks may be reading at once.
+const LANES: RangeInclusive<usize> = 3..=6;
 const LANE_VISITS_MIN: usize = 1024;
 /// With no more vertices in flight than this, each visit sees all the moves that its worker has made.
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
-const VERTICES_IN_FLIGHT_MAX: usize = 16_384;
+const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 
 /// What the first read of a block fetches.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -34,7 +33,7 @@ pub enum Fetch {
     MarksAndTotals,
 }
 
-/// Some vertices, and what one state of the store says of their neighbourhoods.
+/// Some vertices, and what the store says of their neighbourhoods.
 #[derive(Default)]
 pub struct Block {
     fetch: Fetch,
@@ -45,9 +44,8 @@ pub struct Block {
     /// A vertex has one place, and is fetched once.
     places: Numbering,
     marks: Vec<Marks>,
-    /// The state that the marks were read from. The totals come from the same one.
-    snapshot: Option<Snapshot>,
-    /// Those whose totals have been asked for, and the totals as far as they have come.
+    /// Those whose totals have been asked for, and the totals as far as they have come. Each read is of the latest state,
+    /// since under a large run's moves that of the marks would be gone by then.
     communities: Numbering,
     totals: Vec<i64>,
     moves: Moves,
@@ -142,7 +140,6 @@ impl Block {
         self.rows.clear();
         self.marks.clear();
         self.totals.clear();
-        self.snapshot = None;
         // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
             visit.row_start = self.rows.len();
@@ -155,7 +152,7 @@ impl Block {
     }
 
     fn absorb(&mut self, level: &Level, records: &Records) {
-        if self.snapshot.replace(records.snapshot()).is_some() {
+        if !self.marks.is_empty() {
             self.totals.extend(level.totals_in(records));
         } else if self.fetch == Fetch::Marks {
             self.marks.extend(level.marks_in(records));
@@ -171,13 +168,13 @@ impl Block {
 
     /// Asks for the records that the block still lacks, unless all its visits are over.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
-        let (fields, ids) = match (self.snapshot, self.fetch) {
+        let (fields, ids) = match self.fetch {
             _ if self.visits.is_empty() => return Ok(()),
-            (Some(_), _) => (&level.totals, &self.communities.keys()[self.totals.len()..]),
-            (None, Fetch::Marks) => (&level.marks, self.places.keys()),
-            (None, Fetch::MarksAndTotals) => (&level.entries, self.places.keys()),
+            _ if !self.marks.is_empty() => (&level.totals, &self.communities.keys()[self.totals.len()..]),
+            Fetch::Marks => (&level.marks, self.places.keys()),
+            Fetch::MarksAndTotals => (&level.entries, self.places.keys()),
         };
-        Ok(client.submit_read_fields(tag, fields, self.snapshot, ids.iter().map(|&id| id.into()))?)
+        Ok(client.submit_read_fields(tag, fields, None, ids.iter().map(|&id| id.into()))?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -218,11 +215,11 @@ pub fn visit(
 ) -> Result<()> {
     // Visits in one block see each other's moves and visits in two do not, so a second lane opens
     // only when blocks are large enough to be worth overlapping.
-    let at_once = at_once.clamp(1, if crew.is_in_order { IN_TURN_MAX } else { VERTICES_IN_FLIGHT_MAX });
-    let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, LANES_MAX);
+    let at_once =
+        at_once.clamp(1, if crew.is_in_order { IN_TURN_MAX } else { crew.scaled(VERTICES_IN_FLIGHT) });
+    let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, crew.scaled(LANES));
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
-    let most_links =
-        (share.owners.count * BLOCK_LINKS_PER_WORKER).clamp(*BLOCK_LINKS.start(), *BLOCK_LINKS.end());
+    let most_links = crew.scaled(BLOCK_LINKS);
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
@@ -249,23 +246,15 @@ pub fn visit(
             match completion {
                 Completion::Read { tag, result } => {
                     let block = &mut lanes[tag as usize];
-                    if let Err(Error::SnapshotTooOld) = result {
-                        block.begin(share);
-                    } else {
-                        let records = result?;
-                        crew.reads += records.len() as u64;
-                        block.absorb(level, &records);
-                        block.visit_all(&mut visitor);
-                    }
+                    let records = result?;
+                    crew.reads += records.len() as u64;
+                    block.absorb(level, &records);
+                    block.visit_all(&mut visitor);
                     block.request(client, level, tag)?;
                     moves_in_flight += level.submit(client, &mut block.moves)?;
                 }
                 Completion::Update { result, .. } => {
-                    // Only its owner moves a vertex, and not before its last move was acknowledged.
-                    ensure!(
-                        result? == Outcome::Committed,
-                        "violation: a label was not as its owner had read it"
-                    );
+                    let _unconditional = result?;
                     moves_in_flight -= 1;
                 }
             }

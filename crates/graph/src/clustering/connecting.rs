@@ -1,97 +1,25 @@
 //! The last step of a run, after which every community is connected by edges of some weight.
 //!
 //! A vertex that moves may have been all that held its community together. So each community is split into its
-//! connected *pieces*, and then a vertex that is alone joins a neighbour if that gains. Neither can lower the modularity.
+//! connected pieces (`splitting`), and then a vertex that is alone joins a neighbour if that gains. Neither can lower the modularity.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use farline::{Client, Completion, Outcome};
+use anyhow::Result;
+use farline::{Client, Completion};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, Fetch, VisitState};
-use super::forest::Forest;
 use super::level::{Level, Moves};
 use super::moving;
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
 
-/// This many links of each vertex join up nearly all of a community. Only the time depends on it.
-const SAMPLED_LINKS: usize = 3;
 /// In so many rounds, every vertex that is alone may ask to move.
 const FULL_ROUNDS: u32 = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 4096;
-
-/// Fills `pieces` with a community for each piece of a community of `level`.
-pub fn split(crew: &mut Crew, level: &Level, share: &Share, pieces: &Level) -> Result<()> {
-    let mut forest = Forest::new(share);
-    let sample = |vertex| {
-        let links = share.links(vertex);
-        (vertex, links.start..links.end.min(links.start + SAMPLED_LINKS))
-    };
-    let pairs = inner_edges(crew, level, share, share.owners.vertices().map(sample))?;
-    forest.join(crew, pairs)?;
-
-    // An edge with both ends in its community's core unites nothing new, and any other is followed from outside.
-    let entries = level.read(crew, share.owners.vertices())?;
-    let labels = entries.iter().map(|entry| entry.label);
-    let places = labels.zip(forest.roots().iter().copied());
-    let cores = choose_cores(crew, share, places.clone())?;
-    let outside = share.owners.vertices().zip(places).filter(|(_, (label, root))| cores[label] != *root);
-    let rows = outside.map(|(vertex, _)| (vertex, share.links(vertex)));
-    let pairs = inner_edges(crew, level, share, rows)?;
-    forest.join(crew, pairs)?;
-    pieces.relabel(crew, share, forest.roots())?;
-    crew.barrier()
-}
-
-/// Those of the links that have some weight and stay in their community.
-fn inner_edges(
-    crew: &mut Crew,
-    level: &Level,
-    share: &Share,
-    rows: impl Iterator<Item = (u32, Range<usize>)>,
-) -> Result<Vec<(u32, u32)>> {
-    let mut pairs = Vec::new();
-    block::survey(crew, level, share, rows, |block, visit| {
-        let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
-        for (label, (link, &neighbour)) in block.labels_around(visit).zip(links) {
-            if label == block.label(visit) && share.weight(link) > 0 {
-                pairs.push((visit.vertex, neighbour));
-            }
-        }
-    })?;
-    Ok(pairs)
-}
-
-/// From the label and root of each of this worker's vertices, the root of each label's *core*: a large set within the
-/// community, the same for all workers.
-fn choose_cores(
-    crew: &mut Crew,
-    share: &Share,
-    places: impl Iterator<Item = (u32, u32)>,
-) -> Result<HashMap<u32, u32>> {
-    fn largest(sizes: impl Iterator<Item = (u32, (u32, u32))>) -> HashMap<u32, (u32, u32)> {
-        let mut largest = HashMap::default();
-        for (label, set) in sizes {
-            let best = largest.entry(label).or_insert(set);
-            *best = set.max(*best);
-        }
-        largest
-    }
-    let mut sizes = HashMap::<(u32, u32), u32>::default();
-    places.for_each(|place| *sizes.entry(place).or_default() += 1);
-    let own = largest(sizes.into_iter().map(|((label, root), size)| (label, (size, root))));
-    let own = Vec::from_iter(own);
-    let cores = share.owners.ask(crew, &own, |_, offers| {
-        let chosen = largest(offers.iter().flatten().copied());
-        Ok(move |(label, _): &(u32, (u32, u32))| chosen[label].1)
-    })?;
-    Ok(own.into_iter().map(|(label, _)| label).zip(cores).collect())
-}
 
 /// A vertex that is alone, and would gain by joining a community.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -112,17 +40,19 @@ impl Wish {
     }
 }
 
-/// Moves each vertex that is alone to the community that suits it best, and returns how many all workers moved.
+/// Moves each of the `loners`, which are alone, to the community that suits it best, and returns how many all workers moved.
 /// Every community must be connected, and labelled with one of its members.
 ///
 /// A community's owner admits the vertices in turn, while they still gain, and none if the sole member may leave.
 /// So communities stay connected.
-pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -> Result<u64> {
+pub fn settle_loners(
+    crew: &mut Crew,
+    level: &Level,
+    share: &Share,
+    mut loners: Vec<u32>,
+    seed: u64,
+) -> Result<u64> {
     let mut random = fastrand::Rng::with_seed(seed.wrapping_add(crew.rank as u64));
-    let entries = level.read(crew, share.owners.vertices())?;
-    let own =
-        share.owners.vertices().zip(entries).filter(|(vertex, entry)| is_alone(share, *vertex, entry.total));
-    let mut loners: Vec<u32> = own.map(|(vertex, _)| vertex).collect();
     let (mut moves, mut round) = (0, 0);
     loop {
         let mut wishes = wishes(crew, level, share, &loners)?;
@@ -154,7 +84,7 @@ pub fn settle_loners(crew: &mut Crew, level: &Level, share: &Share, seed: u64) -
 }
 
 /// `total` is that of the community with the vertex's own number.
-fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
+pub fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
     total > 0 && total as u64 == share.degree(vertex)
 }
 
@@ -168,7 +98,8 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
             return VisitState::Over;
         }
         block.count(visit, share, &mut tally);
-        let Some(moving::Choice { community: to, weight, .. }) = moving::choose(share, &tally, block, visit)
+        let Some(moving::Choice { community: to, weight, .. }) =
+            moving::choose(share, &tally, block, visit, 0.0)
         else {
             return VisitState::Waiting;
         };
@@ -189,7 +120,7 @@ fn commit(client: &mut Client, level: &Level, wishes: &[Wish]) -> Result<()> {
     while open > 0 {
         client.poll(Duration::from_millis(100));
         while let Some(Completion::Update { result, .. }) = client.next_completion() {
-            ensure!(result? == Outcome::Committed, "violation: a vertex that was alone had another label");
+            let _unconditional = result?;
             open -= 1;
         }
     }

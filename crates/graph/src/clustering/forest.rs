@@ -61,7 +61,9 @@ impl<'a> Forest<'a> {
     /// Makes every parent a root. Each round halves the depth of the trees.
     fn flatten(&mut self, crew: &mut Crew) -> Result<()> {
         let share = self.share;
-        let mut open: Vec<usize> = (0..self.parents.len()).collect();
+        let children =
+            share.owners.vertices().enumerate().filter(|&(row, vertex)| self.parents[row] != vertex);
+        let mut open = Vec::from_iter(children.map(|(row, _)| row));
         while crew.sum(open.len() as u64)? > 0 {
             let mut asked = Numbering::default();
             asked.reset(open.len());
@@ -79,29 +81,49 @@ impl<'a> Forest<'a> {
     }
 }
 
-/// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.
-fn stars(pairs: &[(u32, u32)]) -> Vec<(u32, u32)> {
-    fn find(parents: &mut [u32], mut place: u32) -> u32 {
-        while parents[place as usize] != place {
-            parents[place as usize] = parents[parents[place as usize] as usize];
-            place = parents[place as usize];
+/// Disjoint sets within one worker. A vertex is alone when it is first named.
+pub struct Sets {
+    places: Numbering,
+    /// By place.
+    parents: Vec<u32>,
+}
+
+impl Sets {
+    pub fn new(most_vertices: usize) -> Self {
+        let mut places = Numbering::default();
+        places.reset(most_vertices);
+        Self { places, parents: (0..most_vertices as u32).collect() }
+    }
+
+    /// Of the two roots, that of the lower `rank` stays one.
+    pub fn unite<Rank: Ord>(&mut self, one: u32, other: u32, rank: impl Fn(u32) -> Rank) {
+        let mut roots = [one, other].map(|vertex| self.place_of_root(vertex));
+        roots.sort_unstable_by_key(|&place| rank(self.places.keys()[place]));
+        self.parents[roots[1]] = roots[0] as u32;
+    }
+
+    pub fn root(&mut self, vertex: u32) -> u32 {
+        let place = self.place_of_root(vertex);
+        self.places.keys()[place]
+    }
+
+    fn place_of_root(&mut self, vertex: u32) -> usize {
+        let (mut place, parents) = (self.places.number(vertex), &mut self.parents);
+        while parents[place] as usize != place {
+            parents[place] = parents[parents[place] as usize];
+            place = parents[place] as usize;
         }
         place
     }
-    let mut places = Numbering::default();
-    places.reset(2 * pairs.len());
-    let pairs =
-        Vec::from_iter(pairs.iter().map(|&(one, other)| [one, other].map(|it| places.number(it) as u32)));
-    let vertices = places.keys();
-    let mut parents: Vec<u32> = (0..vertices.len() as u32).collect();
-    for pair in pairs {
-        let [one, other] = pair.map(|place| find(&mut parents, place));
-        let is_higher = rank(vertices[one as usize]) > rank(vertices[other as usize]);
-        let (child, parent) = if is_higher { (one, other) } else { (other, one) };
-        parents[child as usize] = parent;
-    }
-    let with_root = |(&vertex, place)| (vertex, vertices[find(&mut parents, place) as usize]);
-    vertices.iter().zip(0..).map(with_root).filter(|(vertex, root)| vertex != root).collect()
+}
+
+/// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.
+fn stars(pairs: &[(u32, u32)]) -> Vec<(u32, u32)> {
+    let mut sets = Sets::new(2 * pairs.len());
+    pairs.iter().for_each(|&(one, other)| sets.unite(one, other, rank));
+    let vertices = sets.places.keys().to_vec();
+    let with_roots = vertices.into_iter().map(|vertex| (vertex, sets.root(vertex)));
+    with_roots.filter(|(vertex, root)| vertex != root).collect()
 }
 
 #[cfg(test)]

@@ -3,18 +3,23 @@
 //! Record *n* is both vertex *n* (its label, and the *coarse* number of the vertex that it belongs to on the next level)
 //! and community *n* (its total). Weights are integers, so a total is exactly its members' sum in any order.
 //!
+//! Only a vertex's owner sets its label, so every field is a counter, and no move or load has a trip for locks. A label that
+//! was not as its owner had read it would show in the totals.
+//!
 //! No step changes what it has read, so any of them can be done again after a loss.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
-use farline::{Client, Comparison, Field, Fields, Records, Schema, Table, Type, Updates};
+use farline::{Client, Field, Fields, Records, Schema, Table, Type, Updates};
 
 use super::numbering::Numbering;
 use super::owners::Shape;
 use super::share::Share;
 use crate::crew::Crew;
 
-/// Records in one read or load of those steps.
-const CHUNK_RECORDS: usize = 32_768;
+/// Records in one read of those steps.
+const CHUNK_RECORDS: RangeInclusive<usize> = 32_768..=131_072;
 
 /// What a record holds.
 #[derive(Clone, Copy, Debug)]
@@ -116,14 +121,14 @@ impl Level {
         self.write(crew, share, &Vec::from_iter(share.owners.vertices().map(alone)))
     }
 
-    /// Gives this worker's vertices these labels, and every community the total that follows from them.
-    pub fn relabel(&self, crew: &mut Crew, share: &Share, labels: &[u32]) -> Result<()> {
+    /// Gives this worker's vertices these labels, and every community the total that follows from them. Returns its records.
+    pub fn relabel(&self, crew: &mut Crew, share: &Share, labels: &[u32]) -> Result<Vec<Entry>> {
         let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, coarse: 0, total: 0 }));
         let (sums, _) = sum_degrees(share, &entries);
         for (community, sum) in share.owners.tell(crew, sums)?.into_iter().flatten() {
             entries[share.row(community)].total += sum as i64;
         }
-        self.write(crew, share, &entries)
+        self.write(crew, share, &entries).map(|()| entries)
     }
 
     pub fn marks_in(&self, records: &Records) -> impl Iterator<Item = Marks> {
@@ -142,7 +147,7 @@ impl Level {
             let [left, joined] =
                 [&from, &to].map(|labels| Vec::from_iter(labels.iter().map(|&it| u64::from(it))));
             let mut updates = Updates::new();
-            updates.require(&vertices, self.label, Comparison::Equal, &from).set(&vertices, self.label, &to);
+            updates.set(&vertices, self.label, &to);
             updates.add(&left, self.total, &lost).add(&joined, self.total, &gained);
             client.submit_update_each(std::iter::repeat(0), &updates)?;
         }
@@ -154,9 +159,8 @@ impl Level {
         let (mut ids, mut entries) = (ids.peekable(), Vec::new());
         while ids.peek().is_some() {
             crew.group.check()?;
-            let records = crew
-                .client
-                .read_set(ids.by_ref().take(CHUNK_RECORDS).map(|id| self.table.record(id.into())))?;
+            let chunk = ids.by_ref().take(crew.scaled(CHUNK_RECORDS));
+            let records = crew.client.read_set(chunk.map(|id| self.table.record(id.into())))?;
             entries.extend(Entry::all(&records));
         }
         crew.reads += entries.len() as u64;
@@ -171,12 +175,12 @@ impl Level {
         Ok(crew.client.load_scattered(&self.table, records)?)
     }
 
-    /// Checks that every total is the sum of its members' degrees.
-    pub fn check_totals(&self, crew: &mut Crew, share: &Share) -> Result<()> {
+    /// Checks that every total is the sum of its members' degrees. Returns how many of this worker's communities have
+    /// members, and what they take from the modularity.
+    pub fn check_totals(&self, crew: &mut Crew, share: &Share) -> Result<(u32, f64)> {
         let entries = self.read(crew, share.owners.vertices())?;
         let sums = share.owners.tell(crew, sum_degrees(share, &entries).0)?;
-        let sums = sums.into_iter().flatten().map(|(community, sum)| (share.row(community), sum));
-        occupied_rows(share.owners.vertices(), &entries, sums).map(drop)
+        count_occupied(share, &entries, &sums).map(|(rows, penalty)| (rows.len() as u32, penalty))
     }
 
     /// Checks the totals too, and numbers the communities that have members.
@@ -185,9 +189,7 @@ impl Level {
         let (sums, places) = sum_degrees(share, &entries);
         let (mut communities, mut penalty) = (0, 0.0);
         let numbers = share.owners.ask(crew, &sums, |crew, sums| {
-            let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
-            let occupied = occupied_rows(share.owners.vertices(), &entries, sums)?;
-            let own: f64 = occupied.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
+            let (occupied, own) = count_occupied(share, &entries, sums)?;
             let all = crew.gather((occupied.len() as u32, own))?;
             (communities, penalty) = (all.iter().map(|it| it.0).sum(), all.iter().map(|it| it.1).sum());
             let (first, mut numbers) = (all[..crew.rank].iter().map(|it| it.0).sum(), vec![0; entries.len()]);
@@ -198,16 +200,23 @@ impl Level {
         Ok(Audited { communities, penalty, entries, numbers })
     }
 
-    /// Gives each vertex the label that its coarse vertex ended with on the level above. That level
-    /// is no larger, so its labels serve here as they are, with their totals.
+    /// Gives each vertex the community that its coarse vertex ended in on the level above, with its total. The labels
+    /// there are all low, and are spread out, or a few workers would own every community.
     pub fn inherit(&self, crew: &mut Crew, share: &Share, above: &Level) -> Result<()> {
+        let [count, above_count] = [self, above].map(|level| level.table.record_count());
+        let spread = |label: u64| (label * count / above_count) as u32;
         let mut entries = self.read(crew, share.owners.vertices())?;
-        let labels = above.read(crew, entries.iter().map(|entry| entry.coarse))?;
-        let above_count = above.table.record_count() as u32;
-        let totals = above.read(crew, share.owners.vertices().take_while(|&id| id < above_count))?;
-        for (row, entry) in entries.iter_mut().enumerate() {
-            entry.label = labels[row].label;
-            entry.total = totals.get(row).map_or(0, |community| community.total);
+        let mut coarse = Numbering::default();
+        coarse.reset(entries.len().min(above_count as usize));
+        entries.iter_mut().for_each(|entry| entry.label = coarse.number(entry.coarse) as u32);
+        let labels = above.read(crew, coarse.keys().iter().copied())?;
+        for entry in &mut entries {
+            (entry.label, entry.total) = (spread(labels[entry.label as usize].label.into()), 0);
+        }
+        let first_from = |id: u32| (u64::from(id) * above_count).div_ceil(count);
+        let own = share.owners.ranges().flat_map(|range| first_from(range.start)..first_from(range.end));
+        for (label, community) in own.clone().zip(above.read(crew, own.map(|label| label as u32))?) {
+            entries[share.row(spread(label))].total = community.total;
         }
         self.write(crew, share, &entries)
     }
@@ -238,8 +247,16 @@ fn sum_degrees(share: &Share, entries: &[Entry]) -> (Vec<(u32, u64)>, Vec<u32>) 
     (sums, places)
 }
 
+/// The rows of this worker's communities that have members, and their penalty. `sums` are from every worker.
+fn count_occupied(share: &Share, entries: &[Entry], sums: &[Vec<(u32, u64)>]) -> Result<(Vec<usize>, f64)> {
+    let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
+    let rows = occupied_rows(share.owners.vertices(), entries, sums)?;
+    let penalty = rows.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
+    Ok((rows, penalty))
+}
+
 fn schema() -> Schema {
-    Schema::new().plain("label", Type::U32).plain("coarse", Type::U32).counter("total", Type::I64)
+    Schema::new().counter("label", Type::U32).counter("coarse", Type::U32).counter("total", Type::I64)
 }
 
 /// Leiden comes to a depth more than once, each time with other vertices.

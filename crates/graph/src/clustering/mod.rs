@@ -6,7 +6,7 @@
 //! | `state`, `stages` | where a run stands, and each step from there |
 //! | `moving`, `calls` | sweeps of visits and moves, and who is visited next |
 //! | `refining`, `contracting` | from one level to the next |
-//! | `connecting`, `forest` | the last step, which leaves every community connected |
+//! | `splitting`, `forest`, `connecting` | the last step, which leaves every community connected |
 //! | `hierarchy` | the result |
 //! | `block` | the pipelined reads and updates of visits |
 //! | `level` | one level's table, and the check of its totals |
@@ -28,5 +28,6 @@ mod numbering;
 pub mod owners;
 mod refining;
 pub mod share;
+mod splitting;
 pub mod stages;
 pub mod state;

@@ -26,6 +26,9 @@ const SAMPLED_ONE_IN: usize = 16;
 const SAMPLE_MIN: usize = 4096;
 /// Vertices are numbered at random, so many are shuffled in runs of this length, whose rows lie together in memory.
 const RUN_VERTICES: usize = 32;
+/// In a large graph most of a vertex's first choices are ties but for this share of the weight, and the smallest community
+/// would win them all. Giving them to the largest saves a quarter of the moves and half of the sweeps (journal/two-billion.md).
+const NEAR_TIE: f64 = 0.002;
 
 /// How a level's visits may overlap. It is the same in every worker.
 #[derive(Clone, Copy)]
@@ -53,6 +56,17 @@ impl Pace {
     pub fn may_collide(self, share: &Share) -> bool {
         !self.is_in_turn(share)
     }
+}
+
+/// Where a level's first labels are from.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Start {
+    /// Each of the graph's own vertices is alone.
+    Graph,
+    /// The level has been made from the one below.
+    Contracted,
+    /// They are those of the level above.
+    Inherited,
 }
 
 /// What some sweeps did.
@@ -92,6 +106,7 @@ struct Memo {
 pub struct Mover {
     /// By partition, and empty for those of others.
     memos: Vec<Vec<Memo>>,
+    start: Start,
     calls: Calls,
     tally: Tally,
     random: Rng,
@@ -103,11 +118,11 @@ pub struct Mover {
 }
 
 impl Mover {
-    pub fn new(share: &Share, pace: Pace) -> Self {
+    pub fn new(share: &Share, pace: Pace, start: Start) -> Self {
         let mut random = Rng::with_seed(pace.seed.wrapping_add(share.owners.place as u64));
         let (shape, (tally, own, all)) = (share.owners.shape, Default::default());
         let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
-        Self { memos, calls: Calls::new(shape), tally, random, salt, own, all }
+        Self { memos, start, calls: Calls::new(shape), tally, random, salt, own, all }
     }
 
     /// After a change of the group, has every worker go on from where the furthest had come.
@@ -117,15 +132,8 @@ impl Mover {
     }
 
     /// Visits the vertices that are awake, waits for the others, and returns whether the level has settled.
-    /// A level that `is_inherited` has its labels from the one above.
-    pub fn sweep(
-        &mut self,
-        crew: &mut Crew,
-        level: &Level,
-        share: &Share,
-        pace: Pace,
-        is_inherited: bool,
-    ) -> Result<bool> {
+    pub fn sweep(&mut self, crew: &mut Crew, level: &Level, share: &Share, pace: Pace) -> Result<bool> {
+        let is_inherited = self.start == Start::Inherited;
         let (owners, mut awake) = (&share.owners, self.awake(share));
         match awake.len() > RUN_VERTICES * SAMPLE_MIN {
             true => self.random.shuffle(awake.as_chunks_mut::<RUN_VERTICES>().0),
@@ -195,7 +203,10 @@ impl Mover {
         };
         if !stays {
             block.count(visit, share, &mut self.tally);
-            let Some(choice) = choose(share, &self.tally, block, visit) else { return VisitState::Waiting };
+            let near_tie = if self.start == Start::Graph { NEAR_TIE } else { 0.0 };
+            let Some(choice) = choose(share, &self.tally, block, visit, near_tie) else {
+                return VisitState::Waiting;
+            };
             (to, gain, inside) = (choice.community, choice.gain, choice.weight);
         }
         self.own.visits += 1;
@@ -204,13 +215,17 @@ impl Mover {
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
         let turn = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
+        // Nearly every vertex would be called after the graph's first sweep.
+        let is_first = self.start == Start::Graph && self.all.count == 0;
         let memo = self.memo(share, visit.vertex);
         let waits = is_guarded && memo.is_restless && to > from;
         let moves = !waits && to != from;
-        *memo = Memo { is_asleep: !waits, is_restless: moves, is_firm: 2 * inside > all, turn };
+        *memo = Memo { is_asleep: !waits && !is_first, is_restless: moves, is_firm: 2 * inside > all, turn };
         if moves {
             block.commit_move(visit, share.degree(visit.vertex), to);
             self.own.moves += 1;
+        }
+        if moves && !is_first {
             // A neighbour in the new community has only more reason to stay.
             let around = block.labels_around(visit).zip(share.neighbours(visit.links.clone()));
             for (label, &neighbour) in around.filter(|&(label, _)| label != to) {
@@ -262,10 +277,17 @@ pub struct Choice {
 /// none is better. If that turns on totals that have not been read, it asks for them instead.
 ///
 /// A community's score is at most the weight to it, so the lighter ones seldom need a total.
-pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) -> Option<Choice> {
+///
+/// Among those whose totals take less than the share `near_tie` off that, the larger is preferred. No gain below that share counts.
+pub fn choose(
+    share: &Share,
+    tally: &Tally,
+    block: &mut Block,
+    visit: &Visit,
+    near_tie: f64,
+) -> Option<Choice> {
     let degree = share.degree(visit.vertex);
     let pull = share.scale.pull(degree);
-    let score = |weight: u64, total: i64| weight as f64 - pull * total as f64;
     let mut others = tally.sums();
     let (own, own_weight) = others.next().expect("the vertex's own is counted first");
     let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
@@ -274,24 +296,30 @@ pub fn choose(share: &Share, tally: &Tally, block: &mut Block, visit: &Visit) ->
         others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
         return None;
     };
-    let staying = score(own_weight, own_total - degree as i64);
-    let (mut best, mut best_score, mut complete) = ((own, own_weight), staying, true);
+    let staying = own_weight as f64 - pull * (own_total - degree as i64) as f64;
+    let (mut best, mut best_rank, mut complete) = ((own, own_weight, staying), staying, true);
     for weights in [heaviest..heaviest + 1, 0..heaviest] {
         for (community, weight) in others.clone() {
-            if weights.contains(&weight) && weight as f64 > best_score {
-                match block.total(community).map(|total| score(weight, total)) {
-                    Some(score) if score > best_score => (best, best_score) = ((community, weight), score),
-                    Some(_) => {}
-                    None => complete = false,
+            let trifle = near_tie * weight as f64;
+            if weights.contains(&weight) && weight as f64 > best_rank.max(staying + trifle) {
+                let Some(total) = block.total(community) else {
+                    complete = false;
+                    continue;
+                };
+                let penalty = pull * total as f64;
+                let score = weight as f64 - penalty;
+                let rank = if penalty < trifle { weight as f64 - trifle + penalty } else { score };
+                if rank > best_rank && score > staying + trifle {
+                    (best, best_rank) = ((community, weight, score), rank);
                 }
             }
         }
         if !complete {
             return None;
         }
-        if best_score >= heaviest as f64 - 1.0 {
+        if best_rank >= heaviest as f64 - 1.0 {
             break;
         }
     }
-    Some(Choice { community: best.0, weight: best.1, gain: share.scale.reward(best_score - staying) })
+    Some(Choice { community: best.0, weight: best.1, gain: share.scale.reward(best.2 - staying) })
 }

@@ -99,15 +99,16 @@ impl Owners {
     }
 
     /// As [`tell`](Self::tell), but it returns an answer to each note. An owner sees all of its notes before it answers.
-    pub fn ask<Note: Clone + Serialize + DeserializeOwned, Answer: Fn(&(u32, Note)) -> u32>(
+    pub fn ask<Note: Clone + Serialize + DeserializeOwned, Answer: FnMut(&(u32, Note)) -> u32>(
         &self,
         crew: &mut Crew,
         notes: &[(u32, Note)],
         consider: impl FnOnce(&mut Crew, &[Vec<(u32, Note)>]) -> Result<Answer>,
     ) -> Result<Vec<u32>> {
         let received = self.tell(crew, notes.iter().cloned())?;
-        let answer = consider(crew, &received)?;
-        let answers = received.into_iter().map(|notes| Vec::from_iter(notes.iter().map(&answer))).collect();
+        let mut answer = consider(crew, &received)?;
+        let answers =
+            received.into_iter().map(|notes| Vec::from_iter(notes.iter().map(&mut answer))).collect();
         let mut answers = Vec::from_iter(crew.exchange(answers)?.into_iter().map(Vec::into_iter));
         Ok(notes.iter().filter_map(|(key, _)| answers[self.owner(*key)].next()).collect())
     }

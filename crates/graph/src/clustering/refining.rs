@@ -57,7 +57,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
                         tally.add(other.label, share.weight(link));
                     }
                 }
-                match moving::choose(share, &tally, block, visit) {
+                match moving::choose(share, &tally, block, visit, 0.0) {
                     None => return VisitState::Waiting,
                     Some(best) if best.community != vertex => {
                         block.commit_move(visit, degree, best.community)

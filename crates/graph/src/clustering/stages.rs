@@ -6,15 +6,18 @@ use anyhow::Result;
 
 use super::ladder::Ladder;
 use super::level::{Audited, Level, Role};
-use super::moving::{GAIN_MIN, Mover, Pace};
+use super::moving::{GAIN_MIN, Mover, Pace, Start};
 use super::owners::{Owners, Shape};
 use super::state::{Outline, Stage, State};
-use super::{connecting, contracting, refining};
+use super::{connecting, contracting, refining, splitting};
 use crate::Method;
 use crate::crew::Crew;
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
+/// Edges between unrelated communities stay on every level, and each level costs by its edges. So one that has gained less than
+/// this share of the modularity, times its share of the graph's edges, is Louvain's last.
+const LEVEL_YIELD_MIN: f64 = 0.03;
 /// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
 const PASS_GAIN_MIN: f64 = 2e-3;
 const PASSES_MAX: u32 = 8;
@@ -92,6 +95,10 @@ impl Step<'_, '_> {
         Pace { seed, caution: self.state.caution, is_repeatable: self.is_repeatable }
     }
 
+    fn say(&mut self, text: String) -> Result<()> {
+        (self.tell)(self.crew, self.state, News::Milestone(text))
+    }
+
     fn begin(&mut self, is_top: bool) -> Result<Stage> {
         let (depth, share) = (self.depth(), self.memory.ladder.top());
         let level = Level::create(self.crew, Role::Communities, depth, self.shape())?;
@@ -106,7 +113,9 @@ impl Step<'_, '_> {
         } else {
             self.crew.barrier()?;
         }
-        self.state.summary.modularity = self.state.levels[depth].modularity;
+        let Outline { shape, edges, modularity, .. } = self.state.levels[depth];
+        self.state.summary.modularity = modularity;
+        self.say(format!("level {depth}: {} vertices and {edges} edges, dealt out", shape.vertices))?;
         Ok(if is_top { self.turn_back() } else { Stage::Settle { is_inherited: false } })
     }
 
@@ -128,17 +137,22 @@ impl Step<'_, '_> {
 
     fn settle(&mut self, is_inherited: bool) -> Result<Stage> {
         let (level, pace, depth) = (self.level()?, self.pace(), self.depth());
+        let start = match (is_inherited, depth) {
+            (true, _) => Start::Inherited,
+            (false, 0) => Start::Graph,
+            (false, _) => Start::Contracted,
+        };
         let Memory { ladder, mover: kept } = &mut *self.memory;
         let share = ladder.top();
         kept.take_if(|(number, _)| *number != self.number);
-        let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(share, pace)));
+        let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(share, pace, start)));
         if self.is_resumed {
             mover.rejoin(self.crew)?;
         }
         // What is left of a sweep that was cut short says little of what the next would gain.
         let mut is_whole = !self.is_resumed;
         loop {
-            let has_settled = mover.sweep(self.crew, &level, share, pace, is_inherited)?;
+            let has_settled = mover.sweep(self.crew, &level, share, pace)?;
             let modularity = self.state.summary.modularity + mover.all.gain;
             (self.tell)(self.crew, self.state, News::Swept(mover.all.count, modularity))?;
             if std::mem::replace(&mut is_whole, true) && has_settled {
@@ -149,9 +163,8 @@ impl Step<'_, '_> {
         summary.visits += all.visits;
         summary.moves += all.moves;
         summary.modularity += all.gain;
-        let (again, vertices) = (if is_inherited { " again" } else { "" }, share.owners.shape.vertices);
-        let text =
-            format!("level {depth}{again}: {vertices} vertices, {} sweeps, {} moves", all.count, all.moves);
+        let again = if is_inherited { " again" } else { "" };
+        let text = format!("level {depth}{again}: {} sweeps, {} moves", all.count, all.moves);
         (self.tell)(self.crew, self.state, News::Milestone(text))?;
         if !is_inherited {
             // What lost workers had gained is not known.
@@ -164,17 +177,27 @@ impl Step<'_, '_> {
     fn contract(&mut self, gain: f64) -> Result<Stage> {
         self.memory.mover = None;
         let (level, pace, outline) = (self.level()?, self.pace(), self.state.levels[self.depth()]);
-        let audited = level.audit(self.crew, self.memory.ladder.top())?;
         // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
         // many may join a community that had room for one.
         let may_have_collided = gain > 0.0 && pace.may_collide(self.memory.ladder.top());
         let is_worthwhile = gain >= GAIN_MIN;
+        let cost = outline.edges as f64 / self.state.graph.edges as f64;
+        let due =
+            if self.depth() == 0 { 0.0 } else { LEVEL_YIELD_MIN * cost * self.state.summary.modularity };
+        if self.method == Method::Louvain && gain < due.max(GAIN_MIN) {
+            let (_, modularity) = self.measure(&level)?;
+            if may_have_collided && modularity < outline.modularity - ROUNDING {
+                return Ok(self.undo(is_worthwhile));
+            }
+            self.state.summary.modularity = modularity;
+            // Lost workers may have gained more.
+            if modularity - outline.modularity < due.max(GAIN_MIN) {
+                return Ok(self.turn_back());
+            }
+        }
+        let audited = level.audit(self.crew, self.memory.ladder.top())?;
         if audited.communities == outline.shape.vertices {
             return Ok(if may_have_collided && is_worthwhile { self.undo(true) } else { self.turn_back() });
-        }
-        let goes_on = is_worthwhile || self.method == Method::Leiden;
-        if !goes_on && !may_have_collided {
-            return Ok(self.turn_back());
         }
 
         let cells = self.refine(&audited)?;
@@ -190,20 +213,26 @@ impl Step<'_, '_> {
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - penalty;
         // Leiden's levels begin nearly settled, and to take turns on each that loses a trifle would be slow.
-        let slack = if goes_on && !is_worthwhile { GAIN_MIN } else { ROUNDING };
+        let slack = if is_worthwhile { ROUNDING } else { GAIN_MIN };
         if may_have_collided && modularity < outline.modularity - slack {
-            return Ok(self.undo(goes_on));
+            return Ok(self.undo(true));
         }
         self.state.summary.modularity = modularity;
-        if !goes_on {
-            return Ok(self.turn_back());
-        }
         let shape = Shape::new(vertices, edges, self.crew.size, self.crew.holders.len());
         let above = Outline { shape, edges, origin: (self.crew.view.generation, self.number), modularity };
         self.memory.ladder.extend(self.crew, above, contracted.edges)?;
         self.state.levels.push(above);
         self.state.caution = 0;
         Ok(Stage::Begin { is_top: false })
+    }
+
+    /// Checks the totals in a table of the present level, and returns the number of its communities and their modularity.
+    fn measure(&mut self, level: &Level) -> Result<(u32, f64)> {
+        let share = self.memory.ladder.top();
+        let (communities, penalty) = level.check_totals(self.crew, share)?;
+        let own = (communities, contracting::weigh_inside(self.crew, level, share)?, penalty);
+        let all = self.crew.reduce(own, |one, other| (one.0 + other.0, one.1 + other.1, one.2 + other.2))?;
+        Ok((all.0, share.scale.reward(all.1 as f64) - all.2))
     }
 
     /// The cells of the communities, if those are to be the next level's vertices.
@@ -257,32 +286,30 @@ impl Step<'_, '_> {
         self.memory.mover = None;
         let (level, seed) = (self.level()?, self.pace().seed);
         let result = Level::create(self.crew, Role::Pieces, 0, self.shape())?;
-        connecting::split(self.crew, &level, self.memory.ladder.top(), &result)?;
-        self.finish(&result, seed)?;
+        let loners = splitting::split(self.crew, &level, self.memory.ladder.top(), &result)?;
+        self.finish(&result, loners, seed)?;
         // Moves on the way down can collide too, and nothing else checks those.
         if self.state.summary.modularity < self.state.levels[0].modularity - ROUNDING {
             result.separate(self.crew, self.memory.ladder.top())?;
             self.crew.barrier()?;
-            self.finish(&result, seed)?;
+            self.finish(&result, self.memory.ladder.top().owners.vertices().collect(), seed)?;
         }
         self.state.levels.clear();
         Ok(Stage::Output)
     }
 
     /// Settles the vertices that are alone among connected communities, and reads the modularity back.
-    fn finish(&mut self, result: &Level, seed: u64) -> Result<()> {
+    fn finish(&mut self, result: &Level, loners: Vec<u32>, seed: u64) -> Result<()> {
         let share = self.memory.ladder.top();
-        let moves = connecting::settle_loners(self.crew, result, share, seed)?;
+        let moves = connecting::settle_loners(self.crew, result, share, loners, seed)?;
         (self.tell)(self.crew, self.state, News::Final)?;
         let reads = self.crew.reads;
-        let Audited { communities, penalty, .. } = result.audit(self.crew, share)?;
-        let inside = contracting::weigh_inside(self.crew, result, share)?;
+        let (communities, modularity) = self.measure(result)?;
         self.crew.reads = reads;
         let summary = &mut self.state.summary;
-        summary.modularity = share.scale.reward(self.crew.sum(inside)? as f64) - penalty;
+        summary.modularity = modularity;
         summary.communities = communities.into();
         summary.moves += moves;
-        let text = format!("connecting: {communities} communities, {moves} moves");
-        (self.tell)(self.crew, self.state, News::Milestone(text))
+        self.say(format!("connecting: {communities} communities, {moves} moves"))
     }
 }

@@ -12,7 +12,7 @@ use crate::Method;
 use crate::input::Files;
 
 /// Raise it when anything changes in what a run stores.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 const TEXT_BYTES: usize = 4088;
 
 const CHARTER: u64 = 0;

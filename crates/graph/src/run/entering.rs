@@ -15,8 +15,8 @@ const PARTITIONS_PER_WORKER: usize = 8;
 /// A window has a byte for each of a worker's edges, so dealing them out takes about 10 windows.
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WINDOW_BYTES: RangeInclusive<usize> = (256 << 10)..=(2 << 20);
-/// In a large run it may be larger still, so that what one worker has for another is worth a read.
-const WINDOW_BYTES_PER_WORKER: usize = 8 << 10;
+/// In a large run both bounds rise, so that what one worker has for another is worth a read, and a step is worth its barrier.
+const WINDOW_BYTES_PER_WORKER: RangeInclusive<usize> = (4 << 10)..=(16 << 10);
 /// How long the workers of another process with this part's number get to show themselves.
 const LOOKS: usize = 30;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -97,11 +97,12 @@ impl Applicant<'_> {
 
     fn charter(&self) -> Charter {
         let Settings { seed, parts, workers, .. } = self.settings;
-        let most = (parts * workers * WINDOW_BYTES_PER_WORKER).max(*WINDOW_BYTES.end());
+        let [least, most] = [RangeInclusive::start, RangeInclusive::end]
+            .map(|bound| (parts * workers * bound(&WINDOW_BYTES_PER_WORKER)).max(*bound(&WINDOW_BYTES)));
         Charter {
             settings: self.settings,
             seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
-            window_bytes: (self.edges as usize / workers).clamp(*WINDOW_BYTES.start(), most),
+            window_bytes: (self.edges as usize / workers).clamp(least, most),
         }
     }
 }
