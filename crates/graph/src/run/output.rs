@@ -40,10 +40,12 @@ pub fn write(
         draft.as_ref().and_then(Draft::path).map(|it| it.as_os_str().to_owned()),
         order.has_levels,
     ))?;
+    let file = File::options().append(true).open(all[team.start].0.as_ref().context(CANNOT_WRITE)?);
+    // A first worker that fails removes the draft, and no other is to give that as the reason.
+    crew.barrier()?;
 
     let mut columns = hierarchy::columns(crew, &state.hierarchy, all.iter().any(|it| it.1))?;
     columns.drain(..if order.has_levels { 0 } else { columns.len() - 1 });
-    let file = File::options().append(true).open(all[team.start].0.as_ref().context(CANNOT_WRITE)?);
     append_lines(crew, order, state, &columns, &file.context(CANNOT_WRITE)?)?;
     let lines = crew.gather(columns[0].len() as u64)?[team].iter().sum();
 
