@@ -47,32 +47,45 @@ pub fn hubs_and_leaves(weight: impl Fn(usize) -> &'static str) -> String {
     graph
 }
 
-fn check(graph: &str) {
+/// Returns the size of the largest community that every run has.
+fn check(graph: &str, resolution: f64) -> usize {
     let scene = Scene::new();
     let lines: Vec<&str> = graph.split_inclusive('\n').collect();
     scene.write("graph", graph);
     scene.write("head", &lines[..1000].concat());
     scene.write("tail", &lines[1000..].concat());
-    for parts in
-        [&["graph --workers 1"][..], &["graph --workers 3"], &["head --workers 2", "tail --workers 2"]]
-    {
-        let (modularity, output) = scene.run_parts(parts);
-        assert_modularity(graph, &output, modularity);
+    let run = |parts: &[&str]| {
+        let parts = Vec::from_iter(parts.iter().map(|part| format!("{part} --resolution {resolution}")));
+        let (modularity, output) = scene.run_parts(&Vec::from_iter(parts.iter().map(String::as_str)));
+        if resolution == 1.0 {
+            assert_modularity(graph, &output, modularity);
+        }
         assert_connected(graph, &output);
-    }
+        let mut sizes = HashMap::<&str, usize>::new();
+        communities(&output).into_values().for_each(|label| *sizes.entry(label).or_default() += 1);
+        sizes.into_values().max().unwrap()
+    };
+    let runs =
+        [&["graph --workers 1"][..], &["graph --workers 3"], &["head --workers 2", "tail --workers 2"]];
+    runs.into_iter().map(run).min().unwrap()
 }
 
 #[test]
 fn communities_of_hubs_and_leaves_are_connected() {
-    check(&hubs_and_leaves(|_| ""));
+    check(&hubs_and_leaves(|_| ""), 1.0);
 }
 
 #[test]
 fn an_edge_of_no_weight_holds_no_community_together() {
-    check(&hubs_and_leaves(|edge| [" 0", " 1", " 2.5", " 1"][edge % 4]));
+    check(&hubs_and_leaves(|edge| [" 0", " 1", " 2.5", " 1"][edge % 4]), 1.0);
+}
+
+#[test]
+fn communities_that_are_too_large_for_one_worker_are_connected() {
+    assert!(check(&hubs_and_leaves(|_| ""), 0.2) > 10_000);
 }
 
 #[test]
 fn the_long_thin_communities_of_a_ring_are_connected() {
-    check(&String::from_iter((0..30_000).map(|vertex| format!("{vertex} {}\n", (vertex + 1) % 30_000))));
+    check(&String::from_iter((0..30_000).map(|vertex| format!("{vertex} {}\n", (vertex + 1) % 30_000))), 1.0);
 }

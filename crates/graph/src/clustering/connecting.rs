@@ -99,7 +99,7 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
         }
         block.count(visit, share, &mut tally);
         let Some(moving::Choice { community: to, weight, .. }) =
-            moving::choose(share, &tally, block, visit, 0.0)
+            moving::choose(share.scale, share.degree(vertex), &tally, 0.0, |it| block.total(it))
         else {
             return VisitState::Waiting;
         };

@@ -9,7 +9,7 @@ use super::block::{self, Block, Fetch, Visit, VisitState};
 use super::calls::{Calls, Urgency};
 use super::level::Level;
 use super::numbering::Tally;
-use super::share::Share;
+use super::share::{Scale, Share};
 use crate::crew::Crew;
 
 /// A sweep that adds less than this to the modularity is the level's last, and a level
@@ -61,10 +61,10 @@ impl Pace {
 /// Where a level's first labels are from.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Start {
-    /// Each of the graph's own vertices is alone.
-    Graph,
-    /// The level has been made from the one below.
-    Contracted,
+    /// Each vertex is alone.
+    Alone,
+    /// The same, on level 0 of a large graph.
+    LargeGraph,
     /// They are those of the level above.
     Inherited,
 }
@@ -190,21 +190,22 @@ impl Mover {
     }
 
     fn visit(&mut self, share: &Share, block: &mut Block, visit: &Visit) -> VisitState {
-        let from = block.label(visit);
+        let (from, degree) = (block.label(visit), share.degree(visit.vertex));
         let (mut inside, all) = block.weigh(visit, share);
         let (mut to, mut gain) = (from, 0.0);
         // Most vertices would stay even if all their other links led to one empty community, and then need no tally.
         let margin = inside as f64 - (all - inside) as f64;
         let stays = margin > 0.0 && {
-            let (Some(total), degree) = (block.total(from), share.degree(visit.vertex)) else {
+            let Some(total) = block.total(from) else {
                 return VisitState::Waiting;
             };
             margin >= share.scale.pull(degree) * (total - degree as i64) as f64
         };
         if !stays {
             block.count(visit, share, &mut self.tally);
-            let near_tie = if self.start == Start::Graph { NEAR_TIE } else { 0.0 };
-            let Some(choice) = choose(share, &self.tally, block, visit, near_tie) else {
+            let near_tie = if self.start == Start::LargeGraph { NEAR_TIE } else { 0.0 };
+            let Some(choice) = choose(share.scale, degree, &self.tally, near_tie, |it| block.total(it))
+            else {
                 return VisitState::Waiting;
             };
             (to, gain, inside) = (choice.community, choice.gain, choice.weight);
@@ -216,13 +217,13 @@ impl Mover {
         let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
         let turn = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
         // Nearly every vertex would be called after the graph's first sweep.
-        let is_first = self.start == Start::Graph && self.all.count == 0;
+        let is_first = self.start == Start::LargeGraph && self.all.count == 0;
         let memo = self.memo(share, visit.vertex);
         let waits = is_guarded && memo.is_restless && to > from;
         let moves = !waits && to != from;
         *memo = Memo { is_asleep: !waits && !is_first, is_restless: moves, is_firm: 2 * inside > all, turn };
         if moves {
-            block.commit_move(visit, share.degree(visit.vertex), to);
+            block.commit_move(visit, degree, to);
             self.own.moves += 1;
         }
         if moves && !is_first {
@@ -280,20 +281,19 @@ pub struct Choice {
 ///
 /// Among those whose totals take less than the share `near_tie` off that, the larger is preferred. No gain below that share counts.
 pub fn choose(
-    share: &Share,
+    scale: Scale,
+    degree: u64,
     tally: &Tally,
-    block: &mut Block,
-    visit: &Visit,
     near_tie: f64,
+    mut total_of: impl FnMut(u32) -> Option<i64>,
 ) -> Option<Choice> {
-    let degree = share.degree(visit.vertex);
-    let pull = share.scale.pull(degree);
+    let pull = scale.pull(degree);
     let mut others = tally.sums();
     let (own, own_weight) = others.next().expect("the vertex's own is counted first");
     let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
 
-    let Some(own_total) = block.total(own) else {
-        others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = block.total(community));
+    let Some(own_total) = total_of(own) else {
+        others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = total_of(community));
         return None;
     };
     let staying = own_weight as f64 - pull * (own_total - degree as i64) as f64;
@@ -302,7 +302,7 @@ pub fn choose(
         for (community, weight) in others.clone() {
             let trifle = near_tie * weight as f64;
             if weights.contains(&weight) && weight as f64 > best_rank.max(staying + trifle) {
-                let Some(total) = block.total(community) else {
+                let Some(total) = total_of(community) else {
                     complete = false;
                     continue;
                 };
@@ -321,5 +321,27 @@ pub fn choose(
             break;
         }
     }
-    Some(Choice { community: best.0, weight: best.1, gain: share.scale.reward(best.2 - staying) })
+    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_near_tie_goes_to_the_larger_community_and_is_no_reason_to_leave() {
+        // A community's number is its total.
+        let chosen = |weights: &[(u32, u64)], near_tie| {
+            let mut tally = Tally::default();
+            tally.reset(weights.len());
+            weights.iter().for_each(|&(community, weight)| tally.add(community, weight));
+            let scale = Scale { graph_degree: 1e7, resolution: 1.0 };
+            choose(scale, 10, &tally, near_tie, |community| Some(community.into())).unwrap().community
+        };
+        let alone = [(10, 0), (20, 1), (1500, 1), (900, 1), (5000, 1)];
+        assert_eq!([0.0, NEAR_TIE].map(|near_tie| chosen(&alone, near_tie)), [20, 1500]);
+        let settled = [(900, 1), (20, 1), (1500, 1)];
+        assert_eq!([0.0, NEAR_TIE].map(|near_tie| chosen(&settled, near_tie)), [20, 900]);
+        assert_eq!(chosen(&[(900, 1), (1500, 1), (20, 2)], NEAR_TIE), 20);
+    }
 }

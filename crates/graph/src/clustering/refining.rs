@@ -57,7 +57,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
                         tally.add(other.label, share.weight(link));
                     }
                 }
-                match moving::choose(share, &tally, block, visit, 0.0) {
+                match moving::choose(share.scale, degree, &tally, 0.0, |cell| block.total(cell)) {
                     None => return VisitState::Waiting,
                     Some(best) if best.community != vertex => {
                         block.commit_move(visit, degree, best.community)

@@ -18,6 +18,8 @@ const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So one that has gained less than
 /// this share of the modularity, times its share of the graph's edges, is Louvain's last.
 const LEVEL_YIELD_MIN: f64 = 0.03;
+/// A smaller graph has few near ties, and gains nothing by the rule for them.
+const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 /// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
 const PASS_GAIN_MIN: f64 = 2e-3;
 const PASSES_MAX: u32 = 8;
@@ -139,8 +141,8 @@ impl Step<'_, '_> {
         let (level, pace, depth) = (self.level()?, self.pace(), self.depth());
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
-            (false, 0) => Start::Graph,
-            (false, _) => Start::Contracted,
+            (false, 0) if self.state.graph.edges >= LARGE_GRAPH_EDGES => Start::LargeGraph,
+            (false, _) => Start::Alone,
         };
         let Memory { ladder, mover: kept } = &mut *self.memory;
         let share = ladder.top();
