@@ -5,6 +5,7 @@ use crate::callback::{call, call_back};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
+use crate::pickling;
 use crate::preparation::Preparation;
 use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
@@ -23,13 +24,28 @@ use std::time::Duration;
 #[pyclass(frozen, module = "farline._native")]
 pub struct Snapshot(pub farline::Snapshot);
 
+#[pymethods]
+impl Snapshot {
+    #[new]
+    fn new(pickled: &str) -> PyResult<Snapshot> {
+        pickling::handle(pickled).map(Snapshot)
+    }
+
+    fn __getnewargs__(&self) -> (String,) {
+        pickling::arguments(&self.0)
+    }
+}
+
 #[pyclass(frozen, module = "farline._native")]
 pub struct Client {
     flights: Guarded<Flights>,
     side_door: SideDoor,
     interruption: Interruption,
     /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
-    _owner: Py<PyAny>,
+    #[pyo3(get)]
+    owner: Py<PyAny>,
+    #[pyo3(get)]
+    cluster: String,
 }
 
 impl Client {
@@ -144,8 +160,9 @@ impl Client {
         let connected = python.detach(|| farline::Client::connect_with(cluster, options));
         let client = interruption.end(connected.map_err(exception))?;
         let side_door = SideDoor { board: Arc::default(), submitted: client.submitted() };
+        let cluster = client.cluster();
         let flights = Guarded::new("client", Flights::new(client, Arc::clone(&side_door.board)));
-        Ok(Client { flights, side_door, interruption, _owner: owner })
+        Ok(Client { flights, side_door, interruption, owner, cluster })
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -163,6 +180,14 @@ impl Client {
             Ok(())
         };
         self.flights.with_unless(python, has_ended_aside, abandon).map(drop)
+    }
+
+    /// Ends the rows of `array` as their deadline would, and lets no more be submitted. It needs no turn.
+    fn call_off(&self, python: Python<'_>, array: &UpdateArray) {
+        python.detach(|| {
+            array.call_off();
+            self.side_door.abandon(array);
+        });
     }
 
     fn collect(&self, python: Python<'_>) {
@@ -309,6 +334,22 @@ impl Client {
             flights.submit_array(array, &steps)?;
             flights.wait_until(|| !wait || array.is_over());
             Ok(())
+        })
+    }
+
+    /// Submits an update that was handed over earlier: as the one row of `array` if it `is_whole`, and else row by row.
+    fn submit_prepared(
+        &self,
+        python: Python<'_>,
+        preparation: &Preparation,
+        array: &UpdateArray,
+        given: Vec<Given<'_>>,
+        is_whole: bool,
+    ) -> PyResult<()> {
+        let steps = steps(&given)?;
+        self.fly(python, |flights| {
+            flights.client.count_calls_from(preparation.handover());
+            if is_whole { flights.submit_whole(array, &steps) } else { flights.submit_array(array, &steps) }
         })
     }
 

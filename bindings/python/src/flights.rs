@@ -6,7 +6,7 @@ use crate::error::{UpdateId, exception_like};
 use crate::read_array::{ReadArray, indexes};
 use crate::steps::ArrayStep;
 use crate::table::Fields;
-use farline::{Error, Feed, Outcome, Records, Result, Table, Updates};
+use farline::{Error, Feed, Outcome, Records, Result, Table, Update, Updates};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -97,6 +97,10 @@ impl UpdateArray {
         outcomes.record(row, result);
     }
 
+    pub fn call_off(&self) {
+        self.0.lock().is_called_off = true;
+    }
+
     /// Those of its rows.
     pub fn tags(&self) -> Range<u64> {
         self.0.lock().tags.clone()
@@ -108,6 +112,8 @@ struct Outcomes {
     codes: Vec<i32>,
     tags: Range<u64>,
     has_begun: bool,
+    /// No row is submitted once this has been set.
+    is_called_off: bool,
     in_flight: usize,
     /// The rows that have ended since the last `take`.
     fresh: Vec<usize>,
@@ -117,6 +123,12 @@ struct Outcomes {
 }
 
 impl Outcomes {
+    fn begin(&mut self, rows: Range<usize>) {
+        self.has_begun = true;
+        self.in_flight += rows.len();
+        self.codes[rows].fill(UNKNOWN);
+    }
+
     fn record(&mut self, row: usize, result: Result<Outcome>) {
         match result {
             Ok(outcome) => self.codes[row] = code(Some(outcome)),
@@ -223,15 +235,15 @@ impl Flights {
         let (first_tag, mut feed) = (self.take_tags(count), Feed::new(&mut self.client, &updates)?);
         array.0.lock().tags = first_tag..first_tag + count as u64;
         while array.0.lock().failure.is_none() {
-            let mut board = self.board.lock();
-            let (submitted, mut outcomes) = (feed.submit(&mut self.client, first_tag), array.0.lock());
-            match submitted {
+            let (mut board, mut outcomes) = (self.board.lock(), array.0.lock());
+            if outcomes.is_called_off {
+                break;
+            }
+            match feed.submit(&mut self.client, first_tag) {
                 Ok(rows) if rows.is_empty() => {}
                 Ok(rows) => {
                     board.arrays.insert(first_tag, array.clone());
-                    outcomes.has_begun = true;
-                    outcomes.in_flight += rows.len();
-                    outcomes.codes[rows].fill(UNKNOWN);
+                    outcomes.begin(rows);
                 }
                 Err(error) if outcomes.has_begun => outcomes.failure = Some(error),
                 Err(error) => return Err(error),
@@ -239,6 +251,22 @@ impl Flights {
             drop((outcomes, board));
             let Some(wait) = feed.rest(&self.client, self.client.in_flight()) else { break };
             self.poll(wait);
+        }
+        Ok(())
+    }
+
+    /// Submits all the `steps` as one update, which is the only row of `array`.
+    pub fn submit_whole(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
+        let (tag, mut update) = (self.take_tags(1), Update::new());
+        steps.iter().for_each(|step| step.add_all_to(&mut update));
+        // That may wait for the cluster, which must not keep the array from being called off.
+        self.client.check_update(&update)?;
+        let (mut board, mut outcomes) = (self.board.lock(), array.0.lock());
+        if !outcomes.is_called_off {
+            self.client.submit_update(tag, update)?;
+            board.arrays.insert(tag, array.clone());
+            outcomes.tags = tag..tag + 1;
+            outcomes.begin(0..1);
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod group;
 mod guarded;
 mod local;
 mod lookups;
+mod pickling;
 mod preparation;
 mod read_array;
 mod receipt;

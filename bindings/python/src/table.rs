@@ -1,6 +1,7 @@
 //! Tables, their fields, and schemas as NumPy spells them.
 
 use crate::error::{InvalidError, exception};
+use crate::pickling;
 use farline::{FieldSpec, Schema, Type, Untyped};
 use pyo3::prelude::*;
 
@@ -50,6 +51,15 @@ pub struct Table(pub farline::Table);
 
 #[pymethods]
 impl Table {
+    #[new]
+    fn new(pickled: &str) -> PyResult<Table> {
+        pickling::handle(pickled).map(Table)
+    }
+
+    fn __getnewargs__(&self) -> (String,) {
+        pickling::arguments(&self.0)
+    }
+
     fn name(&self) -> &str {
         self.0.name()
     }

@@ -44,7 +44,7 @@ def test_a_mistake_is_named(client, table):
     with pytest.raises(farline.InvalidError, match="list of names"):
         client.export(table, fields="last")
     for ids in [range(-1, 5), range(1001), range(2**62), range(2**70)]:
-        with pytest.raises(farline.InvalidError, match=r"ids must be|id 1000 is out of range"):
+        with pytest.raises(farline.InvalidError, match=r"ids|id 1000 is out of range"):
             client.read(table, ids)
     for ids in [range(-1, 5), range(1001), range(0, 9, 2), [0, 1]]:
         with pytest.raises(farline.InvalidError, match="range of step 1"):

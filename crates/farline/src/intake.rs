@@ -159,10 +159,17 @@ impl Client {
         update: &Update,
     ) -> Result<()> {
         let lifetime = self.lifetime(is_awaited(token));
+        self.check_update(update)?;
+        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps, &update.receipts))
+    }
+
+    /// For the bindings: the part of submitting an update that may have to ask the cluster.
+    #[doc(hidden)]
+    #[inline]
+    pub fn check_update(&mut self, update: &Update) -> Result<()> {
         self.check_for_mistake(update)?;
         check_length(update.len(), |kind| update.steps.iter().filter(|step| kind(step.action)).count())?;
-        self.check_places(update.steps.iter().map(|step| step.place))?;
-        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps, &update.receipts))
+        self.check_places(update.steps.iter().map(|step| step.place))
     }
 
     /// As [`start_update`](Self::start_update), for one whose form is known.

@@ -5,8 +5,9 @@ use farline_protocol::model::table::{Place, Shape, TableEntry};
 use std::marker::PhantomData;
 use std::sync::Arc;
 
-/// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle.
-#[derive(Clone, Debug)]
+/// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle, which can be
+/// serialized for another process of the same build.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Table(pub(crate) Arc<TableEntry>);
 
 /// One record of one table. Get it from [`Table::record`].

@@ -4,6 +4,7 @@ A program reads any set of records from one committed state, and updates several
 machines as one atomic step, which is acknowledged once three machines hold it.
 """
 
+from ._awaiting import AsyncClient
 from ._client import Client
 from ._command import restore
 from ._communities import Communities, communities
@@ -39,12 +40,11 @@ from .errors import (
 )
 
 __all__ = [
-    "OUTCOME", "Applied", "BusyError", "Checkpoint", "Client", "Communities", "Comparison", "ConnectError",
-    "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError", "Group",
-    "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError", "NoSuchTableError",
-    "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead", "PendingReads",
-    "PendingUpdates",
-    "Restored", "Snapshot", "SnapshotTooOldError", "Status", "StoppingError", "Table", "TableExistsError",
-    "TimedOutError", "TooLargeError", "Transaction", "UnknownError", "Update", "UpdateId", "Verification",
-    "View", "communities", "restore",
+    "OUTCOME", "Applied", "AsyncClient", "BusyError", "Checkpoint", "Client", "Communities", "Comparison",
+    "ConnectError", "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError",
+    "Group", "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError",
+    "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead",
+    "PendingReads", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
+    "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
+    "UnknownError", "Update", "UpdateId", "Verification", "View", "communities", "restore",
 ]  # fmt: skip

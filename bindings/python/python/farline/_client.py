@@ -19,7 +19,7 @@ from ._given import Array, flat
 from ._greenlets import in_turn
 from ._local import LocalCluster
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
-from ._reads import PendingReads, Reader, Snapshot
+from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Table, declarations_of
 from ._transaction import Transaction
@@ -65,7 +65,7 @@ class Client(Reader):
         self,
         cluster: str | os.PathLike[str] | None = None,
         *,
-        timeout_seconds: float = 30,
+        timeout_seconds: float = TIMEOUT_SECONDS,
         # It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4:
         # when this was the rule, 36 of 48 writers that had been paused for 3 or 10 s had their updates take
         # effect on waking (journal/paused-writers.md). Turn it on when nobody acts on an update's absence,

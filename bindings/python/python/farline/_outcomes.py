@@ -58,6 +58,9 @@ class PendingUpdates:
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
         self._client.collect()
+        return self._has_ended()
+
+    def _has_ended(self) -> bool:
         return self._array.is_over()
 
     def result(self) -> Array:

@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+import json
+import os
 from collections.abc import Sequence
+from functools import lru_cache
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -11,6 +15,8 @@ from . import _arrays, _native
 from ._given import Array
 from ._table import Table
 from .errors import InvalidError
+
+TIMEOUT_SECONDS = 30
 
 
 class PendingRead:
@@ -38,6 +44,9 @@ class PendingRead:
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
         self._client.collect()
+        return self._has_ended()
+
+    def _has_ended(self) -> bool:
         return self._read.is_over()
 
     def result(self) -> Array:
@@ -82,6 +91,9 @@ class PendingReads:
     def is_over(self) -> bool:
         """Whether `result` would return without waiting."""
         self._client.collect()
+        return self._has_ended()
+
+    def _has_ended(self) -> bool:
         return self._array.is_over()
 
     def result(self) -> Array:
@@ -105,6 +117,9 @@ class Reader:
 
     _client: _native.Client
 
+    def _connection(self) -> _native.Client:
+        return self._client
+
     def _state(self) -> _native.Snapshot | None:
         return None
 
@@ -117,11 +132,11 @@ class Reader:
 
     def read_set(self, *parts: tuple[Table, ArrayLike]) -> list[Array]:
         """An array for each pair of a table and ids, all from one committed state."""
-        return PendingRead(self._client, self._state(), *parts)._results()
+        return PendingRead(self._connection(), self._state(), *parts)._results()
 
     def submit_read(self, table: Table, ids: ArrayLike, fields: Sequence[str] | None = None) -> PendingRead:
         """Queues a read, which goes on while the program does other things."""
-        return PendingRead(self._client, self._state(), (table, ids), fields=fields)
+        return PendingRead(self._connection(), self._state(), (table, ids), fields=fields)
 
 
 class Snapshot(Reader):
@@ -129,6 +144,9 @@ class Snapshot(Reader):
 
     Once it has grown too old, or the map has changed, a read gives either the right records or
     SnapshotTooOldError, never a mix.
+
+    It pickles, with the cluster's name and without its secret. A copy connects as a Client would when it is
+    first read, and outlives the original's `with` block.
     """
 
     def __init__(self, client: _native.Client, native: _native.Snapshot) -> None:
@@ -141,7 +159,36 @@ class Snapshot(Reader):
     def __exit__(self, *_: object) -> None:
         self._native = None
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Unpickled, (self._cluster(), self._state())
+
+    def _cluster(self) -> str:
+        if isinstance(self._client.owner, os.PathLike):
+            # That tells a LocalCluster that others may be using it.
+            os.fspath(self._client.owner)
+        return self._client.cluster
+
     def _state(self) -> _native.Snapshot:
         if self._native is None:
             raise InvalidError("the snapshot's `with` block is over")
         return self._native
+
+
+@lru_cache(maxsize=4)
+def shared_client(cluster: str, _founding: int, _process: int) -> _native.Client:
+    """A client is of no use in a forked process, or for another cluster that has taken the name."""
+    return _native.Client(cluster, None, TIMEOUT_SECONDS, False)
+
+
+class Unpickled(Snapshot):
+    """A copy of a snapshot. Those in one process share a client, so that a short task need not connect."""
+
+    def __init__(self, cluster: str, native: _native.Snapshot) -> None:
+        self._name, self._native = cluster, native
+        self._founding: int = json.loads(*native.__getnewargs__())["cluster"]
+
+    def _cluster(self) -> str:
+        return self._name
+
+    def _connection(self) -> _native.Client:
+        return shared_client(self._name, self._founding, os.getpid())

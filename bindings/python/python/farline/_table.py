@@ -1,4 +1,4 @@
-"""Handles on tables and fields. Any client of the same cluster may use them, in a forked process too."""
+"""Handles on tables and fields. Any client of the same cluster may use them, in any process: they pickle."""
 
 from collections.abc import Iterable, Sequence
 from typing import Any
@@ -59,6 +59,9 @@ class Table:
         """The field called `name`, for updates and transactions."""
         return Field(self, name)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Table, (self._native,)
+
     def __repr__(self) -> str:
         return f"<farline.Table {self.name!r}: {self.record_count} records of {self.dtype}>"
 
@@ -111,6 +114,9 @@ class Field:
         self.table = table
         self.name = name
         self.dtype: np.dtype[Any] = table.dtype[name]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Field, (self.table, self.name)
 
     def __repr__(self) -> str:
         return f"field {self.name!r} of table {self.table.name!r}"

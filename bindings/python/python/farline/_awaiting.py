@@ -1,0 +1,100 @@
+"""Reads and updates for asyncio."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import closing
+
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._carrier import POLL_SECONDS, Carrier
+from ._client import Client
+from ._given import Array
+from ._outcomes import COMMITTED, Outcome, PendingUpdates, outcome_of
+from ._reads import PendingRead, Snapshot
+from ._table import Table
+from ._update import Update
+from .errors import Error, FinishedError, TimedOutError
+
+
+def account_of_one(pending: PendingUpdates) -> Error:
+    """What became of a whole update whose task was cancelled."""
+    if (code := int(pending._array.codes()[0])) >= COMMITTED:
+        message = "the update had ended when its task was cancelled"
+        return FinishedError(message, _native.UpdateId._ended(code), outcome_of(code))
+    return pending._array.failure() or TimedOutError("cancelled, and nothing was changed")
+
+
+class AsyncClient:
+    """The reads and updates of a `client`, as coroutines. Any number of tasks and loops may share it.
+
+    Cancelling an update ends it at once, as its deadline would, and touches no other. It may have happened
+    all the same. The CancelledError's `__cause__` says so: TimedOutError if it did not and never will,
+    FinishedError with its outcome, UnknownError for `outcome`, or an array's IncompleteError.
+    """
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self._native = client._client
+        self._carrier = Carrier(self._native)
+        self._inquiries: dict[_native.UpdateId, asyncio.Future[Outcome | None]] = {}
+
+    async def read(
+        self, table: Table, ids: ArrayLike, fields: Sequence[str] | None = None, *, at: Snapshot | None = None
+    ) -> Array:
+        """As `Client.read`, or as the `read` of the snapshot `at`."""
+        return (await self._read([(table, ids)], fields, at))[0]
+
+    async def read_set(self, *parts: tuple[Table, ArrayLike], at: Snapshot | None = None) -> list[Array]:
+        """As `Client.read_set`, or as that of the snapshot `at`."""
+        return await self._read(parts, None, at)
+
+    async def read_each(self, table: Table, ids: ArrayLike, lengths: ArrayLike) -> Array:
+        """As `Client.read_each`."""
+        return (await self._carrier.carry(lambda: self.client.submit_read_each(table, ids, lengths))).result()
+
+    async def update(self, update: Update) -> Outcome:
+        """As `Client.update`."""
+        array = (await self._send(update, True, account_of_one))._array
+        if failure := array.failure():
+            raise failure
+        return outcome_of(int(array.codes()[0]))
+
+    async def update_each(self, update: Update) -> Array:
+        """As `Client.update_each`."""
+        return (await self._send(update, False, lambda pending: pending._incomplete("cancelled"))).result()
+
+    async def outcome(self, update: _native.UpdateId) -> Outcome | None:
+        """As `Client.outcome`. If this is cancelled, the next call still gets the answer."""
+        if update not in self._inquiries:
+            loop = asyncio.get_running_loop()
+            self._inquiries[update] = loop.run_in_executor(None, self.client.outcome, update)
+        inquiry = self._inquiries[update]
+        await asyncio.wait([inquiry])
+        return self._inquiries.pop(update, inquiry).result()
+
+    async def _read(
+        self, parts: Sequence[tuple[Table, ArrayLike]], fields: Sequence[str] | None, at: Snapshot | None
+    ) -> list[Array]:
+        state = at._state() if at else None
+        pending = await self._carrier.carry(lambda: PendingRead(self._native, state, *parts, fields=fields))
+        return pending._results()
+
+    async def _send(
+        self, update: Update, is_whole: bool, account: Callable[[PendingUpdates], Error]
+    ) -> PendingUpdates:
+        pending, steps = PendingUpdates(self._native, 1 if is_whole else update._rows()), list(update._steps)
+
+        def submit() -> PendingUpdates:
+            self._native.submit_prepared(call, pending._array, steps, is_whole)
+            return pending
+
+        # A stop of the process counts from now, and not from when the thread comes to the update.
+        with closing(_native.Preparation()) as call:
+            try:
+                return await self._carrier.carry(submit)
+            except asyncio.CancelledError as cancelled:
+                self._native.call_off(pending._array)
+                while not pending.is_over():
+                    await asyncio.sleep(POLL_SECONDS)
+                raise cancelled from account(pending)

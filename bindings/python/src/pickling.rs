@@ -1,0 +1,18 @@
+//! Handles as text, for another process. They name a table or a state, and give no access to it.
+
+use crate::error::InvalidError;
+use pyo3::prelude::*;
+use serde::{Serialize, de::DeserializeOwned};
+
+/// The arguments from which a class makes the same handle again.
+pub fn arguments(handle: &impl Serialize) -> (String,) {
+    (serde_json::to_string(handle).expect("a handle is plain data"),)
+}
+
+pub fn handle<T: DeserializeOwned>(text: &str) -> PyResult<T> {
+    serde_json::from_str(text).map_err(|error| {
+        InvalidError::new_err(format!(
+            "the pickle is damaged, or is from another version of farline: {error}"
+        ))
+    })
+}
