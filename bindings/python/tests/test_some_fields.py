@@ -47,5 +47,5 @@ def test_a_mistake_is_named(client, table):
         with pytest.raises(farline.InvalidError, match=r"ids|id 1000 is out of range"):
             client.read(table, ids)
     for ids in [range(-1, 5), range(1001), range(0, 9, 2), [0, 1]]:
-        with pytest.raises(farline.InvalidError, match="range of step 1"):
+        with pytest.raises(farline.InvalidError, match=r"range of step 1|id 1000 is out of range"):
             client.export(table, ids=ids)
