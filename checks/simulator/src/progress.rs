@@ -12,6 +12,7 @@ use super::world::World;
 use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
 use farline_protocol::model::ids::{NodeId, ShardId};
+use farline_protocol::model::table::Place;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -46,6 +47,8 @@ pub struct Watch {
     pub crashed: BTreeSet<Machine>,
     /// The machines that have crashed since the last map with no under-replicated shard, or without its knowing.
     pub crashed_since_whole: BTreeSet<Machine>,
+    /// D7: the records that a salvage had to doubt. They stay lost, however often the cluster is mended.
+    pub doubted: Vec<Place>,
     /// A shard that the last update to be acknowledged has changed, by preference one with few serving replicas.
     pub last_changed: Option<ShardId>,
     /// How many updates have been acknowledged that changed a shard with a spare.

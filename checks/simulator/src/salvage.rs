@@ -65,8 +65,9 @@ impl World {
                 let rescued = self.rescued();
                 // A change that its member has applied since was in a cut that it knew of.
                 in_doubt.retain(|posted| !self.has_applied(posted));
+                self.watch.doubted.extend(in_doubt.iter().map(|posted| posted.place));
                 self.audit_losses(|place, _, _| {
-                    map.losses_but(&rescued).is_lost(place) && in_doubt.iter().all(|it| it.place != place)
+                    map.losses_but(&rescued).is_lost(place) && !self.watch.doubted.contains(&place)
                 })?;
                 self.stage
                     .diary
