@@ -43,7 +43,7 @@ pub struct TableFile {
     pub cluster: ClusterArguments,
     /// The table's name
     pub table: String,
-    /// A file with a row for each record, and a column for each field, of the same name and type
+    /// A file with a row for each record, and a column for each field, of the same name
     pub file: PathBuf,
     /// The file's format [default: by the ending of its name]
     #[arg(long)]

@@ -9,8 +9,8 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
-use anyhow::{Context, Result, ensure};
-use farline::{Export, Fields, Options};
+use anyhow::{Context, Result, anyhow, ensure};
+use farline::{Error, Export, Fields, Options};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
@@ -51,9 +51,7 @@ pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()
     // Signals end the export with an error, and not the process, so that the draft is removed.
     let interrupted = interruption::by_any_signal()?;
     let count = replace(&file, |draft| export(interruption::ending_calls(&interrupted), draft))
-        .map_err(
-            |error| if interrupted.load(Ordering::Relaxed) { anyhow::anyhow!("interrupted") } else { error },
-        )
+        .map_err(|error| if interrupted.load(Ordering::Relaxed) { anyhow!("interrupted") } else { error })
         .with_context(|| format!("nothing was written to {}", file.display()))?;
     println!("exported {count} records to {}", file.display());
     Ok(())
@@ -69,16 +67,21 @@ fn write(export: Export, fields: &Fields, surviving: bool, format: Format, file:
     };
     let (rows, row_bytes, mut piece) = (export.row_count(), schema.record_bytes(), Vec::new());
     let (mut writer, bar) = (format.writer(file, &schema, rows)?, progress::records("exporting", rows));
-    export.run(|ids, records| {
-        piece.clear();
-        for (id, record) in ids.iter().zip(records.chunks(fields.row_bytes())).take_while(|_| surviving) {
-            piece.extend_from_slice(&id.to_le_bytes());
-            piece.extend_from_slice(record);
-            piece.resize(piece.len().next_multiple_of(row_bytes), 0);
-        }
-        bar.inc(ids.len() as u64);
-        writer.write(if surviving { &piece } else { records }).map_err(io::Error::other)
-    })?;
+    export
+        .run(|ids, records| {
+            piece.clear();
+            for (id, record) in ids.iter().zip(records.chunks(fields.row_bytes())).take_while(|_| surviving) {
+                piece.extend_from_slice(&id.to_le_bytes());
+                piece.extend_from_slice(record);
+                piece.resize(piece.len().next_multiple_of(row_bytes), 0);
+            }
+            bar.inc(ids.len() as u64);
+            writer
+                .write(if surviving { &piece } else { records })
+                .map_err(|error| error.downcast().unwrap_or_else(io::Error::other))
+        })
+        // A closed pipe must still be told from other errors.
+        .map_err(|error| if let Error::Io(own) = error { anyhow!(own) } else { anyhow!(error) })?;
     writer.finish().map(|()| rows)
 }
 

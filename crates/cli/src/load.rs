@@ -10,19 +10,22 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use farline::{Error, InHand, Schema};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use farline::{Error, InHand};
 use farline_workers::{eprintln, interruption, println};
+use twox_hash::XxHash3_128;
 
 use crate::arguments::TableFile;
-use crate::files::{Doubts, Format};
+use crate::files::{Doubts, Format, Wanted};
+use crate::load_target::Target;
+use crate::selection::FieldNames;
 use crate::{loaders, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Row N is record N. FILE may be a folder of parts. The whole file is checked before any record changes."
+    after_help = "Row N is record N, unless a column gives the ids. FILE may be gzipped, or a folder of parts. The whole file is checked before any record changes."
 )]
 pub struct Arguments {
     #[command(flatten)]
@@ -30,15 +33,17 @@ pub struct Arguments {
     /// Load a part of the table, from this id on [default: the file must have a row for every record]
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
-    /// Load each row into the record that its column `id` names, as a salvage and `export --surviving` write it
-    #[arg(long, conflicts_with = "first_id")]
+    /// Load each row into the record that this column names
+    #[arg(long, value_name = "NAME", conflicts_with = "first_id")]
+    id_column: Option<String>,
+    /// The same, for the column of ids that a salvage and `export --surviving` write
+    #[arg(long, conflicts_with_all = ["first_id", "id_column"])]
     by_id: bool,
+    #[command(flatten)]
+    fields: FieldNames,
 }
 
-pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
-    if by_id {
-        return crate::load_by_id::run(source);
-    }
+pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) -> Result<()> {
     // Connecting may take a whole failover, and the check minutes. A stop in either is a pause of the load.
     let work = InHand::begin();
     let (format, TableFile { cluster, table, file, .. }) = (source.input_format()?, source);
@@ -51,23 +56,32 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
     for _ in 1..loaders::useful(&table) {
         clients.push(connect()?);
     }
-    let (name, limit, record_bytes) = (table.name(), table.record_count(), table.record_bytes());
+    let (name, limit, chosen) = (table.name(), table.record_count(), fields.of(&table)?);
+    let usual = || chosen.schema().with_id().fields().next().filter(|_| by_id).map(|(id, _)| id.name.clone());
+    let target =
+        Target::new(chosen.clone(), fields.are_given(), id_column.or_else(usual), first_id.unwrap_or(0))?;
     let bar = progress::records("checking", limit);
 
     let mut hashes = VecDeque::new();
     let mut check = || {
-        let doubts = read_aside(format, &file, table.schema(), &interrupted, |records| {
-            hashes.push_back(blake3::hash(records));
-            bar.inc((records.len() / record_bytes) as u64);
-            Ok(())
+        let mut doubts = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
+            hashes.push_back(XxHash3_128::oneshot(piece));
+            let ids = target.rows(bar.position(), piece).map(|(id, _)| id);
+            bar.inc(ids.len() as u64);
+            if let Some(id) = ids.clone().take_while(|_| target.wanted.has_ids).find(|&id| id >= limit) {
+                bail!("it has a row for id {id}, and table {name:?} has {limit} records");
+            }
+            clients[0].check_not_lost(&table, ids).map_err(|lost| anyhow!("{lost}; load into a new table"))
         })?;
         let rows = bar.position();
-        if first_id.unwrap_or(0).saturating_add(rows) < limit {
+        // An empty line moves no row that has an id.
+        doubts.empty_line.take_if(|_| target.wanted.has_ids);
+        if target.wanted.has_ids || first_id.unwrap_or(0).saturating_add(rows) < limit {
             doubts.refuse()?;
         }
         match first_id {
             None => ensure!(
-                rows == limit,
+                rows == limit || target.wanted.has_ids,
                 "it has {rows} rows, and table {name:?} has {limit} records; --first-id loads a part"
             ),
             Some(first) => ensure!(
@@ -81,21 +95,18 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
         Ok(rows)
     };
     let nothing_loaded = || format!("nothing was loaded from {}", file.display());
-    let (rows, first_id) = (check().with_context(nothing_loaded)?, first_id.unwrap_or(0));
-    let mut lost_ids = clients[0].lost_ids(&table).with_context(nothing_loaded)?;
-    if let Some(id) = lost_ids.find(|&id| id >= first_id).filter(|&id| id < first_id + rows) {
-        return Err(Error::Lost { table: name.into(), id }).with_context(nothing_loaded);
-    }
+    let rows = check().with_context(nothing_loaded)?;
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    let loaded = read_aside(format, &file, table.schema(), &interrupted, |records| {
-        let count = (records.len() / record_bytes) as u64;
+    let loaded = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
+        let rows = target.rows(bar.position(), piece);
+        let count = rows.len() as u64;
         ensure!(
-            hashes.pop_front() == Some(blake3::hash(records)),
+            hashes.pop_front() == Some(XxHash3_128::oneshot(piece)),
             "the file has changed since it was checked"
         );
-        loaders::load(&mut clients, work.handover(), &table, first_id + bar.position(), records)?;
+        loaders::load(&mut clients, work.handover(), &target.fields, rows)?;
         bar.inc(count);
         Ok(())
     });
@@ -117,12 +128,12 @@ pub fn run(Arguments { source, first_id, by_id }: Arguments) -> Result<()> {
 fn read_aside(
     format: Format,
     file: &Path,
-    schema: &Schema,
+    wanted: &Wanted,
     interrupted: &AtomicBool,
     mut sink: impl FnMut(&[u8]) -> Result<()>,
 ) -> Result<Doubts> {
-    let (file, schema, (sender, pieces)) = (file.to_owned(), schema.clone(), mpsc::sync_channel(0));
-    let read = move || format.read(&file, &schema, &mut |records| Ok(sender.send(records.to_vec())?));
+    let (file, wanted, (sender, pieces)) = (file.to_owned(), wanted.clone(), mpsc::sync_channel(0));
+    let read = move || format.read(&file, &wanted, &mut |records| Ok(sender.send(records.to_vec())?));
     let reader = thread::Builder::new().name("reader".into()).spawn(read)?;
     loop {
         let piece = pieces.recv_timeout(POLL_INTERVAL);

@@ -13,7 +13,7 @@ mod export;
 mod files;
 mod get;
 mod load;
-mod load_by_id;
+mod load_target;
 mod loaders;
 mod louvain;
 mod node;

@@ -1,4 +1,4 @@
-//! The arguments with which `get` and `export` choose fields and ids.
+//! The arguments with which `get`, `load` and `export` choose fields and ids.
 
 use std::ops::Range;
 
@@ -7,12 +7,16 @@ use farline::{Fields, Table};
 
 #[derive(clap::Args)]
 pub struct FieldNames {
-    /// Read only these fields, in this order [default: all]
+    /// Only these fields, in this order [default: all]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     fields: Option<Vec<String>>,
 }
 
 impl FieldNames {
+    pub fn are_given(&self) -> bool {
+        self.fields.is_some()
+    }
+
     pub fn of(&self, table: &Table) -> farline::Result<Fields> {
         self.fields.as_ref().map_or_else(|| Ok(table.all_fields()), |names| table.select(names))
     }

@@ -2,7 +2,7 @@
 
 use crate::overwriting::Overwriting;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Handover, Result, Table};
+use crate::{Client, Error, Fields, Handover, Result, Table};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 
@@ -48,7 +48,7 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        self.load_checked(handover, table, (first_id..limit).zip(bytes.chunks(record_bytes)))
+        self.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)))
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
@@ -59,7 +59,18 @@ impl Client {
         records: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
     ) -> Result<()> {
         let work = self.take_on();
-        let (records, record_bytes) = (records.into_iter(), table.record_bytes());
+        self.load_fields(work.handover(), &table.all_fields(), records)
+    }
+
+    /// As [`load_scattered`](Self::load_scattered), with a row of some `fields` for each record. Its other fields stay as
+    /// they are. A long pause at any time since `handover` stops it.
+    pub fn load_fields<'a>(
+        &mut self,
+        handover: Handover,
+        fields: &Fields,
+        rows: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
+    ) -> Result<()> {
+        let (table, records, record_bytes) = (fields.table(), rows.into_iter(), fields.row_bytes());
         for (id, record) in records.clone() {
             if id >= table.record_count() {
                 self.check_place(table.record(id).0)?;
@@ -71,22 +82,22 @@ impl Client {
                 )));
             }
         }
-        self.load_checked(work.handover(), table, records)
+        self.load_checked(handover, fields, records)
     }
 
     fn load_checked<'a>(
         &mut self,
         handover: Handover,
-        table: &Table,
+        fields: &Fields,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
-        self.check_not_lost(table, records.clone().map(|(id, _)| id))?;
-        let step_records =
-            LOAD_STEP_BYTES / (table.record_bytes() + 8 * table.bounded_ranges().count()).max(64);
+        self.check_not_lost(fields.table(), records.clone().map(|(id, _)| id))?;
         let most_in_flight = (self.description().map.members.len() / MEMBERS_PER_LOAD_IN_FLIGHT)
             .clamp(LOADS_IN_FLIGHT_MIN, LOADS_IN_FLIGHT_MAX);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
-        let (mut is_in_doubt, mut step) = (false, Overwriting::default());
+        let (mut is_in_doubt, mut step) = (false, Overwriting::new(fields));
+        let step_records =
+            LOAD_STEP_BYTES / (8 * step.steps_per_record()).max(fields.table().record_bytes()).max(64);
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {
@@ -101,8 +112,7 @@ impl Client {
                 {
                     break;
                 }
-                let (token, update) =
-                    (self.awaited_token(), step.fill(table, records.by_ref().take(step_records)));
+                let (token, update) = (self.awaited_token(), step.fill(records.by_ref().take(step_records)));
                 match self.start_filled(token, handover, update) {
                     Ok(()) => in_flight.push_back((token, ids)),
                     Err(error) => failure = Some(error),

@@ -14,7 +14,7 @@ pub struct Fields {
     schema: Schema,
     row_bytes: usize,
     /// Each with its offset in a row. There are none if a row is the whole record.
-    parts: Vec<(Field<Untyped>, usize)>,
+    pub(crate) parts: Vec<(Field<Untyped>, usize)>,
     selection: Option<Selection>,
 }
 

@@ -11,12 +11,12 @@ impl Client {
     }
 
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
-    pub(crate) fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
+    pub fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
         let (losses, entry) = (self.description().losses(), self.description().table(table.shape().table));
         let Some(shape) = entry.map(|entry| entry.shape).filter(|&shape| losses.affect(shape)) else {
             return Ok(());
         };
-        let lost = ids.find(|&id| losses.is_lost(shape.place(id)));
+        let lost = ids.find(|&id| id < shape.record_count && losses.is_lost(shape.place(id)));
         lost.map_or(Ok(()), |id| Err(Error::Lost { table: table.name().into(), id }))
     }
 }

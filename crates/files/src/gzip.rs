@@ -8,7 +8,7 @@ use std::path::Path;
 
 use flate2::bufread::GzDecoder;
 
-pub const MAGIC: [u8; 2] = [0x1f, 0x8b];
+const MAGIC: [u8; 2] = [0x1f, 0x8b];
 /// How the extra field of each member from `bgzip` begins.
 const BGZIP_FIELD: &[u8] = b"BC\x02\0";
 
@@ -18,7 +18,17 @@ pub fn is_named_so(path: &Path) -> bool {
         .is_some_and(|ending| ["gz", "bgz", "gzip"].iter().any(|it| ending.eq_ignore_ascii_case(it)))
 }
 
-pub struct Members<R> {
+/// Whether what follows is gzip.
+pub fn is_gzip(input: &mut impl BufRead) -> io::Result<bool> {
+    Ok(input.fill_buf()?.starts_with(&MAGIC))
+}
+
+/// What `input` holds, whether or not that is gzipped.
+pub fn unpacked<'a>(mut input: impl BufRead + 'a) -> io::Result<Box<dyn Read + 'a>> {
+    Ok(if is_gzip(&mut input)? { Box::new(Members::new(input)) } else { Box::new(input) })
+}
+
+struct Members<R> {
     /// `None` after the last.
     member: Option<GzDecoder<R>>,
     /// Whether it has given nothing so far.
@@ -26,7 +36,7 @@ pub struct Members<R> {
 }
 
 impl<R: BufRead> Members<R> {
-    pub fn new(input: R) -> Self {
+    fn new(input: R) -> Self {
         Self { member: Some(GzDecoder::new(input)), is_empty: true }
     }
 }

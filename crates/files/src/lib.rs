@@ -18,6 +18,7 @@ mod parts;
 mod row_names;
 
 pub use fields::{BadQuote, Row, Separator, Splitter};
+pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
 pub use npy::{MAGIC as NPY_MAGIC, read_header as read_npy_header};
 pub use numbers::{DecimalMark, is_number, parse_word, whole_number};

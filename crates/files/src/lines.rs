@@ -59,10 +59,7 @@ impl<'a> Lines<'a> {
             "{}: the file is cut short, since even an empty one has some bytes when it is gzipped",
             path.display()
         );
-        let input: Box<dyn Read> = match start.starts_with(&gzip::MAGIC) {
-            true => Box::new(gzip::Members::new(input)),
-            false => Box::new(input),
-        };
+        let input = gzip::unpacked(input).with_context(context)?;
         let input = Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input));
         Ok(Self {
             input,

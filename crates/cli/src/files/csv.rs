@@ -10,16 +10,16 @@ use farline_files::{Line, Lines, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::row_names::RowNames;
-use super::{Column, Doubts, PIECE_BYTES, Sink};
+use super::{Column, Doubts, PIECE_BYTES, Sink, Wanted};
 use crate::value;
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-pub fn read(file: File, path: &Path, schema: &Schema, sink: Sink) -> Result<Doubts> {
+pub fn read(file: File, path: &Path, wanted: &Wanted, sink: Sink) -> Result<Doubts> {
     let mut lines = Lines::new(BufReader::with_capacity(1 << 16, file), path)?;
-    let mut dialect = Dialect::decide(&mut lines, schema)?;
+    let mut dialect = Dialect::decide(&mut lines, wanted)?;
     let (mut splitter, mut names) = (Splitter::new(dialect.separator), RowNames::default());
-    let (mut piece, record_bytes) = (Vec::new(), schema.record_bytes());
+    let (mut piece, record_bytes) = (Vec::new(), wanted.schema.record_bytes());
     let (mut doubts, mut blank_line) = (Doubts::default(), None);
     while lines.advance()? {
         if lines.line().text.trim_ascii().is_empty() {
@@ -43,7 +43,7 @@ pub fn read(file: File, path: &Path, schema: &Schema, sink: Sink) -> Result<Doub
                 Err(error) => {
                     piece.truncate(start);
                     names = RowNames::default();
-                    ensure!(dialect.take_header(row, schema), error);
+                    ensure!(dialect.take_header(row, wanted), error);
                     Ok(())
                 }
             }
@@ -60,7 +60,7 @@ pub fn read(file: File, path: &Path, schema: &Schema, sink: Sink) -> Result<Doub
 }
 
 pub struct Writer {
-    writer: csv::Writer<File>,
+    file: File,
     columns: Vec<Column>,
     record_bytes: usize,
 }
@@ -72,27 +72,38 @@ impl Writer {
         if columns.first().is_some_and(|column| column.name.starts_with(BYTE_ORDER_MARK)) {
             file.write_all(BYTE_ORDER_MARK.as_bytes())?;
         }
-        let mut writer = csv::WriterBuilder::new().buffer_capacity(1 << 20).from_writer(file);
-        writer.write_record(columns.iter().map(|column| &column.name))?;
-        Ok(Writer { writer, columns, record_bytes: schema.record_bytes() })
+        write_rows(&mut file, |writer| writer.write_record(columns.iter().map(|column| &column.name)))?;
+        Ok(Writer { file, columns, record_bytes: schema.record_bytes() })
     }
+}
+
+/// The library is kept from the file, since it would hide which error that gives.
+fn write_rows(
+    file: &mut File,
+    write: impl FnOnce(&mut csv::Writer<Vec<u8>>) -> csv::Result<()>,
+) -> Result<()> {
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    write(&mut writer)?;
+    Ok(file.write_all(&writer.into_inner()?)?)
 }
 
 impl super::Writer for Writer {
     fn write(&mut self, records: &[u8]) -> Result<()> {
         let mut text = String::new();
-        for record in records.chunks(self.record_bytes) {
-            for Column { kind, range, .. } in &self.columns {
-                text.clear();
-                value::write(*kind, &record[range.clone()], &mut text);
-                self.writer.write_field(&text)?;
+        write_rows(&mut self.file, |writer| {
+            for record in records.chunks(self.record_bytes) {
+                for Column { kind, range, .. } in &self.columns {
+                    text.clear();
+                    value::write(*kind, &record[range.clone()], &mut text);
+                    writer.write_field(&text)?;
+                }
+                writer.write_record(None::<&str>)?;
             }
-            self.writer.write_record(None::<&str>)?;
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
-    fn finish(mut self: Box<Self>) -> Result<()> {
-        Ok(self.writer.flush()?)
+    fn finish(self: Box<Self>) -> Result<()> {
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::{Schema, Type};
 use farline_files::{BadQuote, DecimalMark, Line, Lines, Row, Separator, Splitter, parse_word, whole_number};
 
-use super::{Column, Role};
+use super::{Column, Role, Wanted};
 use crate::value;
 
 /// A spreadsheet may have a title above its table.
@@ -20,7 +20,7 @@ pub struct Dialect {
 
 impl Dialect {
     /// Leaves `lines` at the header.
-    pub fn decide(lines: &mut Lines, schema: &Schema) -> Result<Self> {
+    pub fn decide(lines: &mut Lines, wanted: &Wanted) -> Result<Self> {
         while lines.line().text.trim_ascii().is_empty() {
             ensure!(lines.advance()?, "it is empty");
         }
@@ -30,10 +30,10 @@ impl Dialect {
             _ => Ok(()),
         })?;
         let ahead = lines.ahead()?;
-        let (at, dialect) = Self::find_header(&ahead, schema)?;
+        let (at, dialect) = Self::find_header(&ahead, wanted)?;
         let mut splitter = Splitter::new(dialect.separator);
         for line in &ahead[..at] {
-            let is_record = |row| dialect.parse(row, &mut vec![0; schema.record_bytes()]).is_ok();
+            let is_record = |row| dialect.parse(row, &mut vec![0; wanted.schema.record_bytes()]).is_ok();
             ensure!(
                 !splitter.split(line.text).is_ok_and(is_record),
                 "{}: a row comes before the header",
@@ -46,7 +46,7 @@ impl Dialect {
     }
 
     /// The first line that names every field. If there is none, the one that names most is explained.
-    fn find_header(lines: &[Line], schema: &Schema) -> Result<(usize, Self)> {
+    fn find_header(lines: &[Line], wanted @ Wanted { schema, .. }: &Wanted) -> Result<(usize, Self)> {
         let mut closest = (0, anyhow!("{}: expected a header with the fields' names", lines[0].place()));
         for (at, line) in lines.iter().enumerate().take(TITLE_LINES_MAX) {
             let mut found = Vec::new();
@@ -58,16 +58,21 @@ impl Dialect {
                     let titles =
                         titles_with_blanks(text, separator, schema).unwrap_or_else(|| titles(header));
                     let known = titles.iter().filter(|title| Column::find(schema, title).is_some()).count();
-                    match Role::all(schema, &titles) {
-                        Ok(roles) => found.push(Self::new(separator, roles, &lines[at + 1..])),
+                    match Role::all(wanted, &titles) {
+                        Ok(roles) => found.push(Self::new(wanted, separator, roles, &lines[at + 1..])),
                         Err(error) if known > closest.0 => closest = (known, error),
                         Err(_) => {}
                     }
                 }
             }
             // A header of one name fits every separator, and then only row names show which it is.
-            if let Some(dialect) =
-                found.into_iter().max_by_key(|it| (it.is_header_short, it.separator == Separator::Semicolon))
+            // Where columns are left out, the blanks around another separator may fit too.
+            let is_parted = |it: &Self| {
+                it.roles.len() > 1 + usize::from(it.is_header_short) && it.separator != Separator::Space
+            };
+            if let Some(dialect) = found
+                .into_iter()
+                .max_by_key(|it| (is_parted(it), it.is_header_short, it.separator == Separator::Semicolon))
             {
                 return Ok((at, dialect));
             }
@@ -75,7 +80,7 @@ impl Dialect {
         Err(closest.1)
     }
 
-    fn new(separator: Separator, mut roles: Vec<Role>, lines: &[Line]) -> Self {
+    fn new(wanted: &Wanted, separator: Separator, mut roles: Vec<Role>, lines: &[Line]) -> Self {
         let mut splitter = Splitter::new(separator);
         let mut rows =
             Vec::from_iter(lines.iter().filter_map(|line| splitter.split(line.text).ok().cloned()));
@@ -90,7 +95,7 @@ impl Dialect {
             row.filled_width() == roles.len() + 1 && (row.is_quoted(0) || is_counted(row))
         });
         if is_header_short {
-            roles.insert(0, Role::RowNames);
+            roles.insert(0, Role::of_row_names(wanted));
         }
         let values = |row| Row::filled(row).zip(&roles).filter(|(_, role)| matches!(role, Role::Field(_)));
         let decimal_mark = DecimalMark::of(rows.iter().flat_map(values).map(|(value, _)| value));
@@ -98,12 +103,12 @@ impl Dialect {
     }
 
     /// Follows a later header, if `row` is one.
-    pub fn take_header(&mut self, row: &Row, schema: &Schema) -> bool {
+    pub fn take_header(&mut self, row: &Row, wanted: &Wanted) -> bool {
         let mut titles = titles(row);
         if self.is_header_short {
             titles.insert(0, String::new());
         }
-        Role::all(schema, &titles).map(|roles| self.roles = roles).is_ok()
+        Role::all(wanted, &titles).map(|roles| self.roles = roles).is_ok()
     }
 
     /// Fills a record, and returns the row's name if it has one that is an integer.
@@ -128,6 +133,7 @@ impl Dialect {
                     .parse_value(*kind, row.get(index).trim_ascii(), &mut record[range.clone()])
                     .with_context(|| format!("column {name:?}"))?,
                 Role::RowNames => row_name = row_name.or(parse_word(row.get(index))),
+                Role::Unused => {}
             }
         }
         Ok(row_name)

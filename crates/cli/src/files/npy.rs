@@ -2,80 +2,127 @@
 //! with one field.
 
 use std::fs::File;
-use std::io::{BufReader, Read, Seek, Write};
+use std::io::{self, BufReader, Read, Write};
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
 use farline_files::{NPY_MAGIC as MAGIC, read_npy_header as read_header};
 use npyz::{DType, Endianness, Field, TypeChar};
 
-use super::{Column, PIECE_BYTES, Sink};
+use super::row_names::RowNames;
+use super::{Column, PIECE_BYTES, Role, Sink, Wanted, is_signed, narrow, widen};
 
-pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
-    let (file_bytes, mut reader) = (file.metadata()?.len(), BufReader::new(file));
+pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
+    let mut reader = farline_files::unpacked(BufReader::new(file))?;
     let header = read_header(&mut reader).context("it has no whole .npy header")?;
     let &[rows] = header.shape() else {
         bail!("its shape is {:?}, and not one row for each record", header.shape())
     };
-    let (mut columns, row_bytes) = lay_out(header.dtype(), schema)?;
-    // Those that are neighbours both in a row and in a record are copied as one.
-    columns.dedup_by(|(next, next_offset), (run, offset)| {
-        let follows = next.range.start == run.range.end && *next_offset == *offset + run.range.len();
-        run.range.end = if follows { next.range.end } else { run.range.end };
-        follows
-    });
-    let found_bytes = file_bytes - reader.stream_position()?;
-    ensure!(
-        rows.checked_mul(row_bytes as u64) == Some(found_bytes),
-        "it is truncated or damaged: its header promises {rows} rows of {row_bytes} bytes, \
-         and {found_bytes} bytes follow"
-    );
-    let record_bytes = schema.record_bytes();
-    let (step, mut input, mut piece) = (PIECE_BYTES.div_ceil(row_bytes), Vec::new(), Vec::new());
+    let mut layout = Layout::of(header.dtype(), wanted)?;
+    let (row_bytes, record_bytes) = (layout.row_bytes, wanted.schema.record_bytes());
+    let damaged = |found_bytes: u64| {
+        format!(
+            "it is truncated or damaged: its header promises {rows} rows of {row_bytes} bytes, \
+             and {found_bytes} bytes follow"
+        )
+    };
+    let step = PIECE_BYTES.div_ceil(row_bytes.max(record_bytes));
+    let (mut input, mut piece, mut found_bytes) =
+        (Vec::with_capacity(PIECE_BYTES + record_bytes), Vec::new(), 0);
     for first in (0..rows).step_by(step) {
         let count = step.min((rows - first) as usize);
-        input.resize(count * row_bytes, 0);
+        input.clear();
+        found_bytes += reader.by_ref().take((count * row_bytes) as u64).read_to_end(&mut input)? as u64;
+        ensure!(input.len() == count * row_bytes, damaged(found_bytes));
         piece.resize(count * record_bytes, 0);
-        reader.read_exact(&mut input)?;
-        for (row, record) in input.chunks(row_bytes).zip(piece.chunks_mut(record_bytes)) {
-            for (Column { range, .. }, offset) in &columns {
-                record[range.clone()].copy_from_slice(&row[*offset..][..range.len()]);
-            }
+        for ((row, record), number) in
+            input.chunks(row_bytes).zip(piece.chunks_mut(record_bytes)).zip(first..)
+        {
+            layout.fill(record, row).with_context(|| format!("row {number}"))?;
         }
         sink(&piece)?;
     }
+    let excess_bytes = io::copy(&mut reader, &mut io::sink())?;
+    ensure!(excess_bytes == 0, damaged(found_bytes + excess_bytes));
     Ok(())
 }
 
-/// Each column with its offset in a row, and the size of a row.
-fn lay_out(dtype: DType, schema: &Schema) -> Result<(Vec<(Column, usize)>, usize)> {
-    let fields = match (dtype, &Column::all(schema)[..]) {
-        (DType::Record(fields), _) => fields,
-        (dtype, [only]) => vec![Field { name: only.name.clone(), dtype }],
-        (dtype, all) => {
-            bail!("it is a plain array of {}, and the table has {} fields", dtype.descr(), all.len())
+/// What a row has at each offset.
+#[derive(Default)]
+struct Layout {
+    row_bytes: usize,
+    /// Bytes that a record has as they are.
+    copied: Vec<(usize, Range<usize>)>,
+    /// Integers of another type than their fields.
+    converted: Vec<(usize, Type, Column)>,
+    row_names: Vec<(usize, Type, RowNames)>,
+}
+
+impl Layout {
+    fn of(dtype: DType, wanted: &Wanted) -> Result<Layout> {
+        let fields = match (dtype, &Column::all(&wanted.schema)[..]) {
+            (DType::Record(fields), _) => fields,
+            (dtype, [only]) => vec![Field { name: only.name.clone(), dtype }],
+            (dtype, all) => {
+                bail!("it is a plain array of {}, and the table has {} fields", dtype.descr(), all.len())
+            }
+        };
+        let (mut named, mut layout) = (Vec::new(), Layout::default());
+        for field in &fields {
+            // Padding has no name.
+            named.extend((!field.name.is_empty()).then_some((field, layout.row_bytes)));
+            let end = field.dtype.num_bytes().and_then(|bytes| layout.row_bytes.checked_add(bytes));
+            layout.row_bytes = end.with_context(|| format!("column {:?} has no fixed size", field.name))?;
         }
-    };
-    let (mut named, mut row_bytes) = (Vec::new(), 0usize);
-    for field in &fields {
-        // Padding has no name.
-        named.extend((!field.name.is_empty()).then_some((field, row_bytes)));
-        let end = field.dtype.num_bytes().and_then(|bytes| row_bytes.checked_add(bytes));
-        row_bytes = end.with_context(|| format!("column {:?} has no fixed size", field.name))?;
+        let roles = Role::all(wanted, &Vec::from_iter(named.iter().map(|(field, _)| field.name.clone())))?;
+        for (role, (Field { dtype, .. }, offset)) in roles.into_iter().zip(named) {
+            match (role, kind_of(dtype)) {
+                (Role::Field(column), found) => {
+                    layout.add(offset, column.expect(found, &dtype.descr())?, column)
+                }
+                (Role::RowNames, Some(kind)) if is_signed(kind).is_some() => {
+                    layout.row_names.push((offset, kind, RowNames::default()))
+                }
+                _ => {}
+            }
+        }
+        Ok(layout)
     }
-    let columns = Column::named(schema, named.iter().map(|(field, _)| field.name.as_str()))?;
-    for (column, (Field { dtype, .. }, _)) in columns.iter().zip(&named) {
-        column.expect(kind_of(dtype), &dtype.descr())?;
+
+    fn add(&mut self, offset: usize, found: Type, column: Column) {
+        match self.copied.last_mut() {
+            _ if found != column.kind => self.converted.push((offset, found, column)),
+            // Neighbours both in a row and in a record are copied as one.
+            Some((start, run)) if (*start + run.len(), run.end) == (offset, column.range.start) => {
+                run.end = column.range.end
+            }
+            _ => self.copied.push((offset, column.range)),
+        }
     }
-    Ok((columns.into_iter().zip(named.iter().map(|&(_, offset)| offset)).collect(), row_bytes))
+
+    #[inline]
+    fn fill(&mut self, record: &mut [u8], row: &[u8]) -> Result<()> {
+        let integer = |offset: usize, kind: Type| widen(kind, &row[offset..][..kind.bytes()]);
+        for (offset, range) in &self.copied {
+            record[range.clone()].copy_from_slice(&row[*offset..][..range.len()]);
+        }
+        for (offset, found, Column { name, kind, range }) in &self.converted {
+            narrow(integer(*offset, *found), *kind, &mut record[range.clone()])
+                .with_context(|| format!("column {name:?}"))?;
+        }
+        self.row_names
+            .iter_mut()
+            .try_for_each(|(offset, kind, names)| names.take(Some(integer(*offset, *kind) as i64)))
+    }
 }
 
 fn letter(kind: Type) -> TypeChar {
-    match kind {
-        Type::U8 | Type::U16 | Type::U32 | Type::U64 => TypeChar::Uint,
-        Type::I8 | Type::I16 | Type::I32 | Type::I64 => TypeChar::Int,
-        Type::F32 | Type::F64 => TypeChar::Float,
-        Type::Bytes(_) => TypeChar::ByteStr,
+    match (is_signed(kind), kind) {
+        (Some(false), _) => TypeChar::Uint,
+        (Some(true), _) => TypeChar::Int,
+        (None, Type::Bytes(_)) => TypeChar::ByteStr,
+        (None, _) => TypeChar::Float,
     }
 }
 

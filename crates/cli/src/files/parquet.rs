@@ -1,6 +1,7 @@
 //! Parquet with flat columns and no nulls. It works column by column, which saves building Arrow.
 
 use std::fs::File;
+use std::io::{self, BufReader};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -16,7 +17,7 @@ use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
 use super::row_names::RowNames;
-use super::{Column, PIECE_BYTES, Role, Sink};
+use super::{Column, PIECE_BYTES, Role, Sink, Wanted, narrow, widen};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -48,23 +49,33 @@ fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     })
 }
 
-pub fn read(file: File, schema: &Schema, sink: Sink) -> Result<()> {
+pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
+    let mut input = BufReader::new(file);
+    // Parquet is read from its end.
+    let file = if farline_files::is_gzip(&mut input)? {
+        let mut unpacked = tempfile::tempfile()?;
+        io::copy(&mut farline_files::unpacked(input)?, &mut unpacked)
+            .context("cannot unpack it into TMPDIR")?;
+        unpacked
+    } else {
+        input.into_inner()
+    };
     // The library panics on some damaged pages.
-    catch_unwind(AssertUnwindSafe(|| read_groups(file, schema, sink))).ok().context("it is damaged")?
+    catch_unwind(AssertUnwindSafe(|| read_groups(file, wanted, sink))).ok().context("it is damaged")?
 }
 
-fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
+fn read_groups(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
     let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
     let found = reader.metadata().file_metadata().schema_descr().columns();
     let names: Vec<_> = found.iter().map(|column| column.path().string()).collect();
     let (roles, mut row_names) =
-        (Role::all(schema, &names)?, Vec::from_iter(names.iter().map(|_| RowNames::default())));
+        (Role::all(wanted, &names)?, Vec::from_iter(names.iter().map(|_| RowNames::default())));
     for (role, found) in roles.iter().zip(found) {
         let Role::Field(column) = role else { continue };
         let meaning = found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
         column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?;
     }
-    let record_bytes = schema.record_bytes();
+    let record_bytes = wanted.schema.record_bytes();
     let (step, mut piece) = (PIECE_BYTES / record_bytes, Vec::new());
     for number in 0..reader.num_row_groups() {
         let group = reader.get_row_group(number)?;
@@ -73,18 +84,23 @@ fn read_groups(file: File, schema: &Schema, sink: Sink) -> Result<()> {
             (0..roles.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
         for first in (0..rows).step_by(step) {
             piece.resize(step.min(rows - first) * record_bytes, 0);
-            for ((source, role), row_names) in sources.iter_mut().zip(&roles).zip(&mut row_names) {
+            for ((source, role), (row_names, found)) in
+                sources.iter_mut().zip(&roles).zip(row_names.iter_mut().zip(found))
+            {
                 let Role::Field(Column { name, kind, range }) = role else {
-                    check_index(source, piece.len() / record_bytes, row_names)?;
+                    if matches!(role, Role::RowNames) {
+                        check_index(source, piece.len() / record_bytes, row_names)?;
+                    }
                     continue;
                 };
+                let kinds = (kind_of(found).expect("its type has been checked"), *kind);
                 let cells = piece.chunks_mut(record_bytes).map(|record| &mut record[range.clone()]);
                 match source {
-                    ColumnReader::Int32ColumnReader(source) => fill(source, *kind, first, cells),
-                    ColumnReader::Int64ColumnReader(source) => fill(source, *kind, first, cells),
-                    ColumnReader::FloatColumnReader(source) => fill(source, *kind, first, cells),
-                    ColumnReader::DoubleColumnReader(source) => fill(source, *kind, first, cells),
-                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, *kind, first, cells),
+                    ColumnReader::Int32ColumnReader(source) => fill(source, kinds, first, cells),
+                    ColumnReader::Int64ColumnReader(source) => fill(source, kinds, first, cells),
+                    ColumnReader::FloatColumnReader(source) => fill(source, kinds, first, cells),
+                    ColumnReader::DoubleColumnReader(source) => fill(source, kinds, first, cells),
+                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, kinds, first, cells),
                     _ => bail!("column {name:?} is not of the type that the footer gives"),
                 }
                 .with_context(|| format!("row group {number}, column {name:?}"))?;
@@ -111,7 +127,7 @@ fn check_index(source: &mut ColumnReader, rows: usize, row_names: &mut RowNames)
 
 fn fill<'a, T: DataType>(
     source: &mut ColumnReaderImpl<T>,
-    kind: Type,
+    (found, kind): (Type, Type),
     first_row: usize,
     cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
 ) -> Result<()> {
@@ -121,11 +137,12 @@ fn fill<'a, T: DataType>(
     ensure!(rows == cells.len(), "it ends too soon");
     ensure!(values.len() == rows, "it has nulls");
     for (row, (cell, value)) in (first_row..).zip(cells.zip(&values)) {
-        // A small integer is the low bytes of a wider one, and those come first.
         let bytes = value.as_bytes();
-        cell.copy_from_slice(&bytes[..cell.len()]);
-        let fits = bytes.len() == cell.len() || widen(kind, cell).to_le_bytes().starts_with(bytes);
-        ensure!(fits, "row {row} holds {value}, which is no {kind}");
+        if found == kind && bytes.len() == cell.len() {
+            cell.copy_from_slice(bytes);
+        } else {
+            narrow(widen(found, bytes), kind, cell).with_context(|| format!("row {row}"))?;
+        }
     }
     Ok(())
 }
@@ -164,7 +181,7 @@ impl Writer {
         for Column { kind, range, .. } in &self.columns {
             let mut column = group.next_column()?.expect("each field has a column");
             let cells = self.group.chunks(self.record_bytes).map(|record| &record[range.clone()]);
-            let word = |cell| widen(*kind, cell);
+            let word = |cell| widen(*kind, cell) as u64;
             match column.untyped() {
                 ColumnWriter::Int32ColumnWriter(sink) => drain(sink, cells.map(|cell| word(cell) as i32)),
                 ColumnWriter::Int64ColumnWriter(sink) => drain(sink, cells.map(|cell| word(cell) as i64)),
@@ -183,13 +200,6 @@ impl Writer {
         self.group.clear();
         Ok(())
     }
-}
-
-fn widen(kind: Type, cell: &[u8]) -> u64 {
-    let is_negative = matches!(kind, Type::I8 | Type::I16) && cell[cell.len() - 1] >= 0x80;
-    let mut word = [if is_negative { 0xFF } else { 0 }; 8];
-    word[..cell.len()].copy_from_slice(cell);
-    u64::from_le_bytes(word)
 }
 
 fn drain<T: DataType>(sink: &mut ColumnWriterImpl<T>, values: impl Iterator<Item = T::T>) -> Result<usize> {

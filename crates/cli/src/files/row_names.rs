@@ -15,7 +15,7 @@ impl RowNames {
             ensure!(
                 previous.checked_add(1) == Some(name),
                 "the index goes from {previous} to {name}, so either it or the order of the rows may give the records' \
-                 ids; put the rows in the order of the records, and write them without the index"
+                 ids; put the rows in the order of the records, and write them without the index, or give --id-column"
             );
         }
         Ok(())

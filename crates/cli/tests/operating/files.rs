@@ -141,7 +141,7 @@ fn a_truncated_or_mismatched_file_changes_nothing() {
         fail(&mut load("same --first-id 1"), "do not fit");
         fail(&mut load("fewer"), "it has a column \"b\"");
         fail(&mut load("more"), "it has no column \"c\"");
-        fail(&mut load("narrower"), if format == "csv" { "line 9001: column \"a\"" } else { "\"a\" is u32" });
+        fail(&mut load("narrower"), if format == "csv" { "line 9001: column \"a\"" } else { "256 is no u8" });
         let whole = fs::read(lab.sandbox.path(&format!("whole.{format}"))).unwrap();
         let last_line = whole[..whole.len() - 1].iter().rposition(|&byte| byte == b'\n').unwrap_or(0) + 1;
         // A last line that has lost only its ending is whole.

@@ -9,6 +9,7 @@ mod files;
 mod guide;
 mod lab;
 mod metrics;
+mod parts_of_files;
 mod readme;
 mod records;
 mod rewritten;

@@ -121,6 +121,12 @@ impl Collation {
 pub struct Span(pub(crate) u16);
 
 impl Span {
+    /// Where it lies in the bytes of a record.
+    pub fn range(self) -> std::ops::Range<usize> {
+        let start = 8 * self.word() + self.shift() as usize / 8;
+        start..start + self.bytes()
+    }
+
     /// The `bytes` bytes from `offset` in the record, which must not cross into the next word.
     #[inline]
     pub fn new(offset: usize, bytes: usize) -> Span {

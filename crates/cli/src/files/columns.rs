@@ -1,0 +1,121 @@
+//! Which field each of a file's columns stands for, and how its values become that field's.
+
+use std::ops::Range;
+
+use anyhow::{Result, bail, ensure};
+use farline::{FieldSpec, Schema, Type};
+use farline_files::is_title_of_row_names;
+
+use crate::value;
+
+/// What is to be read from a file.
+#[derive(Clone)]
+pub struct Wanted {
+    pub schema: Schema,
+    /// Whether the file may have other columns too.
+    pub is_a_choice: bool,
+    /// Whether one of its columns gives the ids, so that the order of the rows means nothing.
+    pub has_ids: bool,
+    /// Whether a column `id` may be meant to give them, since the table has no such field.
+    pub may_name_ids: bool,
+}
+
+/// What a file's column is.
+pub enum Role {
+    Field(Column),
+    RowNames,
+    Unused,
+}
+
+impl Role {
+    /// One for each title. Each field must have a column.
+    pub fn all(wanted: &Wanted, titles: &[String]) -> Result<Vec<Role>> {
+        let (schema, mut unused, mut roles) = (&wanted.schema, Column::all(&wanted.schema), Vec::new());
+        for title in titles {
+            roles.push(match Column::find(schema, title) {
+                Some(name) => match unused.iter().position(|column| column.name == name) {
+                    Some(index) => Role::Field(unused.remove(index)),
+                    None => bail!("it has two columns {name:?}"),
+                },
+                None if is_title_of_row_names(title.as_bytes()) => Role::of_row_names(wanted),
+                // Its rows may be in any order, and would go to the wrong records.
+                None if wanted.is_a_choice && title.trim().eq_ignore_ascii_case("id") && wanted.may_name_ids => Role::of_row_names(wanted),
+                None if wanted.is_a_choice => Role::Unused,
+                None => {
+                    let fields = Vec::from_iter(schema.fields().map(|(field, _)| field.name.as_str())).join(", ");
+                    bail!("it has a column {title:?}, and the table has only {fields}; see --fields and --id-column");
+                }
+            });
+        }
+        ensure!(unused.is_empty(), "it has no column {:?}", unused[0].name);
+        Ok(roles)
+    }
+
+    pub fn of_row_names(wanted: &Wanted) -> Role {
+        if wanted.has_ids { Role::Unused } else { Role::RowNames }
+    }
+}
+
+/// The field that a column stands for.
+pub struct Column {
+    pub name: String,
+    pub kind: Type,
+    /// Where it lies in a record.
+    pub range: Range<usize>,
+}
+
+impl Column {
+    pub fn all(schema: &Schema) -> Vec<Column> {
+        let column = |(FieldSpec { name, kind, .. }, offset): (&FieldSpec, usize)| Column {
+            name: name.clone(),
+            kind: *kind,
+            range: offset..offset + kind.bytes(),
+        };
+        schema.fields().map(column).collect()
+    }
+
+    /// The field of that name, or else the only one that differs from it just in case, or in the blanks around it.
+    pub fn find<'a>(schema: &'a Schema, title: &str) -> Option<&'a str> {
+        let names = || schema.fields().map(|(field, _)| field.name.as_str());
+        let title = value::field_name(schema, title);
+        let mut alike = names().filter(|name| name.to_lowercase() == title.to_lowercase());
+        names().find(|&name| name == title).or(alike.next().filter(|_| alike.next().is_none()))
+    }
+
+    /// `found` is the file's type if a field can have it, and `spelt` is what the file calls it.
+    /// Returns that, which may differ from the field's if both are integers.
+    pub fn expect(&self, found: Option<Type>, spelt: &str) -> Result<Type> {
+        let Column { name, kind, .. } = self;
+        match found {
+            Some(found) if found == *kind || is_signed(found).and(is_signed(*kind)).is_some() => Ok(found),
+            Some(found) => bail!("column {name:?} is {found}, and the table's field is {kind}"),
+            None => bail!("column {name:?} is {spelt}, and the table's field is {kind}"),
+        }
+    }
+}
+
+/// Whether a type of integer is signed, or `None` for any other type.
+pub fn is_signed(kind: Type) -> Option<bool> {
+    match kind {
+        Type::U8 | Type::U16 | Type::U32 | Type::U64 => Some(false),
+        Type::I8 | Type::I16 | Type::I32 | Type::I64 => Some(true),
+        Type::F32 | Type::F64 | Type::Bytes(_) => None,
+    }
+}
+
+/// The integer in `cell`, or the bits of a float.
+#[inline]
+pub fn widen(kind: Type, cell: &[u8]) -> i128 {
+    let is_negative = is_signed(kind) == Some(true) && cell[cell.len() - 1] >= 0x80;
+    let mut wide = [if is_negative { 0xFF } else { 0 }; 16];
+    wide[..cell.len()].copy_from_slice(cell);
+    i128::from_le_bytes(wide)
+}
+
+/// The reverse.
+#[inline]
+pub fn narrow(value: i128, kind: Type, cell: &mut [u8]) -> Result<()> {
+    cell.copy_from_slice(&value.to_le_bytes()[..cell.len()]);
+    ensure!(widen(kind, cell) == value, "{value} is no {kind}");
+    Ok(())
+}
