@@ -89,7 +89,10 @@ impl Group {
         keep: Option<&str>,
         mut receive: impl FnMut(&mut Client, Parcel) -> Result<()>,
     ) -> Result<()> {
-        let (mut parcels, window_bytes) = (parcels.into_iter().peekable(), self.plan().window_bytes);
+        let (mut parcels, session) = (parcels.into_iter().peekable(), self.session()?);
+        // A window begins with an index of its pieces.
+        let (_, radix) = route(session.generation.size(), session.window_bytes);
+        let window_bytes = (session.window_bytes - 8 * radix).min(self.plan().window_bytes);
         loop {
             let (mut step, mut bytes) = (Vec::new(), 0);
             while let Some(parcel) = parcels.next_if(|(_, next)| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use farline::{Client, Completion, Records};
 
-use super::level::{Entry, Level, Marks, Moves};
+use super::level::{Entry, Fetch, Level, Moves};
 use super::numbering::{Numbering, Tally};
 use super::share::Share;
 use crate::crew::Crew;
@@ -24,18 +24,17 @@ const LANE_VISITS_MIN: usize = 1024;
 pub const IN_TURN_MAX: usize = 2 * LANE_VISITS_MIN - 1;
 const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 
-/// What the first read of a block fetches.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Fetch {
-    #[default]
-    Marks,
-    /// While most vertices are alone, the totals that matter are in the neighbours' own records.
-    MarksAndTotals,
+/// What a record says of its vertex.
+#[derive(Clone, Copy)]
+pub struct Marks {
+    pub label: u32,
+    pub coarse: u32,
 }
 
 /// Some vertices, and what the store says of their neighbourhoods.
 #[derive(Default)]
 pub struct Block {
+    /// For its first read. While most vertices are alone, the totals that matter are in the neighbours' own records.
     fetch: Fetch,
     /// Those that are not over.
     visits: Vec<Visit>,
@@ -147,34 +146,32 @@ impl Block {
             self.rows.extend_from_slice(share.neighbours(visit.links.clone()));
         }
         // If the places become the communities, each may name one more, as its label.
-        self.places.reset(self.rows.len() * if self.fetch == Fetch::Marks { 1 } else { 2 });
+        self.places.reset(self.rows.len() * if self.fetch.total { 2 } else { 1 });
         self.rows.iter_mut().for_each(|id| *id = self.places.number(*id) as u32);
     }
 
     fn absorb(&mut self, level: &Level, records: &Records) {
         if !self.marks.is_empty() {
-            self.totals.extend(level.totals_in(records));
-        } else if self.fetch == Fetch::Marks {
-            self.marks.extend(level.marks_in(records));
-            self.communities.reset(self.marks.len());
-        } else {
-            for Entry { label, coarse, total } in Entry::all(records) {
-                self.marks.push(Marks { label, coarse });
-                self.totals.push(total);
-            }
-            std::mem::swap(&mut self.places, &mut self.communities);
+            return self.totals.extend(level.entries_in(records, Fetch::TOTALS).map(|entry| entry.total));
+        }
+        for Entry { label, coarse, total } in level.entries_in(records, self.fetch) {
+            self.marks.push(Marks { label, coarse });
+            self.totals.extend(self.fetch.total.then_some(total));
+        }
+        match self.fetch.total {
+            true => std::mem::swap(&mut self.places, &mut self.communities),
+            false => self.communities.reset(self.marks.len()),
         }
     }
 
     /// Asks for the records that the block still lacks, unless all its visits are over.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
-        let (fields, ids) = match self.fetch {
+        let (fetch, ids) = match self.marks.is_empty() {
             _ if self.visits.is_empty() => return Ok(()),
-            _ if !self.marks.is_empty() => (&level.totals, &self.communities.keys()[self.totals.len()..]),
-            Fetch::Marks => (&level.marks, self.places.keys()),
-            Fetch::MarksAndTotals => (&level.entries, self.places.keys()),
+            true => (self.fetch, self.places.keys()),
+            false => (Fetch::TOTALS, &self.communities.keys()[self.totals.len()..]),
         };
-        Ok(client.submit_read_fields(tag, fields, None, ids.iter().map(|&id| id.into()))?)
+        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, None, ids.iter().map(|&id| id.into()))?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -190,13 +187,14 @@ pub fn survey(
     level: &Level,
     share: &Share,
     vertices: impl Iterator<Item = (u32, Range<usize>)>,
+    fetch: Fetch,
     mut visitor: impl FnMut(&Block, &Visit),
 ) -> Result<()> {
     let most = *BLOCK_LINKS.start();
     let pieces = vertices.flat_map(|(vertex, Range { start, end })| {
         (start..end.max(start + 1)).step_by(most).map(move |start| (vertex, start..end.min(start + most)))
     });
-    visit(crew, level, share, pieces, usize::MAX, Fetch::Marks, |block, visit| {
+    visit(crew, level, share, pieces, usize::MAX, fetch, |block, visit| {
         visitor(block, visit);
         VisitState::Over
     })

@@ -10,8 +10,8 @@ use farline::{Client, Completion};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Fetch, VisitState};
-use super::level::{Level, Moves};
+use super::block::{self, VisitState};
+use super::level::{Fetch, Level, Moves};
 use super::moving;
 use super::numbering::Tally;
 use super::share::Share;
@@ -92,7 +92,7 @@ pub fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
 fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
     let (mut wishes, mut tally) = (Vec::new(), Tally::default());
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::visit(crew, level, share, rows, usize::MAX, Fetch::MarksAndTotals, |block, visit| {
+    block::visit(crew, level, share, rows, usize::MAX, Fetch::LABELS_AND_TOTALS, |block, visit| {
         let vertex = visit.vertex;
         if !block.total(vertex).is_some_and(|total| is_alone(share, vertex, total)) {
             return VisitState::Over;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use foldhash::fast::FixedState;
 
 use super::block;
-use super::level::{Entry, Level};
+use super::level::{Entry, Fetch, Level};
 use super::owners::Shape;
 use super::share::Share;
 use crate::crew::Crew;
@@ -23,7 +23,7 @@ pub struct Contracted {
     pub inside: u64,
 }
 
-/// `entries` are this worker's, and the whole level must have its coarse numbers.
+/// `entries` are this worker's, and the whole level must have its coarse numbers. Unless it `has_cells`, those are its communities'.
 ///
 /// With `only`, it finds just the edges with an end in those partitions of the next level, and reads no more than they need.
 pub fn contract(
@@ -31,6 +31,7 @@ pub fn contract(
     level: &Level,
     share: &Share,
     entries: &[Entry],
+    has_cells: bool,
     only: Option<(Shape, &[bool])>,
 ) -> Result<Contracted> {
     let only = only.filter(|(_, wanted)| wanted.contains(&false));
@@ -45,14 +46,15 @@ pub fn contract(
     let (mut edges, mut inside) = (Edges::default(), 0);
     let edge = |((from, to), weight)| Edge { from, to, weight };
     let rows = members.into_iter().map(|(_, vertex)| (vertex, links(vertex)));
-    block::survey(crew, level, share, rows, |block, visit| {
+    block::survey(crew, level, share, rows, Fetch { label: has_cells, ..Fetch::COARSE }, |block, visit| {
         let (own, leading) = (block.marks(visit), share.leading_links(visit.vertex));
         let mut within = loop_weight(share, visit.vertex, &visit.links);
         inside += within;
         for (other, link) in block.marks_around(visit).zip(visit.links.clone()) {
             if link < leading.end || !is_wanted(other.coarse) {
                 let weight = share.weight(link);
-                inside += if other.label == own.label { weight } else { 0 };
+                let is_inside = if has_cells { other.label == own.label } else { other.coarse == own.coarse };
+                inside += if is_inside { weight } else { 0 };
                 match other.coarse == own.coarse {
                     true => within += weight,
                     false => *sums.entry((own.coarse, other.coarse)).or_default() += weight,
@@ -72,7 +74,7 @@ pub fn contract(
 pub fn weigh_inside(crew: &mut Crew, level: &Level, share: &Share) -> Result<u64> {
     let mut inside = 0;
     let rows = share.owners.vertices().map(|vertex| (vertex, share.leading_links(vertex)));
-    block::survey(crew, level, share, rows, |block, visit| {
+    block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
         inside += block.weigh(visit, share).0;
         inside += loop_weight(share, visit.vertex, &visit.links);
     })?;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::level::{Level, Role};
+use super::level::{Fetch, Level, Role};
 use super::owners::{Owners, Shape};
 use crate::crew::Crew;
 
@@ -12,11 +12,16 @@ use crate::crew::Crew;
 /// coarse vertex that have ended in one community, and each group lies within one of the next column.
 pub fn columns(crew: &mut Crew, levels: &[Shape], has_levels: bool) -> Result<Vec<Vec<u32>>> {
     let owners = Owners::new(levels[0], &crew.holders, crew.rank);
-    let result = Level::open(crew, Role::Pieces, 0, levels[0])?.read(crew, owners.vertices())?;
+    let result =
+        Level::open(crew, Role::Pieces, 0, levels[0])?.read(crew, Fetch::LABELS, owners.vertices())?;
     let communities = Vec::from_iter(result.into_iter().map(|entry| entry.label));
     let (mut columns, mut places) = (Vec::new(), Vec::from_iter(owners.vertices()));
     for (depth, pair) in levels.windows(2).enumerate().filter(|_| has_levels) {
-        let entries = Level::open(crew, Role::Communities, depth, pair[0])?.read(crew, places.into_iter())?;
+        let entries = Level::open(crew, Role::Communities, depth, pair[0])?.read(
+            crew,
+            Fetch::COARSE,
+            places.into_iter(),
+        )?;
         places = entries.into_iter().map(|entry| entry.coarse).collect();
         let keys = places.iter().zip(&communities).map(|(&place, &community)| [place, community]);
         let offers = Vec::from_iter(keys.zip(owners.vertices()));

@@ -7,7 +7,7 @@ use anyhow::Result;
 
 use super::contracting;
 use super::dealing::Hand;
-use super::level::{Level, Role};
+use super::level::{Fetch, Level, Role};
 use super::owners::Owners;
 use super::share::{Scale, Share};
 use super::state::{Outline, State};
@@ -63,8 +63,9 @@ impl Ladder {
                     Some(below) => {
                         let share = &self.0[below].1;
                         let level = Level::open(crew, Role::Communities, below, share.owners.shape)?;
-                        let entries = level.read(crew, share.owners.vertices())?;
-                        contracting::contract(crew, &level, share, &entries, Some((shape, &wanted)))?.edges
+                        let entries = level.read(crew, Fetch::COARSE, share.owners.vertices())?;
+                        contracting::contract(crew, &level, share, &entries, false, Some((shape, &wanted)))?
+                            .edges
                     }
                 };
                 hand.deal(crew, edges, &wanted)?;

@@ -21,7 +21,7 @@ use crate::crew::Crew;
 /// Records in one read of those steps.
 const CHUNK_RECORDS: RangeInclusive<usize> = 32_768..=131_072;
 
-/// What a record holds.
+/// What a record holds. A field that was not fetched is zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub label: u32,
@@ -30,24 +30,26 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// The fields lie in the order of the schema, with no gaps.
-    fn encode(self) -> [u64; 2] {
-        [u64::from(self.label) | u64::from(self.coarse) << 32, self.total as u64]
-    }
-
-    pub fn all(records: &Records) -> impl Iterator<Item = Self> {
-        (0..records.len()).map(|index| {
-            let words = records.words(index);
-            Self { label: words[0] as u32, coarse: (words[0] >> 32) as u32, total: words[1] as i64 }
-        })
+    /// Each field has a word of its own, since a read fetches whole words.
+    fn encode(self) -> [u64; 3] {
+        [self.label.into(), self.total as u64, self.coarse.into()]
     }
 }
 
-/// What a record says of its vertex.
-#[derive(Clone, Copy)]
-pub struct Marks {
-    pub label: u32,
-    pub coarse: u32,
+/// Which fields a read fetches.
+#[derive(Clone, Copy, Default)]
+pub struct Fetch {
+    pub label: bool,
+    pub coarse: bool,
+    pub total: bool,
+}
+
+impl Fetch {
+    pub const LABELS: Self = Self { label: true, coarse: false, total: false };
+    pub const COARSE: Self = Self { label: false, coarse: true, total: false };
+    pub const TOTALS: Self = Self { label: false, coarse: false, total: true };
+    pub const LABELS_AND_TOTALS: Self = Self { total: true, ..Self::LABELS };
+    pub const ALL: Self = Self { coarse: true, ..Self::LABELS_AND_TOTALS };
 }
 
 /// Moves that have yet to be submitted, as columns.
@@ -85,10 +87,6 @@ pub struct Level {
     label: Field<u32>,
     coarse: Field<u32>,
     total: Field<i64>,
-    /// What a read may fetch.
-    pub marks: Fields,
-    pub totals: Fields,
-    pub entries: Fields,
 }
 
 impl Level {
@@ -108,9 +106,6 @@ impl Level {
             label: table.field("label")?,
             coarse: table.field("coarse")?,
             total: table.field("total")?,
-            marks: table.select(["label", "coarse"])?,
-            totals: table.select(["total"])?,
-            entries: table.all_fields(),
             table,
         })
     }
@@ -131,13 +126,17 @@ impl Level {
         self.write(crew, share, &entries).map(|()| entries)
     }
 
-    pub fn marks_in(&self, records: &Records) -> impl Iterator<Item = Marks> {
-        (0..records.len())
-            .map(|at| Marks { label: records.get(at, self.label), coarse: records.get(at, self.coarse) })
+    pub fn fields(&self, Fetch { label, coarse, total }: Fetch) -> Result<Fields> {
+        let names = [label.then_some("label"), total.then_some("total"), coarse.then_some("coarse")];
+        Ok(self.table.select(names.into_iter().flatten())?)
     }
 
-    pub fn totals_in(&self, records: &Records) -> impl Iterator<Item = i64> {
-        (0..records.len()).map(|at| records.get(at, self.total))
+    pub fn entries_in(&self, records: &Records, fetch: Fetch) -> impl Iterator<Item = Entry> {
+        (0..records.len()).map(move |at| Entry {
+            label: if fetch.label { records.get(at, self.label) } else { 0 },
+            coarse: if fetch.coarse { records.get(at, self.coarse) } else { 0 },
+            total: if fetch.total { records.get(at, self.total) } else { 0 },
+        })
     }
 
     /// Empties `moves`, and returns their number. Each is one update, which takes a vertex and its degree from one community to another.
@@ -155,13 +154,13 @@ impl Level {
     }
 
     /// Reads any number of records. It takes several reads, so nothing may be moving.
-    pub fn read(&self, crew: &mut Crew, ids: impl Iterator<Item = u32>) -> Result<Vec<Entry>> {
+    pub fn read(&self, crew: &mut Crew, fetch: Fetch, ids: impl Iterator<Item = u32>) -> Result<Vec<Entry>> {
         let (mut ids, mut entries) = (ids.peekable(), Vec::new());
         while ids.peek().is_some() {
             crew.group.check()?;
             let chunk = ids.by_ref().take(crew.scaled(CHUNK_RECORDS));
-            let records = crew.client.read_set(chunk.map(|id| self.table.record(id.into())))?;
-            entries.extend(Entry::all(&records));
+            let records = crew.client.read_fields(&self.fields(fetch)?, None, chunk.map(u64::from))?;
+            entries.extend(self.entries_in(&records, fetch));
         }
         crew.reads += entries.len() as u64;
         Ok(entries)
@@ -169,23 +168,27 @@ impl Level {
 
     /// Overwrites this worker's records. It does not wait for the others.
     pub fn write(&self, crew: &mut Crew, share: &Share, entries: &[Entry]) -> Result<()> {
-        let words = Vec::from_iter(entries.iter().map(|entry| entry.encode().map(u64::to_le_bytes)));
-        let records =
-            share.owners.vertices().zip(&words).map(|(id, words)| (id.into(), words.as_flattened()));
-        Ok(crew.client.load_scattered(&self.table, records)?)
+        let (mut rest, mut bytes) = (entries, Vec::new());
+        for range in share.owners.ranges() {
+            let entries = rest.split_off(..range.len()).expect("each row has one");
+            bytes.clear();
+            bytes.extend(entries.iter().flat_map(|entry| entry.encode()).flat_map(u64::to_le_bytes));
+            crew.client.load(&self.table, range.start.into(), &bytes)?;
+        }
+        Ok(())
     }
 
     /// Checks that every total is the sum of its members' degrees. Returns how many of this worker's communities have
     /// members, and what they take from the modularity.
     pub fn check_totals(&self, crew: &mut Crew, share: &Share) -> Result<(u32, f64)> {
-        let entries = self.read(crew, share.owners.vertices())?;
+        let entries = self.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
         let sums = share.owners.tell(crew, sum_degrees(share, &entries).0)?;
         count_occupied(share, &entries, &sums).map(|(rows, penalty)| (rows.len() as u32, penalty))
     }
 
     /// Checks the totals too, and numbers the communities that have members.
     pub fn audit(&self, crew: &mut Crew, share: &Share) -> Result<Audited> {
-        let entries = self.read(crew, share.owners.vertices())?;
+        let entries = self.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
         let (sums, places) = sum_degrees(share, &entries);
         let (mut communities, mut penalty) = (0, 0.0);
         let numbers = share.owners.ask(crew, &sums, |crew, sums| {
@@ -205,17 +208,19 @@ impl Level {
     pub fn inherit(&self, crew: &mut Crew, share: &Share, above: &Level) -> Result<()> {
         let [count, above_count] = [self, above].map(|level| level.table.record_count());
         let spread = |label: u64| (label * count / above_count) as u32;
-        let mut entries = self.read(crew, share.owners.vertices())?;
+        let mut entries = self.read(crew, Fetch::COARSE, share.owners.vertices())?;
         let mut coarse = Numbering::default();
         coarse.reset(entries.len().min(above_count as usize));
         entries.iter_mut().for_each(|entry| entry.label = coarse.number(entry.coarse) as u32);
-        let labels = above.read(crew, coarse.keys().iter().copied())?;
+        let labels = above.read(crew, Fetch::LABELS, coarse.keys().iter().copied())?;
         for entry in &mut entries {
             (entry.label, entry.total) = (spread(labels[entry.label as usize].label.into()), 0);
         }
         let first_from = |id: u32| (u64::from(id) * above_count).div_ceil(count);
         let own = share.owners.ranges().flat_map(|range| first_from(range.start)..first_from(range.end));
-        for (label, community) in own.clone().zip(above.read(crew, own.map(|label| label as u32))?) {
+        for (label, community) in
+            own.clone().zip(above.read(crew, Fetch::TOTALS, own.map(|label| label as u32))?)
+        {
             entries[share.row(spread(label))].total = community.total;
         }
         self.write(crew, share, &entries)
@@ -256,7 +261,7 @@ fn count_occupied(share: &Share, entries: &[Entry], sums: &[Vec<(u32, u64)>]) ->
 }
 
 fn schema() -> Schema {
-    Schema::new().counter("label", Type::U32).counter("coarse", Type::U32).counter("total", Type::I64)
+    Schema::new().counter("label", Type::U32).counter("total", Type::I64).counter("coarse", Type::U32)
 }
 
 /// Leiden comes to a depth more than once, each time with other vertices.

@@ -5,9 +5,9 @@ use anyhow::Result;
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
-use super::block::{self, Block, Fetch, Visit, VisitState};
+use super::block::{self, Block, Visit, VisitState};
 use super::calls::{Calls, Urgency};
-use super::level::Level;
+use super::level::{Fetch, Level};
 use super::numbering::Tally;
 use super::share::{Scale, Share};
 use crate::crew::Crew;
@@ -153,7 +153,7 @@ impl Mover {
         let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
         let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
         let at_once = share.row_count().div_ceil(steps).min(at_once_max);
-        let fetch = if is_inherited || self.all.count > 0 { Fetch::Marks } else { Fetch::MarksAndTotals };
+        let fetch = if is_inherited || self.all.count > 0 { Fetch::LABELS } else { Fetch::LABELS_AND_TOTALS };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
                 crew.barrier()?;

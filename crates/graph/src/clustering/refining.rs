@@ -6,8 +6,8 @@
 
 use anyhow::Result;
 
-use super::block::{self, Fetch, VisitState};
-use super::level::{Entry, Level};
+use super::block::{self, VisitState};
+use super::level::{Entry, Fetch, Level};
 use super::moving::{self, Pace};
 use super::numbering::Tally;
 use super::share::Share;
@@ -42,7 +42,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
             share,
             due.map(|&it| (it, share.links(it))),
             at_once,
-            Fetch::MarksAndTotals,
+            Fetch::ALL,
             |block, visit| {
                 let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
                 if block.total(vertex) != Some(degree as i64) {

@@ -199,16 +199,13 @@ impl Share {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::clustering::dealing::tests::hand;
     use crate::clustering::owners::Shape;
-    use crate::edges::Edge;
 
     /// Worker 0's, of five vertices in three partitions.
     fn share(holders: [u32; 3], before: Option<Share>, dealt: [bool; 3]) -> Share {
         let shape = Shape { vertices: 5, range_length: 2 };
-        let mut hand = Hand::new(shape, true);
-        for (from, to, weight) in [(4, 1, 2), (2, 2, 5), (4, 0, 1), (1, 4, 3)] {
-            hand.add(Edge { from, to, weight }, &dealt);
-        }
+        let hand = hand(shape, true, &[(4, 1, 2), (2, 2, 5), (4, 0, 1), (1, 4, 3)], &dealt);
         let scale = Scale { graph_degree: 22.0, resolution: 1.0 };
         Share::assemble(Owners::new(shape, &holders.into(), 0), scale, before, hand)
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::block;
 use super::connecting::is_alone;
 use super::forest::{Forest, Sets};
-use super::level::Level;
+use super::level::{Fetch, Level};
 use super::share::Share;
 use crate::crew::Crew;
 
@@ -39,7 +39,7 @@ struct Splitter<'a> {
 /// Fills `pieces` with a community for each piece of a community of `level`, labelled with one of its members.
 /// Returns those of this worker's vertices that are then alone.
 pub fn split(crew: &mut Crew, level: &Level, share: &Share, pieces: &Level) -> Result<Vec<u32>> {
-    let entries = level.read(crew, share.owners.vertices())?;
+    let entries = level.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
     let most = GIANT_SHARE * share.scale.graph_degree / share.owners.count as f64;
     let own = share.owners.vertices().zip(&entries).filter(|(_, entry)| entry.total as f64 > most);
     let giants = HashSet::from_iter(crew.gather(Vec::from_iter(own.map(|(label, _)| label)))?.concat());
@@ -145,7 +145,7 @@ impl Splitter<'_> {
         let share = self.share;
         let first = |links: Range<usize>| links.start..links.start + links.len().min(most_links);
         let rows = vertices.iter().map(|&vertex| (vertex, first(share.links(vertex))));
-        block::survey(crew, self.level, share, rows, |block, visit| {
+        block::survey(crew, self.level, share, rows, Fetch::LABELS, |block, visit| {
             let (own, links) = (block.label(visit), visit.links.clone());
             let around = block.labels_around(visit).zip(links.clone()).zip(share.neighbours(links));
             let inner = around.filter(|&((label, link), _)| label == own && share.weight(link) > 0);

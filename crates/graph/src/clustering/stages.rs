@@ -5,7 +5,7 @@
 use anyhow::Result;
 
 use super::ladder::Ladder;
-use super::level::{Audited, Level, Role};
+use super::level::{Audited, Fetch, Level, Role};
 use super::moving::{GAIN_MIN, Mover, Pace, Start};
 use super::owners::{Owners, Shape};
 use super::state::{Outline, Stage, State};
@@ -126,7 +126,8 @@ impl Step<'_, '_> {
         let (below, share) = (self.depth() - 1, self.memory.ladder.top());
         let (crew, shape) = (&mut *self.crew, self.state.levels[below].shape);
         let owners = Owners::new(shape, &crew.holders, crew.rank);
-        let entries = Level::open(crew, Role::Communities, below, shape)?.read(crew, owners.vertices())?;
+        let entries =
+            Level::open(crew, Role::Communities, below, shape)?.read(crew, Fetch::ALL, owners.vertices())?;
         let mut cells = Vec::from_iter(entries.into_iter().map(|entry| ([entry.label, 0], entry.coarse)));
         cells.sort_unstable_by_key(|&(_, cell)| cell);
         cells.dedup();
@@ -205,11 +206,12 @@ impl Step<'_, '_> {
         let cells = self.refine(&audited)?;
         let (share, Audited { mut entries, penalty, communities, numbers }) =
             (self.memory.ladder.top(), audited);
+        let has_cells = cells.is_some();
         let (vertices, numbers) = cells.map_or((communities, numbers), |it| (it.communities, it.numbers));
         entries.iter_mut().zip(numbers).for_each(|(entry, number)| entry.coarse = number);
         level.write(self.crew, share, &entries)?;
         self.crew.barrier()?;
-        let contracted = contracting::contract(self.crew, &level, share, &entries, None)?;
+        let contracted = contracting::contract(self.crew, &level, share, &entries, has_cells, None)?;
         drop(entries);
         let own = [contracted.inside, contracted.edges.count()];
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;

@@ -14,6 +14,8 @@ pub type Name = SmallVec<[u8; 16]>;
 
 /// How many bytes must follow the start of a name for [`Names::number_first`].
 pub const WORD_BYTES: usize = 16;
+/// So the room for finding names by value follows their number, and not the graph's highest id.
+const VALUES_PER_NAME_MAX: usize = 4;
 
 /// A name's bytes, then zeros, and last its length.
 #[derive(Debug, PartialEq, Eq)]
@@ -38,6 +40,21 @@ impl Short {
     }
 }
 
+/// The value of a name of up to eight digits, the first of which is no zero. All are tested and summed in one word.
+#[inline(always)]
+fn small_integer(padded: &[u8], length: usize) -> Option<usize> {
+    const ONES: u64 = u64::MAX / 0xFF;
+    let word =
+        u64::from_le_bytes(*padded.first_chunk().filter(|it| it[0] != b'0' && (1..=8).contains(&length))?);
+    let digits = (word ^ (ONES * u64::from(b'0'))) << (8 * (8 - length));
+    if (digits | digits.wrapping_add(ONES * 6)) & (ONES * 0xF0) != 0 {
+        return None;
+    }
+    let pairs = (digits * 10 + (digits >> 8)) & 0x00FF_00FF_00FF_00FF;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_FFFF_0000_FFFF;
+    Some((fours * 10_000 + (fours >> 32)) as u32 as usize)
+}
+
 fn pad(short: &[u8]) -> [u8; WORD_BYTES] {
     std::array::from_fn(|at| short.get(at).copied().unwrap_or(0))
 }
@@ -46,6 +63,8 @@ fn pad(short: &[u8]) -> [u8; WORD_BYTES] {
 pub struct Names {
     short: HashMap<Short, u32>,
     long: HashMap<Name, u32>,
+    /// By the value of a [`small_integer`], one more than its number once it has been looked up. It is a tenth of the size.
+    by_value: Vec<u32>,
 }
 
 impl Names {
@@ -56,6 +75,20 @@ impl Names {
     /// The number of the name in the first `length` bytes, which is the next one if it is new.
     #[inline(always)]
     pub fn number_first(&mut self, padded: &[u8], length: usize) -> Result<u32> {
+        let Some(value) = small_integer(padded, length) else { return self.look_up(padded, length) };
+        if let Some(known) = self.by_value.get(value).and_then(|it| it.checked_sub(1)) {
+            return Ok(known);
+        }
+        let number = self.look_up(padded, length)?;
+        if value < VALUES_PER_NAME_MAX * self.count() {
+            self.by_value.resize(self.by_value.len().max(value + 1), 0);
+            self.by_value[value] = number.wrapping_add(1);
+        }
+        Ok(number)
+    }
+
+    #[inline(always)]
+    fn look_up(&mut self, padded: &[u8], length: usize) -> Result<u32> {
         let found = match length < WORD_BYTES {
             true => self.short.get(&Short::new(padded, length)),
             false => self.long.get(&padded[..length]),
@@ -171,6 +204,17 @@ pub fn float_as_integer(name: &[u8]) -> Option<Name> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_plain_digits_are_found_by_their_value() {
+        let value = |name: &str| small_integer(format!("{name}77777777").as_bytes(), name.len());
+        for number in [1, 9, 10, 4096, 1_234_567, 90_807_060, 99_999_999] {
+            assert_eq!(value(&number.to_string()), Some(number));
+        }
+        for name in ["", "0", "07", "+7", "-7", "7.", "1:", "1/", "1a", "7é", "100000000"] {
+            assert_eq!(value(name), None, "{name}");
+        }
+    }
 
     #[test]
     fn names_of_every_length_are_told_apart() {
