@@ -75,6 +75,17 @@ fn communities_of_hubs_and_leaves_are_connected() {
     check(&hubs_and_leaves(|_| ""), 1.0);
 }
 
+/// Each of the two has more links than one read takes.
+#[test]
+fn a_great_hub_ends_with_its_leaves() {
+    let graph = String::from_iter((2..280_000).map(|leaf| format!("{} {leaf}\n", leaf % 2))) + "0 1\n";
+    let scene = Scene::new();
+    scene.write("graph", &graph);
+    let (modularity, output) = scene.run_parts(&["graph --workers 2"]);
+    assert_modularity(&graph, &output, modularity);
+    assert!(modularity > 0.4999, "{modularity}");
+}
+
 #[test]
 fn an_edge_of_no_weight_holds_no_community_together() {
     check(&hubs_and_leaves(|edge| [" 0", " 1", " 2.5", " 1"][edge % 4]), 1.0);

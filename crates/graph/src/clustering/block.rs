@@ -17,6 +17,8 @@ use crate::crew::Crew;
 const VISITS_MAX: usize = 4096;
 /// The most is what an ordinary read takes. Only a single vertex may have more links.
 const BLOCK_LINKS: RangeInclusive<usize> = 16_384..=60_000;
+/// A hub's row takes several reads of this length. In one, its state might be gone before it had ended.
+const READ_RECORDS_MAX: usize = 1 << 17;
 /// So many blocks may be reading at once.
 const LANES: RangeInclusive<usize> = 3..=6;
 const LANE_VISITS_MIN: usize = 1024;
@@ -43,6 +45,8 @@ pub struct Block {
     /// A vertex has one place, and is fetched once.
     places: Numbering,
     marks: Vec<Marks>,
+    /// Whether those of all the places have come.
+    has_marks: bool,
     /// Those whose totals have been asked for, and the totals as far as they have come. Each read is of the latest state,
     /// since under a large run's moves that of the marks would be gone by then.
     communities: Numbering,
@@ -139,6 +143,7 @@ impl Block {
         self.rows.clear();
         self.marks.clear();
         self.totals.clear();
+        self.has_marks = false;
         // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
             visit.row_start = self.rows.len();
@@ -151,27 +156,36 @@ impl Block {
     }
 
     fn absorb(&mut self, level: &Level, records: &Records) {
-        if !self.marks.is_empty() {
+        if self.has_marks {
             return self.totals.extend(level.entries_in(records, Fetch::TOTALS).map(|entry| entry.total));
         }
         for Entry { label, coarse, total } in level.entries_in(records, self.fetch) {
             self.marks.push(Marks { label, coarse });
             self.totals.extend(self.fetch.total.then_some(total));
         }
+        self.has_marks = self.marks.len() == self.places.keys().len();
         match self.fetch.total {
+            _ if !self.has_marks => {}
             true => std::mem::swap(&mut self.places, &mut self.communities),
             false => self.communities.reset(self.marks.len()),
         }
     }
 
+    fn lacking(&self) -> (Fetch, &[u32]) {
+        match self.has_marks {
+            false => (self.fetch, &self.places.keys()[self.marks.len()..]),
+            true => (Fetch::TOTALS, &self.communities.keys()[self.totals.len()..]),
+        }
+    }
+
     /// Asks for the records that the block still lacks, unless all its visits are over.
     fn request(&self, client: &mut Client, level: &Level, tag: u64) -> Result<()> {
-        let (fetch, ids) = match self.marks.is_empty() {
-            _ if self.visits.is_empty() => return Ok(()),
-            true => (self.fetch, self.places.keys()),
-            false => (Fetch::TOTALS, &self.communities.keys()[self.totals.len()..]),
-        };
-        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, None, ids.iter().map(|&id| id.into()))?)
+        if self.visits.is_empty() {
+            return Ok(());
+        }
+        let (fetch, ids) = self.lacking();
+        let ids = ids.iter().take(READ_RECORDS_MAX).map(|&id| id.into());
+        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, None, ids)?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -247,7 +261,9 @@ pub fn visit(
                     let records = result?;
                     crew.reads += records.len() as u64;
                     block.absorb(level, &records);
-                    block.visit_all(&mut visitor);
+                    if block.lacking().1.is_empty() {
+                        block.visit_all(&mut visitor);
+                    }
                     block.request(client, level, tag)?;
                     moves_in_flight += level.submit(client, &mut block.moves)?;
                 }

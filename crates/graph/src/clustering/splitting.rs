@@ -90,16 +90,19 @@ impl Splitter<'_> {
 
         let mut links = Vec::new();
         self.follow(crew, &outside, usize::MAX, |vertex, label, inner| {
-            links.extend(inner.chain([vertex]).map(|other| (label, [vertex, other].map(Vertex))));
+            links.push((label, (Vertex(vertex), Vec::from_iter(inner.map(Vertex)))));
         })?;
         let answers = self.share.owners.ask(crew, &links, |_, links| {
-            for (label, [vertex, other]) in links.iter().flatten() {
+            for (label, (vertex, neighbours)) in links.iter().flatten() {
                 // The core keeps the root that its members have been told.
-                sets.unite(vertex.0, other.0, |root| (root != cores[label].1, root));
+                let core = cores[label].1;
+                neighbours
+                    .iter()
+                    .for_each(|other| sets.unite(vertex.0, other.0, |root| (root != core, root)));
             }
-            Ok(|(_, [vertex, _]): &(u32, [Vertex; 2])| sets.root(vertex.0))
+            Ok(|(_, (vertex, _)): &(u32, (Vertex, _))| sets.root(vertex.0))
         })?;
-        for ((_, [vertex, _]), root) in links.into_iter().zip(answers) {
+        for ((_, (vertex, _)), root) in links.into_iter().zip(answers) {
             self.roots[self.share.row(vertex.0)] = root;
         }
         Ok(())

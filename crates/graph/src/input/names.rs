@@ -15,7 +15,7 @@ pub type Name = SmallVec<[u8; 16]>;
 /// How many bytes must follow the start of a name for [`Names::number_first`].
 pub const WORD_BYTES: usize = 16;
 /// So the room for finding names by value follows their number, and not the graph's highest id.
-const VALUES_PER_NAME_MAX: usize = 4;
+const VALUES_PER_NAME_MAX: usize = 8;
 
 /// A name's bytes, then zeros, and last its length.
 #[derive(Debug, PartialEq, Eq)]
