@@ -3,12 +3,14 @@
 use crate::arguments::{array, bytes, chosen, given, invalid, room, slots};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, guard};
+use crate::fetch::{FarlineReceipt, Kept, hand_out};
 use crate::pipeline::FarlineCompletion;
 use crate::read::copy_out;
 use crate::table::{FarlineField, FarlineTable};
 use crate::update::{Built, FarlineComparison};
 use farline::{Column, Comparison, Completion, Field, RecordId, Result, Table, Untyped, Updates};
 use std::ffi::c_void;
+use std::mem::MaybeUninit;
 
 /// Many updates that differ only in their ids and values. Each is a row, and is atomic by itself.
 ///
@@ -123,6 +125,60 @@ pub unsafe extern "C" fn farline_updates_add(
     };
     // SAFETY: by the header's rules they are arrays of those lengths.
     unsafe { build(updates, (ids, id_count), field, (values, values_bytes), add) }
+}
+
+/// Lowers `field` of each row's record to its value, unless it is less already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_updates_min(
+    updates: Option<&mut FarlineUpdates>,
+    ids: *const u64,
+    id_count: usize,
+    field: Option<&FarlineField>,
+    values: *const c_void,
+    values_bytes: usize,
+) -> FarlineError {
+    let min = |updates: &mut Updates<'static>, ids, field, values| {
+        updates.min(ids, field, values);
+        Ok(())
+    };
+    // SAFETY: by the header's rules they are arrays of those lengths.
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), min) }
+}
+
+/// Raises `field` of each row's record to its value, unless it is greater already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_updates_max(
+    updates: Option<&mut FarlineUpdates>,
+    ids: *const u64,
+    id_count: usize,
+    field: Option<&FarlineField>,
+    values: *const c_void,
+    values_bytes: usize,
+) -> FarlineError {
+    let max = |updates: &mut Updates<'static>, ids, field, values| {
+        updates.max(ids, field, values);
+        Ok(())
+    };
+    // SAFETY: by the header's rules they are arrays of those lengths.
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), max) }
+}
+
+/// As farline_updates_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_updates_fetch_add(
+    updates: Option<&mut FarlineUpdates>,
+    ids: *const u64,
+    id_count: usize,
+    field: Option<&FarlineField>,
+    values: *const c_void,
+    values_bytes: usize,
+    receipt: Option<&mut MaybeUninit<Box<FarlineReceipt>>>,
+) -> FarlineError {
+    let fetch = |updates: &mut Updates<'static>, ids, field, values| {
+        hand_out(receipt, || Kept::Column(updates.fetch_add(ids, field, values)))
+    };
+    // SAFETY: by the header's rules they are arrays of those lengths.
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), fetch) }
 }
 
 /// Lets the last condition or change name any number of records in each row: the first row takes `lengths[0]` of

@@ -14,6 +14,7 @@ pub mod client;
 pub mod cluster;
 pub mod each;
 pub mod error;
+pub mod fetch;
 pub mod fields;
 pub mod group;
 pub mod parcels;

@@ -46,6 +46,9 @@ pub const FARLINE_F32: FarlineType = 8;
 pub const FARLINE_F64: FarlineType = 9;
 /// So many bytes, which compare as a dictionary orders words.
 pub const FARLINE_BYTES: FarlineType = 10;
+/// In a schema, a number's type with this added, as in FARLINE_U32 | FARLINE_BOUNDED, makes the field a bounded counter:
+/// one that conditions may test, and that additions may fetch.
+pub const FARLINE_BOUNDED: FarlineType = 256;
 
 /// One field of a schema. Fields lie in a record as the members of a struct would.
 #[repr(C)]
@@ -56,7 +59,7 @@ pub struct FarlineFieldSpec {
     pub kind: FarlineType,
     /// Its size. For a number this may be left 0.
     pub bytes: u16,
-    /// A counter can be read, added to and overwritten, but not tested by a condition.
+    /// A counter can be read, added to and overwritten, but not tested by a condition unless it is bounded.
     pub counter: bool,
 }
 
@@ -85,7 +88,8 @@ fn boxed(table: Table) -> Result<Box<FarlineTable>> {
     for (spec, _) in table.schema().fields() {
         let (name, bytes) = (c_text(&spec.name), spec.kind.bytes() as u16);
         let kind = types(bytes).iter().position(|&kind| kind == spec.kind).expect("every type is listed");
-        specs.push(FarlineFieldSpec { name: name.as_ptr(), kind: kind as u32, bytes, counter: spec.counter });
+        let kind = kind as u32 | if table.schema().is_bounded(&spec.name) { FARLINE_BOUNDED } else { 0 };
+        specs.push(FarlineFieldSpec { name: name.as_ptr(), kind, bytes, counter: spec.counter });
         fields.push(FarlineField { field: table.field(&spec.name)?, name });
     }
     Ok(Box::new(FarlineTable { name: c_text(table.name()), table, fields, specs }))
@@ -97,11 +101,15 @@ unsafe fn declared(specs: &[FarlineFieldSpec]) -> Result<Schema> {
     for (index, spec) in specs.iter().enumerate() {
         // SAFETY: by the header's rules it is text.
         let field = unsafe { text(&format!("schema[{index}].name"), spec.name) }?;
-        let kind = chosen(&format!("schema[{index}].kind"), &types(spec.bytes), spec.kind)?;
+        let kind =
+            chosen(&format!("schema[{index}].kind"), &types(spec.bytes), spec.kind & !FARLINE_BOUNDED)?;
         if ![0, kind.bytes()].contains(&spec.bytes.into()) {
             return invalid(format!("field {field:?} is {kind}, which does not take {} bytes", spec.bytes));
         }
-        schema = schema.with(FieldSpec { name: field.into(), kind, counter: spec.counter });
+        schema = schema.with_any(
+            FieldSpec { name: field.into(), kind, counter: spec.counter },
+            spec.kind & FARLINE_BOUNDED != 0,
+        );
     }
     Ok(schema)
 }
@@ -251,7 +259,7 @@ pub unsafe extern "C" fn farline_table_field<'a>(
         let name = unsafe { text("name", name) }?;
         let FarlineTable { table, fields, .. } = given("table", table)?;
         let declared = table.field::<Untyped>(name)?.kind();
-        let asked = chosen("kind", &types(declared.bytes() as u16), kind)?;
+        let asked = chosen("kind", &types(declared.bytes() as u16), kind & !FARLINE_BOUNDED)?;
         if asked != declared {
             return invalid(format!("field {name:?} of table {:?} is {declared}, not {asked}", table.name()));
         }

@@ -3,6 +3,7 @@
 use crate::arguments::{given, room};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FARLINE_BUG, FARLINE_OK, FarlineError, guard, report, stopped};
+use crate::fetch::{FarlineReceipt, Kept, hand_out};
 use crate::read::{FarlineRecordId, record_set};
 use crate::table::FarlineField;
 use crate::update::{FarlineOutcome, operand};
@@ -158,5 +159,56 @@ pub unsafe extern "C" fn farline_transaction_add(
         let (field, value) = unsafe { operand(field, value, value_bytes) }?;
         transaction.add_untyped(id, field, value);
         Ok(())
+    })
+}
+
+/// Lowers `field` of record `id` to `value` when the transaction commits, unless it is less already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_min(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        transaction.min(id, field, value);
+        Ok(())
+    })
+}
+
+/// Raises `field` of record `id` to `value` when the transaction commits, unless it is greater already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_max(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        transaction.max(id, field, value);
+        Ok(())
+    })
+}
+
+/// As farline_transaction_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_transaction_fetch_add(
+    transaction: Option<&mut FarlineTransaction>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+    receipt: Option<&mut MaybeUninit<Box<FarlineReceipt>>>,
+) -> FarlineError {
+    act(transaction, |transaction| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        hand_out(receipt, || Kept::One(transaction.fetch_add(id, field, value)))
     })
 }

@@ -3,6 +3,7 @@
 use crate::arguments::{bytes, chosen, given, invalid};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, guard};
+use crate::fetch::{FarlineReceipt, Kept, hand_out};
 use crate::table::{FarlineField, FarlineTable};
 use farline::{Comparison, Error, Field, Outcome, Result, Untyped, Update};
 use std::ffi::c_void;
@@ -175,6 +176,55 @@ pub unsafe extern "C" fn farline_update_add(
         // SAFETY: by the header's rules it has that many bytes.
         let (field, value) = unsafe { operand(field, value, value_bytes) }?;
         Ok(update.add_untyped(id, field, value))
+    })
+}
+
+/// Lowers `field` of record `id` to `value`, unless it is less already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_update_min(
+    update: Option<&mut FarlineUpdate>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    build(update, |update| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        Ok(update.min(id, field, value))
+    })
+}
+
+/// Raises `field` of record `id` to `value`, unless it is greater already. Any number is chosen before a NaN.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_update_max(
+    update: Option<&mut FarlineUpdate>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+) -> FarlineError {
+    build(update, |update| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        Ok(update.max(id, field, value))
+    })
+}
+
+/// As farline_update_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_update_fetch_add(
+    update: Option<&mut FarlineUpdate>,
+    id: u64,
+    field: Option<&FarlineField>,
+    value: *const c_void,
+    value_bytes: usize,
+    receipt: Option<&mut MaybeUninit<Box<FarlineReceipt>>>,
+) -> FarlineError {
+    build(update, |update| {
+        // SAFETY: by the header's rules it has that many bytes.
+        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
+        hand_out(receipt, || Kept::One(update.fetch_add(id, field, value))).map(|()| update)
     })
 }
 

@@ -68,6 +68,7 @@ int main(int count, char **names) {
         void (*test)(Bank *) = !strcmp(name, "abilities")   ? test_abilities
                                : !strcmp(name, "bad_input") ? test_bad_input
                                : !strcmp(name, "columns")   ? test_columns
+                               : !strcmp(name, "counters")  ? test_counters
                                : !strcmp(name, "fields")    ? test_fields
                                : !strcmp(name, "group")     ? test_group
                                : !strcmp(name, "faults")    ? test_faults

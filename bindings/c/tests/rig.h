@@ -38,6 +38,7 @@ FarlineCompletion await_completion(FarlineClient *client);
 void test_abilities(Bank *bank);
 void test_bad_input(Bank *bank);
 void test_columns(Bank *bank);
+void test_counters(Bank *bank);
 void test_faults(Bank *bank);
 void test_fields(Bank *bank);
 void test_group(Bank *bank);

@@ -11,7 +11,7 @@ use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
 use crate::steps::{ArrayStep, Given};
-use crate::table::{Declaration, Fields, Table, schema};
+use crate::table::{Declarations, Fields, Table, schema};
 use crate::transaction;
 use farline::{Error, Options, Result, Update};
 use farline_admin::{Admin, Progress};
@@ -209,7 +209,7 @@ impl Client {
         python: Python<'_>,
         receipt: &Receipt,
         name: &str,
-        declarations: Vec<Declaration>,
+        declarations: Declarations,
         record_count: u64,
     ) -> PyResult<()> {
         let schema = schema(declarations)?;
@@ -221,7 +221,7 @@ impl Client {
         python: Python<'_>,
         receipt: &Receipt,
         name: &str,
-        declarations: Vec<Declaration>,
+        declarations: Declarations,
         record_count: u64,
     ) -> PyResult<()> {
         let schema = schema(declarations)?;

@@ -6,6 +6,7 @@ mod board;
 mod callback;
 mod client;
 mod error;
+mod fetch;
 mod flights;
 mod group;
 mod guarded;
@@ -29,6 +30,7 @@ mod _native {
     use super::{
         client::{Client, Snapshot},
         error::UpdateId,
+        fetch::Fetch,
         flights::{Read, UpdateArray},
         group::{Group, Kept},
         local::LocalCluster,

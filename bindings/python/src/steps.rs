@@ -1,6 +1,7 @@
 //! The conditions and changes of `farline.Update`, each with an array of ids and one of values.
 
 use crate::error::InvalidError;
+use crate::fetch::{Fetch, Kept};
 use crate::table::Field;
 use farline::{Column, Comparison, Untyped, Update, Updates};
 use numpy::PyReadonlyArray1;
@@ -8,23 +9,33 @@ use pyo3::prelude::*;
 
 /// An action, a field, the ids, the values' bytes, and how many of those each row takes if that varies.
 pub type Given<'py> = (
-    String,
+    GivenAction<'py>,
     Bound<'py, Field>,
     PyReadonlyArray1<'py, u64>,
     PyReadonlyArray1<'py, u8>,
     Option<PyReadonlyArray1<'py, usize>>,
 );
 
+/// The name of an action, or for a fetch-and-add where it is to leave its values.
+#[derive(FromPyObject)]
+pub enum GivenAction<'py> {
+    Named(String),
+    Fetch(Bound<'py, Fetch>),
+}
+
 #[derive(Clone, Copy)]
-enum Action {
+enum Action<'a> {
     Require(Comparison),
     Set,
     Add,
+    Min,
+    Max,
+    FetchAdd(&'a Fetch),
 }
 
 /// One condition or change. An array of one item stands for as many of them as are needed.
 pub struct ArrayStep<'a> {
-    action: Action,
+    action: Action<'a>,
     field: farline::Field<Untyped>,
     ids: &'a [u64],
     values: &'a [u8],
@@ -33,20 +44,25 @@ pub struct ArrayStep<'a> {
 
 impl<'a> ArrayStep<'a> {
     pub fn new((action, field, ids, values, lengths): &'a Given<'_>) -> PyResult<ArrayStep<'a>> {
-        let action = match action.as_str() {
-            "set" => Action::Set,
-            "add" => Action::Add,
-            "require ==" => Action::Require(Comparison::Equal),
-            "require !=" => Action::Require(Comparison::Unequal),
-            "require <" => Action::Require(Comparison::Less),
-            "require <=" => Action::Require(Comparison::LessOrEqual),
-            "require >" => Action::Require(Comparison::Greater),
-            "require >=" => Action::Require(Comparison::GreaterOrEqual),
-            other => {
-                return Err(InvalidError::new_err(format!(
-                    "cannot {other}: the comparisons are ==, !=, <, <=, > and >="
-                )));
-            }
+        let action = match action {
+            GivenAction::Fetch(fetch) => Action::FetchAdd(fetch.get()),
+            GivenAction::Named(name) => match name.as_str() {
+                "set" => Action::Set,
+                "add" => Action::Add,
+                "min" => Action::Min,
+                "max" => Action::Max,
+                "require ==" => Action::Require(Comparison::Equal),
+                "require !=" => Action::Require(Comparison::Unequal),
+                "require <" => Action::Require(Comparison::Less),
+                "require <=" => Action::Require(Comparison::LessOrEqual),
+                "require >" => Action::Require(Comparison::Greater),
+                "require >=" => Action::Require(Comparison::GreaterOrEqual),
+                other => {
+                    return Err(InvalidError::new_err(format!(
+                        "cannot {other}: the comparisons are ==, !=, <, <=, > and >="
+                    )));
+                }
+            },
         };
         let lengths = lengths.as_ref().map(PyReadonlyArray1::as_slice).transpose()?;
         Ok(ArrayStep {
@@ -76,6 +92,12 @@ impl<'a> ArrayStep<'a> {
             Action::Require(comparison) => updates.require(ids, self.field, comparison, column(self.values)),
             Action::Set => updates.set(ids, self.field, column(self.values)),
             Action::Add => updates.add_untyped(ids, self.field, column(self.values)),
+            Action::Min => updates.min(ids, self.field, column(self.values)),
+            Action::Max => updates.max(ids, self.field, column(self.values)),
+            Action::FetchAdd(fetch) => {
+                *fetch.0.lock() = Kept::Column(updates.fetch_add(ids, self.field, column(self.values)));
+                &mut *updates
+            }
         };
         if let Some(lengths) = self.lengths {
             updates.with_lengths(lengths);
@@ -90,12 +112,19 @@ impl<'a> ArrayStep<'a> {
 
     /// A transaction has no conditions but what it has read.
     pub fn change(&self, transaction: &mut farline::Transaction<'_>) {
+        let mut receipts = Vec::new();
         for (id, value) in (0..self.rows()).map(|row| self.row(row)) {
             match self.action {
                 Action::Set => transaction.set(id, self.field, value),
                 Action::Add => transaction.add_untyped(id, self.field, value),
+                Action::Min => transaction.min(id, self.field, value),
+                Action::Max => transaction.max(id, self.field, value),
+                Action::FetchAdd(_) => receipts.push(transaction.fetch_add(id, self.field, value)),
                 Action::Require(_) => unreachable!("farline.Transaction has no require"),
             }
+        }
+        if let Action::FetchAdd(fetch) = self.action {
+            *fetch.0.lock() = Kept::Each(receipts);
         }
     }
 }

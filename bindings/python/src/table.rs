@@ -7,6 +7,8 @@ use pyo3::prelude::*;
 
 /// A field's name, its NumPy type such as `<u8`, and whether it is a counter.
 pub type Declaration = (String, String, bool);
+/// Those of a table, and the names of the counters that are bounded.
+pub type Declarations = (Vec<Declaration>, Vec<String>);
 
 const NUMBERS: [(Type, &str); 10] = [
     (Type::U8, "|u1"),
@@ -21,7 +23,7 @@ const NUMBERS: [(Type, &str); 10] = [
     (Type::F64, "<f8"),
 ];
 
-pub fn schema(declarations: Vec<Declaration>) -> PyResult<Schema> {
+pub fn schema((declarations, bounded): Declarations) -> PyResult<Schema> {
     declarations.into_iter().try_fold(Schema::new(), |schema, (name, format, counter)| {
         let number = NUMBERS.iter().find(|(_, known)| *known == format).map(|&(kind, _)| kind);
         let Some(kind) = number.or_else(|| format.strip_prefix("|S")?.parse().ok().map(Type::Bytes)) else {
@@ -30,7 +32,8 @@ pub fn schema(declarations: Vec<Declaration>) -> PyResult<Schema> {
                  float64, or bytes such as S16"
             )));
         };
-        Ok(schema.with(FieldSpec { name, kind, counter }))
+        let is_bounded = bounded.contains(&name);
+        Ok(schema.with_any(FieldSpec { name, kind, counter }, is_bounded))
     })
 }
 
@@ -75,6 +78,10 @@ impl Table {
     /// Each with its offset.
     fn declarations(&self) -> Vec<(Declaration, usize)> {
         declarations(self.0.schema())
+    }
+
+    fn bounded(&self) -> Vec<&str> {
+        self.0.schema().bounded_fields().map(|(spec, _)| spec.name.as_str()).collect()
     }
 
     fn select(&self, names: Vec<String>) -> PyResult<Fields> {

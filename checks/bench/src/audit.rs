@@ -15,6 +15,7 @@ use crate::record::{Record, Word};
 use crate::settings::Workload;
 use crate::tables::Receipts;
 use crate::tally::{Count, Tally, Violation};
+use crate::tickets;
 
 const CHUNK_RECORDS: u64 = 16_384;
 
@@ -128,6 +129,9 @@ pub fn inspect(
                         tally[Count::PopularMembers] += size.min(places);
                         tally[Count::PopularPlaces] += places;
                     }
+                }
+                if part.settings.workload == Workload::Tickets && id == tickets::COUNTER {
+                    tickets::inspect(&mut tally, record.balance());
                 }
                 if id < vertices {
                     books.imbalance += keys.imbalance(id, &record);

@@ -64,7 +64,7 @@ impl Dataset {
         let vertices = settings.vertices();
         let communities = (vertices / 100).max(4);
         let (vertex_skew, community_skew) = match settings.workload {
-            Workload::Uniform => (0.0, 0.0),
+            Workload::Uniform | Workload::Tickets => (0.0, 0.0),
             Workload::Contended => (0.99, 0.9),
             Workload::Moves
             | Workload::HotTotal

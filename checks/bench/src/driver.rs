@@ -18,6 +18,7 @@ use crate::record::{Change, LINE_WORDS, Record, RecordTable};
 use crate::settings::{Plant, Workload};
 use crate::tables::{self, Receipts};
 use crate::tally::{Count, Second, Stall, Tally, Violation};
+use crate::tickets;
 use crate::trace::TENTH_NS;
 use crate::worker::{Assignment, Schedule};
 
@@ -191,6 +192,10 @@ impl<'run> Driver<'run> {
             }
             Completion::Update { result: Ok(outcome), .. } => {
                 self.log.answer(flight.ticket, outcome == Outcome::Committed);
+                if let Some(value) = self.held.take_fetched(tag) {
+                    let is_planted = self.plant.take_if(|plant| *plant == Plant::RepeatedTicket).is_some();
+                    tickets::take(&mut self.tally, value - u64::from(is_planted));
+                }
                 match outcome {
                     Outcome::Committed => Answer::Committed,
                     Outcome::Refused { condition } => Answer::Refused(condition),

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use farline::{Client, Column, Result, Updates};
+use farline::{Client, Column, Receipt, Result, Updates};
 
 use crate::record::{Change, RecordTable};
 use crate::tables::Receipts;
@@ -29,6 +29,8 @@ pub struct Held {
     pub reserved: Vec<u64>,
     changes: Vec<Change>,
     updates: Vec<HeldUpdate>,
+    /// By tag: where each update that has gone to the client will leave the value that it fetches.
+    fetched: Vec<Option<Receipt<u64>>>,
 }
 
 impl Held {
@@ -43,6 +45,12 @@ impl Held {
     pub fn update(&mut self, change: Change, update: HeldUpdate) {
         self.changes.push(change);
         self.updates.push(update);
+    }
+
+    /// What an update that is over has fetched, if anything.
+    #[inline]
+    pub fn take_fetched(&mut self, tag: usize) -> Option<u64> {
+        self.fetched.get_mut(tag)?.take()?.get()
     }
 
     pub fn submit(&mut self, client: &mut Client, records: &RecordTable, receipts: &Receipts) -> Result<()> {
@@ -60,7 +68,12 @@ impl Held {
                 (&self.changes[start..end], &self.updates[start..end], Updates::new());
             records.add_conditions(&mut updates, changes);
             for _ in 0..held[0].copies {
-                records.add_writes(&mut updates, changes);
+                if let Some(values) = records.add_writes(&mut updates, changes) {
+                    for (row, tag) in held.iter().map(|it| it.tag as usize).enumerate() {
+                        self.fetched.resize(self.fetched.len().max(tag + 1), None);
+                        self.fetched[tag] = values.of(row);
+                    }
+                }
                 let bits = Column::from_iter(held.iter().map(|it| it.bit));
                 updates.add(Column::from_iter(held.iter().map(|it| it.receipt)), receipts.bits, bits);
             }

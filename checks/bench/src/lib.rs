@@ -1,4 +1,4 @@
-//! `farline bench`: seven workloads, with every answer checked. See `docs/benchmarks.md`.
+//! `farline bench`: eight workloads, with every answer checked. See `docs/benchmarks.md`.
 //!
 //! This file is a run from start to finish, as one part sees it.
 
@@ -21,6 +21,7 @@ mod scramble;
 mod settings;
 mod tables;
 mod tally;
+mod tickets;
 mod trace;
 mod usage;
 mod worker;
@@ -107,6 +108,7 @@ pub fn run(
         tally.merge(more_tally);
     }
     let parts_lost = settings.parts - auditors.len();
+    tickets::close(&mut tally);
     books.close(parts_lost == 0, &mut tally);
     Ok((trace, Some(Report::new(settings, tally, usage, parts_lost))))
 }

@@ -1,4 +1,4 @@
-//! The load that is measured: visits, each a read and then a move, or in `contended` transfers.
+//! The load that is measured: visits, each a read and then a move, or else transfers or tickets.
 //! It uses the tags below the window's size.
 
 use anyhow::Result;
@@ -11,6 +11,7 @@ use crate::record::{Change, LABEL_CONDITION, LIMIT_CONDITION};
 use crate::refusals::{self, Sighting};
 use crate::settings::{Plant, Settings, Workload};
 use crate::tally::Count;
+use crate::tickets;
 
 /// Read sets take these sizes in turn, for a mean of 40/6.
 const READ_SIZES: [usize; 3] = [6, 7, 7];
@@ -103,6 +104,9 @@ impl Moves {
             self.free_tags.pop();
             match self.workload {
                 Workload::Contended => self.start_transfer(driver, tag, due_ns)?,
+                Workload::Tickets => {
+                    driver.update(tag, Kind::Move, due_ns, Change::Ticket { to: tickets::COUNTER })?
+                }
                 _ => self.start_visit(driver, tag, due_ns),
             }
         }
@@ -229,7 +233,11 @@ impl Moves {
         let due = (end_ns.saturating_sub(arrivals.first_ns) as f64 / arrivals.gap_ns).ceil() as u64;
         let backlog = due.saturating_sub(arrivals.started);
         driver.tally[Count::NeverStarted] += backlog;
-        let kind = if self.workload == Workload::Contended { Kind::Move } else { Kind::Read };
+        let kind = if matches!(self.workload, Workload::Contended | Workload::Tickets) {
+            Kind::Move
+        } else {
+            Kind::Read
+        };
         let step = backlog / 1000 + 1;
         for first in (arrivals.started..due).step_by(step as usize) {
             driver.record_waits(kind, arrivals.due_ns(first), step.min(due - first), false);

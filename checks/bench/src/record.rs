@@ -1,4 +1,4 @@
-//! The 96-byte record, the check that ties its two lines, and the two changes made to it.
+//! The 96-byte record, the check that ties its two lines, and the changes made to it.
 //!
 //! ```text
 //! line 0   label        total        count          balance  parent    weight
@@ -11,7 +11,7 @@
 
 use std::num::Wrapping;
 
-use farline::{Column, Comparison, Field, Schema, Table, Type, Updates};
+use farline::{Column, Comparison, Field, Receipts, Schema, Table, Type, Updates};
 
 use crate::scramble::mix;
 use crate::settings::Workload;
@@ -75,6 +75,8 @@ pub enum Change {
     Move { vertex: u64, weight: u64, from: u64, to: u64, limit: Option<u64> },
     /// From one balance to another; if `guarded`, on condition that the source holds enough.
     Transfer { from: u64, to: u64, amount: u64, guarded: bool },
+    /// Adds one to a balance, and fetches what that was.
+    Ticket { to: u64 },
 }
 
 /// What passes between two totals or two balances.
@@ -87,18 +89,22 @@ struct Shift {
 impl Change {
     /// Equal for changes that differ only in their ids and values.
     #[inline]
-    pub fn form(self) -> (bool, bool) {
+    pub fn form(self) -> (u8, bool) {
         match self {
-            Change::Move { limit, .. } => (true, limit.is_some()),
-            Change::Transfer { guarded, .. } => (false, guarded),
+            Change::Move { limit, .. } => (0, limit.is_some()),
+            Change::Transfer { guarded, .. } => (1, guarded),
+            Change::Ticket { .. } => (2, false),
         }
     }
 
     #[inline]
     fn shift(self) -> Shift {
-        let (Change::Move { from, to, weight: amount, .. } | Change::Transfer { from, to, amount, .. }) =
-            self;
-        Shift { from, to, amount }
+        match self {
+            Change::Move { from, to, weight: amount, .. } | Change::Transfer { from, to, amount, .. } => {
+                Shift { from, to, amount }
+            }
+            Change::Ticket { to } => Shift { from: to, to, amount: 1 },
+        }
     }
 
     #[inline]
@@ -154,6 +160,7 @@ impl Keys {
                 label_check(key, to) - label_check(key, from) + shift(from, to, weight)
             }
             Change::Transfer { from, to, amount, .. } => shift(from, to, amount),
+            Change::Ticket { to } => self.of(to),
         }
     }
 
@@ -188,6 +195,7 @@ pub fn schema(workload: Workload) -> Schema {
     // No condition can test an ordinary counter.
     let balance = |schema: Schema, name| match workload {
         Workload::Contended => schema.plain(name, Type::U64),
+        Workload::Tickets if name == "balance" => schema.bounded(name, Type::U64),
         _ => schema.counter(name, Type::U64),
     };
     let schema = Schema::new().plain("label", Type::U64).counter("total", Type::U64);
@@ -253,11 +261,12 @@ impl RecordTable {
                 let amounts = column(changes, |it| it.shift().amount);
                 updates.require(from, self.balance, Comparison::GreaterOrEqual, amounts);
             }
-            Change::Transfer { guarded: false, .. } => {}
+            Change::Transfer { guarded: false, .. } | Change::Ticket { .. } => {}
         }
     }
 
-    pub fn add_writes(&self, updates: &mut Updates, changes: &[Change]) {
+    /// Returns where the fetched values will be, if there are any.
+    pub fn add_writes(&self, updates: &mut Updates, changes: &[Change]) -> Option<Receipts<u64>> {
         let (from, to) = (column(changes, |it| it.shift().from), column(changes, |it| it.shift().to));
         let amounts = || changes.iter().map(|it| Wrapping(it.shift().amount));
         // The source loses `factor` times the amount, and `term`. The target gains that, and `bonus`.
@@ -290,7 +299,15 @@ impl RecordTable {
                 shift(self.balance, [one, zero, zero]);
                 shift(self.balance_check, [TOTAL_FACTOR, zero, zero]);
             }
+            Change::Ticket { .. } => {
+                return Some(updates.add(to.clone(), self.balance_check, TOTAL_FACTOR.0).fetch_add(
+                    to,
+                    self.balance,
+                    1,
+                ));
+            }
         }
+        None
     }
 }
 

@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::clock::{MILLISECOND_NS, SECOND_NS};
 use crate::settings::{Settings, Workload};
 use crate::tally::{Count, Finding, Second, Tally, Violation, Waits};
+use crate::tickets;
 use crate::usage::Usage;
 
 /// The figures of a whole run.
@@ -66,6 +67,7 @@ pub struct Report {
     acknowledgements_checked: u64,
     refusals_checked: u64,
     refusals_checked_exactly: u64,
+    tickets_checked: u64,
     records_audited: u64,
     /// How many times a check failed. One fails the run.
     pub violations: u64,
@@ -182,6 +184,7 @@ impl Report {
             acknowledgements_checked: tally[Count::AcknowledgementsChecked],
             refusals_checked: tally[Count::RefusalsChecked],
             refusals_checked_exactly: tally[Count::RefusalsCheckedExactly],
+            tickets_checked: tickets::checked(&tally),
             records_audited: tally[Count::RecordsAudited],
             violations: tally.findings.values().map(|finding| finding.count).sum(),
             findings: tally.findings,
@@ -204,6 +207,9 @@ impl fmt::Display for Report {
             writeln!(out, "and {refused_for_label_per_s:.0} for a stale label")?;
             write!(out, "            {refusals_checked} refusals for want of room checked; ")?;
             writeln!(out, "the popular communities ended {:.1}% full", 100.0 * fill)?;
+        }
+        if self.workload == Workload::Tickets {
+            writeln!(out, "tickets     {} checked for repeats and gaps", self.tickets_checked)?;
         }
         let Self { reads_per_s, read_p50_ms, read_p99_ms, read_max_ms, .. } = self;
         writeln!(out, "reads       {reads_per_s:.0} records a second")?;

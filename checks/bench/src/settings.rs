@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-/// The seven workloads. `docs/benchmarks.md` describes each in full.
+/// The eight workloads. `docs/benchmarks.md` describes each in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
@@ -22,6 +22,8 @@ pub enum Workload {
     BigReads,
     /// `moves`, on condition that the target is below its size limit; the popular ones are nearly full.
     Bounded,
+    /// Fetch-and-add on one bounded counter, as for handing out ids.
+    Tickets,
     /// One worker, one operation at a time.
     Lone,
 }
@@ -33,6 +35,7 @@ impl Workload {
         match self {
             Self::Lone => 1,
             Self::Contended => 256,
+            Self::Tickets => 2800,
             Self::Moves | Self::Uniform | Self::HotTotal | Self::BigReads | Self::Bounded => {
                 (records_per_worker / 20).clamp(8, 2800) as usize
             }
@@ -58,6 +61,8 @@ pub enum Plant {
     IgnoredLimit,
     /// They are sent with a limit that is one too low, so the last place is refused.
     EarlyRefusal,
+    /// A value that `tickets` has fetched is replaced by the one before.
+    RepeatedTicket,
 }
 
 /// Everything that decides a run.
@@ -119,7 +124,7 @@ impl Settings {
     /// The records that moves or transfers act on. They take the lowest ids.
     pub(crate) fn vertices(&self) -> u64 {
         match self.workload {
-            Workload::Contended => self.records.min(ACCOUNTS_MAX),
+            Workload::Contended | Workload::Tickets => self.records.min(ACCOUNTS_MAX),
             _ => self.records,
         }
     }

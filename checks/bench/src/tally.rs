@@ -30,6 +30,8 @@ pub enum Count {
     AcknowledgementsChecked,
     RefusalsChecked,
     RefusalsCheckedExactly,
+    TicketsTaken,
+    TicketsIssued,
     WorkersLost,
     InDoubt,
     InDoubtCommitted,
@@ -51,6 +53,7 @@ pub enum Violation {
     ReadOverLimit,
     LeftOverLimit,
     NeedlessRefusal,
+    WrongTicket,
     WrongReceipt,
     WrongFingerprint,
     WrongTotals,
@@ -97,6 +100,8 @@ pub struct Tally {
     pub timeline: BTreeMap<u64, Second>,
     /// Only in a worker's report, for its part's trace. Merging leaves it out, to keep the parts' messages short.
     pub moves_by_tenth: BTreeMap<u64, u64>,
+    /// See `tickets`.
+    pub ticket_steps: std::num::Wrapping<u64>,
     pub findings: BTreeMap<Violation, Finding>,
 }
 
@@ -128,6 +133,7 @@ impl Tally {
         }
         self.move_waits.merge(&other.move_waits);
         self.read_waits.merge(&other.read_waits);
+        self.ticket_steps += other.ticket_steps;
         self.stages = self.stages + other.stages;
         self.probe_waits.merge(&other.probe_waits);
         for (size, waits) in other.set_waits {

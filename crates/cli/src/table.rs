@@ -33,9 +33,10 @@ enum Action {
         #[arg(long, value_name = "COUNT")]
         records: u64,
         /// Such as label:u32 or total:f64:counter. The types are u8 to u64, i8 to i64, f32, f64 and bytesN. A
-        /// counter is added to without a lock, but no condition can test it
-        #[arg(required = true, value_name = "FIELD:TYPE[:counter]", value_parser = parse_field)]
-        fields: Vec<FieldSpec>,
+        /// counter is added to without a lock, but no condition can test it. Write size:u32:bounded for one that
+        /// conditions may test and additions may fetch
+        #[arg(required = true, value_name = "FIELD:TYPE[:counter|:bounded]", value_parser = parse_field)]
+        fields: Vec<(FieldSpec, bool)>,
         /// If the table exists with these fields, keep it and its records, and grow it if it has fewer
         #[arg(long)]
         or_open: bool,
@@ -86,7 +87,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut client = if makes_a_change { cluster.connect_for_change() } else { cluster.connect() }?;
     let (object, text) = match action {
         Action::Create { name, records, fields, or_open } => {
-            let schema = fields.into_iter().fold(Schema::new(), Schema::with);
+            let schema = fields
+                .into_iter()
+                .fold(Schema::new(), |schema, (field, is_bounded)| schema.with_any(field, is_bounded));
             let (table, done) = if or_open {
                 (client.open_or_create(&name, &schema, records)?, "")
             } else {
@@ -137,10 +140,15 @@ fn print_ids(mut ids: impl Iterator<Item = u64>, json: bool) -> Result<()> {
     Ok(output.flush()?)
 }
 
-fn parse_field(text: &str) -> Result<FieldSpec> {
-    let counter = text.strip_suffix(":counter");
+/// With it comes whether it is bounded.
+fn parse_field(text: &str) -> Result<(FieldSpec, bool)> {
+    let bounded = text.strip_suffix(":bounded");
+    let counter = bounded.or(text.strip_suffix(":counter"));
     let (name, kind) = counter.unwrap_or(text).rsplit_once(':').context("write a field like label:u32")?;
-    Ok(FieldSpec { name: name.into(), kind: value::parse_type(kind)?, counter: counter.is_some() })
+    Ok((
+        FieldSpec { name: name.into(), kind: value::parse_type(kind)?, counter: counter.is_some() },
+        bounded.is_some(),
+    ))
 }
 
 fn summary(table: &Table) -> String {
@@ -152,7 +160,13 @@ fn summary(table: &Table) -> String {
 fn description(table: &Table) -> String {
     let width = table.schema().fields().map(|(field, _)| field.name.chars().count()).max().unwrap_or(0);
     let line = |(FieldSpec { name, kind, counter }, offset): (&FieldSpec, usize)| {
-        let role = if *counter { "counter" } else { "plain" };
+        let role = if table.schema().is_bounded(name) {
+            "bounded"
+        } else if *counter {
+            "counter"
+        } else {
+            "plain"
+        };
         format!("  {name:width$}  {:9} {role:7}  at byte {offset}\n", kind.to_string())
     };
     summary(table) + &table.schema().fields().map(line).collect::<String>()
@@ -164,6 +178,7 @@ fn to_json(table: &Table) -> Value {
             "name": field.name,
             "type": field.kind.to_string(),
             "counter": field.counter,
+            "bounded": table.schema().is_bounded(&field.name),
             "offset": offset,
         })
     });

@@ -102,6 +102,13 @@ fn bounded_keeps_the_popular_communities_nearly_full_and_checks_its_refusals() {
 }
 
 #[test]
+fn tickets_are_all_checked_and_one_that_is_repeated_is_caught() {
+    let tickets = |more| bench(&format!("tickets {SMALL} --seconds 1{more}"));
+    assert!(number(&tickets("").finish_clean(), "tickets_checked") > 0.0);
+    assert_eq!(tickets(" --plant repeated-ticket").finish_caught(), ["wrong_ticket"]);
+}
+
+#[test]
 fn lone_is_one_worker_with_one_operation() {
     let report = bench("lone --records 20000 --seconds 1 --warm-up 0").finish_clean();
     assert!(number(&report, "moves_per_s") > 0.0);

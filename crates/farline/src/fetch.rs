@@ -3,6 +3,7 @@
 use crate::{Client, Field, Number, Result, Untyped, Update};
 use farline_protocol::model::bounded;
 use std::marker::PhantomData;
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// Where [`Update::fetch_add`] leaves what the counter held just before its addition.
 ///
@@ -17,9 +18,8 @@ pub struct Receipt<T> {
 }
 
 impl<T> Receipt<T> {
-    /// The first of so many.
-    pub(crate) fn blank(field: Field<T>, count: usize) -> Receipt<T> {
-        Receipt { inner: bounded::Receipt::first_of(count), bytes: field.bytes.into(), seen_as: PhantomData }
+    pub(crate) fn blank(field: Field<T>) -> Receipt<T> {
+        Receipt { inner: bounded::Receipt::first_of(1), bytes: field.bytes.into(), seen_as: PhantomData }
     }
 }
 
@@ -32,22 +32,49 @@ impl<T: Number> Receipt<T> {
 }
 
 impl Receipt<Untyped> {
+    /// The size of the value.
+    pub fn value_bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The value as it lay in the record, if the update has committed.
     pub fn bytes(&self) -> Option<impl Iterator<Item = u8> + use<>> {
         self.inner.get().map(|word| word.to_le_bytes().into_iter().take(self.bytes))
     }
 }
 
-/// The receipts of [`Updates::fetch_add`](crate::Updates::fetch_add): one for each item of its columns, which is usually a row.
+/// The receipts of [`Updates::fetch_add`](crate::Updates::fetch_add): one for each row, or with lengths for each item.
+///
+/// They are those of the last time that the updates were submitted.
 #[derive(Clone, Debug)]
 #[must_use = "to add without fetching costs less"]
-pub struct Receipts<T>(pub(crate) Receipt<T>);
+pub struct Receipts<T> {
+    pub(crate) latest: Latest,
+    pub(crate) bytes: usize,
+    pub(crate) seen_as: PhantomData<T>,
+}
+
+/// The first receipt of a column.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Latest(Arc<Mutex<Option<bounded::Receipt>>>);
+
+impl Latest {
+    /// Puts so many blank ones in place of the earlier ones, and returns the first.
+    pub fn renew(&self, count: usize) -> bounded::Receipt {
+        self.0
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert(bounded::Receipt::first_of(count))
+            .clone()
+    }
+}
 
 impl<T> Receipts<T> {
-    /// That of one item, if there are so many.
+    /// That of one item, if so many have been submitted.
     #[inline]
     pub fn of(&self, item: usize) -> Option<Receipt<T>> {
-        Some(Receipt { inner: self.0.inner.sibling(item)?, ..self.0 })
+        let inner = self.latest.0.lock().unwrap_or_else(PoisonError::into_inner).as_ref()?.sibling(item)?;
+        Some(Receipt { inner, bytes: self.bytes, seen_as: PhantomData })
     }
 }
 

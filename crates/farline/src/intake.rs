@@ -29,6 +29,7 @@ pub(crate) struct Sets {
 pub(crate) struct Checked<'a> {
     pub updates: &'a Updates<'a>,
     form: Option<Arc<Form>>,
+    first_receipts: Vec<(usize, Receipt)>,
 }
 
 impl Checked<'_> {
@@ -62,14 +63,12 @@ impl Intake<'_> {
     }
 
     fn take_rows(&mut self, checked: &Checked, rows: impl Iterator<Item = (usize, Token)>) {
-        let Checked { updates, form } = checked;
+        let Checked { updates, form, first_receipts } = checked;
         let mut places = vec![Place::default(); form.as_ref().map_or(0, |form| form.records())];
         let (mut operands, mut steps) = (vec![0; updates.sample.len()], Vec::new());
-        let (mut receipts, fetches) = (Vec::new(), updates.fetches());
+        let mut receipts = Vec::new();
         for (row, token) in rows {
-            if fetches {
-                updates.receipts_of(row, &mut receipts);
-            }
+            updates.receipts_of(row, first_receipts, &mut receipts);
             if let Some(form) = form {
                 updates.fill(row, &mut places, &mut operands);
                 self.take_filled(
@@ -182,7 +181,8 @@ impl Client {
     pub(crate) fn check_updates<'a>(&mut self, updates: &'a Updates) -> Result<Checked<'a>> {
         self.check_for_mistake(&updates.sample)?;
         updates.unevenness().map_or(Ok(()), |mistake| self.report(&mistake))?;
-        let checked = Checked { updates, form: updates.form().map(Arc::new) };
+        let checked =
+            Checked { updates, form: updates.form().map(Arc::new), first_receipts: updates.renew_receipts() };
         (0..updates.rows())
             .try_for_each(|row| check_length(checked.length(row), |kind| updates.count(row, kind)))?;
         self.check_places(updates.highest_places())?;

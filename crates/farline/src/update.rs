@@ -80,7 +80,7 @@ impl Update {
     /// Adds to a bounded counter of record `id`. If the update commits, the receipt has what that held just before.
     #[inline]
     pub fn fetch_add<T: FieldType>(&mut self, id: u64, field: Field<T>, amount: T::Value<'_>) -> Receipt<T> {
-        let receipt = Receipt::blank(field, 1);
+        let receipt = Receipt::blank(field);
         self.push_fetch(id, field, amount).receipts.push(receipt.inner.clone());
         receipt
     }

@@ -1,8 +1,9 @@
 //! Building many updates at once, a column at a time.
 
 use crate::column::Items;
+use crate::fetch::Latest;
 use crate::update::{Mistake, operand};
-use crate::{Column, Comparison, Field, FieldType, Number, Receipt, Receipts, Untyped, Update};
+use crate::{Column, Comparison, Field, FieldType, Number, Receipts, Untyped, Update};
 use farline_protocol::model::bounded;
 use farline_protocol::model::form::Form;
 use farline_protocol::model::schema::RECORD_BYTES_MAX;
@@ -37,8 +38,8 @@ struct Clause<'a> {
     items: Option<usize>,
     /// If rows take varying numbers of those: where each row's begin, and where the last one's end.
     bounds: Option<Vec<usize>>,
-    /// If it fetches: that of its first item.
-    receipt: Option<bounded::Receipt>,
+    /// If it fetches.
+    receipts: Option<Latest>,
 }
 
 impl Clause<'_> {
@@ -49,11 +50,6 @@ impl Clause<'_> {
     #[inline]
     fn items_of(&self, row: usize) -> Range<usize> {
         self.bounds.as_ref().map_or(row..row + 1, |bounds| bounds[row]..bounds[row + 1])
-    }
-
-    #[inline]
-    fn receipts(&self, items: Range<usize>) -> impl Iterator<Item = bounded::Receipt> {
-        items.map_while(|item| self.receipt.as_ref()?.sibling(item))
     }
 
     #[inline]
@@ -113,8 +109,7 @@ impl<'a> Updates<'a> {
         self.push(ids.into(), field, amounts, Update::add_untyped)
     }
 
-    /// Adds to a bounded counter of each row's record, and fetches what that held just before. Unless there is only one
-    /// row, the ids or the amounts must be a whole column.
+    /// Adds to a bounded counter of each row's record, and fetches what that held just before.
     pub fn fetch_add<T: FieldType>(
         &mut self,
         ids: impl Into<Column<'a, u64>>,
@@ -126,9 +121,11 @@ impl<'a> Updates<'a> {
             .clauses
             .last_mut()
             .expect("it has just been added");
-        let first = Receipt::blank(field, clause.items.unwrap_or(1));
-        clause.receipt = Some(first.inner.clone());
-        Receipts(first)
+        Receipts {
+            latest: clause.receipts.get_or_insert_default().clone(),
+            bytes: field.bytes.into(),
+            seen_as: field.seen_as,
+        }
     }
 
     /// Lowers `field` of each row's record to its value, unless it is less already.
@@ -181,7 +178,9 @@ impl<'a> Updates<'a> {
         for clause in self.clauses.iter().filter(|_| self.sample.mistake.is_none()) {
             let items = clause.items.unwrap_or(1);
             (0..items).for_each(|item| update.steps.extend(self.steps(clause, item)));
-            update.receipts.extend(clause.receipts(0..items));
+            if let Some(first) = clause.receipts.as_ref().map(|receipts| receipts.renew(items)) {
+                update.receipts.extend((0..items).filter_map(|item| first.sibling(item)));
+            }
         }
         update
     }
@@ -219,7 +218,7 @@ impl<'a> Updates<'a> {
             values,
             items: id_count.or(value_count),
             bounds: None,
-            receipt: None,
+            receipts: None,
         });
         self
     }
@@ -227,9 +226,7 @@ impl<'a> Updates<'a> {
     /// The mistake, if not all clauses have the same number of rows.
     pub(crate) fn unevenness(&self) -> Option<Mistake> {
         let rows = self.rows();
-        // A fetch of single items has just one receipt.
-        let rows_of = |clause: &Clause| clause.rows().or(clause.receipt.as_ref().map(|_| 1));
-        let mut counted = self.clauses.iter().filter_map(|clause| Some((clause.field, rows_of(clause)?)));
+        let mut counted = self.clauses.iter().filter_map(|clause| Some((clause.field, clause.rows()?)));
         let (field, own) = counted.find(|&(_, own)| own != rows)?;
         let complaint = format!("is given {own} rows, but an earlier field {rows}");
         Some(Mistake { table: field.shape.table, field_offset: field.offset, complaint })
@@ -277,15 +274,30 @@ impl<'a> Updates<'a> {
         }
     }
 
-    pub(crate) fn fetches(&self) -> bool {
-        self.clauses.iter().any(|clause| clause.receipt.is_some())
+    /// Makes blank receipts for one submission. Returns the number of each clause that fetches, with its first.
+    pub(crate) fn renew_receipts(&self) -> Vec<(usize, bounded::Receipt)> {
+        let renew = |clause: &Clause| {
+            Some(clause.receipts.as_ref()?.renew(clause.items.unwrap_or_else(|| self.rows())))
+        };
+        self.clauses
+            .iter()
+            .enumerate()
+            .filter_map(|(number, clause)| Some((number, renew(clause)?)))
+            .collect()
     }
 
-    /// Leaves the receipts of one row in `receipts`.
+    /// Leaves those of one row in `receipts`.
     #[inline]
-    pub(crate) fn receipts_of(&self, row: usize, receipts: &mut Vec<bounded::Receipt>) {
+    pub(crate) fn receipts_of(
+        &self,
+        row: usize,
+        firsts: &[(usize, bounded::Receipt)],
+        receipts: &mut Vec<bounded::Receipt>,
+    ) {
         receipts.clear();
-        self.clauses.iter().for_each(|clause| receipts.extend(clause.receipts(clause.items_of(row))));
+        for (clause, first) in firsts {
+            receipts.extend(self.clauses[*clause].items_of(row).filter_map(|item| first.sibling(item)));
+        }
     }
 
     /// Leaves the steps of one row in `steps`.

@@ -8,6 +8,7 @@ from ._awaiting import AsyncClient
 from ._client import Client
 from ._command import restore
 from ._communities import Communities, communities
+from ._fetch import Receipt
 from ._group import Applied, Group, Parcel, View
 from ._local import LocalCluster
 from ._native import UpdateId
@@ -44,7 +45,7 @@ __all__ = [
     "ConnectError", "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError",
     "Group", "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError",
     "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead",
-    "PendingReads", "PendingUpdates", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
+    "PendingReads", "PendingUpdates", "Receipt", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
     "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
     "UnknownError", "Update", "UpdateId", "Verification", "View", "communities", "restore",
 ]  # fmt: skip

@@ -21,7 +21,7 @@ from ._local import LocalCluster
 from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
 from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
-from ._table import Table, declarations_of
+from ._table import Field, Table, declarations_of
 from ._transaction import Transaction
 from ._update import Update
 from .errors import ForkedError, InvalidError
@@ -93,23 +93,24 @@ class Client(Reader):
         self._client.set_timeout(seconds)
 
     def create_table(
-        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = ()
+        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = (), bounded: Iterable[str] = ()
     ) -> Table:
         """Creates a table of records that are all zeros, from a structured dtype.
 
         The fields named in `counters` are added to without a lock, but no condition can test them.
+        Those in `bounded` are counters too, which conditions may test and additions may fetch.
         """
-        declared, count = declarations_of(dtype, counters), _count(record_count)
+        declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
         return carry_out(lambda receipt: self._client.create_table(receipt, name, declared, count), Table)
 
     def open_or_create(
-        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = ()
+        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = (), bounded: Iterable[str] = ()
     ) -> Table:
         """Opens the table called `name`, which must have these fields, or else creates it.
 
         Many clients may do so at once. A table with fewer than `record_count` records is grown.
         """
-        declared, count = declarations_of(dtype, counters), _count(record_count)
+        declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
         return carry_out(lambda receipt: self._client.open_or_create(receipt, name, declared, count), Table)
 
     def grow_table(self, table: Table, record_count: int) -> Table:
@@ -175,6 +176,21 @@ class Client(Reader):
         """Carries out the whole of `update` as one step, however long its arrays are."""
         return carry_out(
             lambda receipt: self._client.update(receipt, update._steps), outcome_of, _native.UpdateId._ended
+        )
+
+    def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Any:
+        """Adds to a bounded counter as one step, and returns what it held just before.
+
+        That is a Python number, or an array if the ids or the amounts are one. To learn it even after
+        UnknownError, use `Update.fetch_add`.
+        """
+        update = Update()
+        found = update.fetch_add(ids, field, amounts)
+        is_single = update._lengths[0][1] is None
+        return carry_out(
+            lambda receipt: self._client.update(receipt, update._steps),
+            lambda _: found.value() if is_single else found.values().data,
+            _native.UpdateId._ended,
         )
 
     def update_each(self, update: Update) -> Array:

@@ -27,12 +27,13 @@ def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
     )
 
 
-def declarations_of(dtype: DTypeLike, counters: Iterable[str]) -> list[tuple[str, str, bool]]:
+def declarations_of(dtype: DTypeLike, counters: Iterable[str], bounded: Iterable[str]) -> "_native._Declarations":
     fields = _arrays.declarations(np.dtype(dtype))
-    counters = {counters} if isinstance(counters, str) else set(counters)
+    counters, bounded = ({it} if isinstance(it, str) else set(it) for it in (counters, bounded))
+    counters |= bounded
     if unknown := counters - {field for field, _ in fields}:
         raise InvalidError(f"the counters {sorted(unknown)} are not fields of the dtype")
-    return [(field, kind, field in counters) for field, kind in fields]
+    return [(field, kind, field in counters) for field, kind in fields], list(bounded)
 
 
 class Table:
@@ -46,6 +47,7 @@ class Table:
         self._renew(native)
         fields = native.declarations()
         self.counters = tuple(name for (name, _, counter), _ in fields if counter)
+        self.bounded = tuple(native.bounded())
         self.dtype = dtype_of(native)
         self._selections: dict[tuple[str, ...], tuple[_native.Fields, np.dtype[np.void]]] = {}
 

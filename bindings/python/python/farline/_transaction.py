@@ -5,6 +5,7 @@ from typing import Any
 from numpy.typing import ArrayLike
 
 from . import _native
+from ._fetch import Receipt
 from ._greenlets import check_turn
 from ._table import Field, Table
 from ._update import step
@@ -20,7 +21,7 @@ class Transaction:
         self._native = native
 
     def get(self, ids: ArrayLike, field: Field) -> Any:
-        """Reads a field that is no counter. The transaction commits only if it still has this value."""
+        """Reads a plain or bounded field. The transaction commits only if it still has this value."""
         return self._get(ids, field, checked=True)
 
     def get_unchecked(self, ids: ArrayLike, field: Field) -> Any:
@@ -38,6 +39,20 @@ class Transaction:
     def add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> None:
         """Adds to the field when the transaction commits."""
         self._lent().change(step("add", ids, field, amounts)[0])
+
+    def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Receipt:
+        """Adds to a bounded counter when the transaction commits. The receipt is blank until then."""
+        receipt = Receipt(field)
+        self._lent().change(step(receipt._native, ids, field, amounts)[0])
+        return receipt
+
+    def min(self, ids: ArrayLike, field: Field, values: ArrayLike) -> None:
+        """As `Update.min`, when the transaction commits."""
+        self._lent().change(step("min", ids, field, values)[0])
+
+    def max(self, ids: ArrayLike, field: Field, values: ArrayLike) -> None:
+        """As `Update.max`, when the transaction commits."""
+        self._lent().change(step("max", ids, field, values)[0])
 
     def _lent(self) -> _native.Transaction:
         check_turn()

@@ -7,22 +7,24 @@ from typing import TYPE_CHECKING, Literal, TypeAlias
 from numpy.typing import ArrayLike
 
 from . import _arrays
+from ._fetch import Receipt
 from ._given import Array
 from ._table import Field, Table
 from .errors import InvalidError
 
 if TYPE_CHECKING:
-    from ._native import _Step
+    from ._native import Fetch, _Step
 
 Comparison: TypeAlias = Literal["==", "!=", "<", "<=", ">", ">="]
 
 
-def step(action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> tuple[_Step, int | None]:
+def step(action: str | Fetch, ids: ArrayLike, field: Field, values: ArrayLike) -> tuple[_Step, int | None]:
     """Checks one condition or change. With it comes the length of its arrays, if it has any."""
     if not isinstance(field, Field):
         raise InvalidError(f"{field!r} is no field; get one from Table.field")
     id_array = field.table._ids(ids)
-    value_array = _arrays.values(values, field.dtype, f"values for {field}", amounts=action == "add")
+    adds = action == "add" or not isinstance(action, str)
+    value_array = _arrays.values(values, field.dtype, f"values for {field}", amounts=adds)
     if id_array.ndim and value_array.ndim and len(id_array) != len(value_array):
         raise InvalidError(f"{field} is given {len(id_array)} ids but {len(value_array)} values")
     length = next((len(array) for array in (id_array, value_array) if array.ndim), None)
@@ -44,7 +46,7 @@ class Update:
         self._steps_of_last_call = 0
 
     def require(self, ids: ArrayLike, field: Field, comparison: Comparison, values: ArrayLike) -> Update:
-        """Refuses the update unless the field compares with the value as given. It must be no counter."""
+        """Refuses the update unless the field compares with the value as given. A counter must be bounded."""
         return self._push(f"require {comparison}", ids, field, values)
 
     def set(self, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
@@ -55,6 +57,20 @@ class Update:
         """Adds to the field. Integers wrap around."""
         return self._push("add", ids, field, amounts)
 
+    def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Receipt:
+        """Adds to a bounded counter. The receipt will have what that held just before."""
+        receipt = Receipt(field)
+        self._push(receipt._native, ids, field, amounts)
+        return receipt
+
+    def min(self, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+        """Lowers the field to the value, unless it is less already. Any number is chosen before a NaN."""
+        return self._push("min", ids, field, values)
+
+    def max(self, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+        """Raises the field to the value, unless it is greater already. Any number is chosen before a NaN."""
+        return self._push("max", ids, field, values)
+
     def set_record(self, table: Table, ids: ArrayLike, records: Array) -> Update:
         """Overwrites every field."""
         records = table._records(records)
@@ -64,7 +80,7 @@ class Update:
         return self
 
     def with_lengths(self, lengths: ArrayLike) -> Update:
-        """Lets the last `require`, `set`, `add` or `set_record` name any number of records in each row.
+        """Lets the last condition or change name any number of records in each row.
 
         The first row takes `lengths[0]` of its ids and values, the second the next `lengths[1]`, and so on.
         A single number is the length of every row. In a refusal, each counts as a condition of its own.
@@ -79,7 +95,7 @@ class Update:
             self._steps[index], self._lengths[index] = (action, native, ids, values, each), (field, len(each))
         return self
 
-    def _push(self, action: str, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
+    def _push(self, action: str | Fetch, ids: ArrayLike, field: Field, values: ArrayLike) -> Update:
         checked, length = step(action, ids, field, values)
         self._steps.append(checked)
         self._steps_of_last_call = 1

@@ -8,6 +8,7 @@ mod columns;
 mod common;
 mod concurrency;
 mod connecting;
+mod counters;
 mod fields;
 mod hot_conditions;
 mod long_reads;

@@ -1,0 +1,37 @@
+//! Where a fetch-and-add leaves its values for Python.
+
+use farline::{Receipt, Receipts, Untyped};
+use numpy::PyArray1;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+/// The receipts of the last update or transaction that was built with it.
+pub enum Kept {
+    Column(Receipts<Untyped>),
+    Each(Vec<Receipt<Untyped>>),
+}
+
+#[pyclass(frozen, module = "farline._native")]
+pub struct Fetch(pub Mutex<Kept>);
+
+#[pymethods]
+impl Fetch {
+    #[new]
+    fn new() -> Fetch {
+        Fetch(Mutex::new(Kept::Each(Vec::new())))
+    }
+
+    /// The values' bytes, and for each whether it is blank.
+    fn values<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<u8>>, Bound<'py, PyArray1<bool>>) {
+        let receipts = match &*self.0.lock() {
+            Kept::Column(column) => (0..).map_while(|item| column.of(item)).collect(),
+            Kept::Each(each) => each.clone(),
+        };
+        let (mut bytes, mut are_blank) = (Vec::new(), Vec::new());
+        for receipt in receipts {
+            are_blank.push(receipt.bytes().map(|value| bytes.extend(value)).is_none());
+            bytes.resize(are_blank.len() * receipt.value_bytes(), 0);
+        }
+        (PyArray1::from_vec(python, bytes), PyArray1::from_vec(python, are_blank))
+    }
+}
