@@ -22,6 +22,19 @@ guarded  bad_limit        WITHOUT_G5
 guarded  bad_witness  WITNESS=1   # an update that has its lock is void, since a holder is slow
 guarded  bad_witness  WITNESS=2   # the sequencer refuses an update
 guarded  bad_witness  WITNESS=3   # a cut is applied while its batch has half landed
+
+# The arbiter.
+arbiter  ok
+arbiter  bad_limit        WITHOUT_B1
+arbiter  bad_lost_update  WITHOUT_B3
+arbiter  bad_fetch        WITHOUT_B4
+arbiter  bad_limit        WITHOUT_B4_COMBINER
+arbiter  bad_limit        WITHOUT_B4_EPOCH
+arbiter  bad_limit        WITHOUT_B5
+arbiter  bad_report       WITHOUT_B6
+arbiter  bad_witness  WITNESS=1   # an arrival is refused
+arbiter  bad_witness  WITNESS=2   # a value that has changed is forgotten, and read again
+arbiter  bad_witness  WITNESS=3   # a writer learns of a refusal after a failover
 TABLE
 }
 
