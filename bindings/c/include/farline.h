@@ -37,6 +37,10 @@ typedef struct FarlineGroup FarlineGroup;
 // The kept parcels of one partition.
 typedef struct FarlineKept FarlineKept;
 
+// Where a fetch-and-add leaves what its counter held just before. It is blank until the update is reported as
+// committed, and again whenever that is submitted anew.
+typedef struct FarlineReceipt FarlineReceipt;
+
 // Records from one committed state, in the order they were asked for.
 typedef struct FarlineRecords FarlineRecords;
 
@@ -271,7 +275,7 @@ typedef struct FarlineFieldSpec {
   FarlineType kind;
   // Its size. For a number this may be left 0.
   uint16_t bytes;
-  // A counter can be read, added to and overwritten, but not tested by a condition.
+  // A counter can be read, added to and overwritten, but not tested by a condition unless it is bounded.
   bool counter;
 } FarlineFieldSpec;
 
@@ -425,6 +429,10 @@ typedef struct FarlineDescription {
 // So many bytes, which compare as a dictionary orders words.
 #define FARLINE_BYTES 10
 
+// In a schema, a number's type with this added, as in FARLINE_U32 | FARLINE_BOUNDED, makes the field a bounded counter:
+// one that conditions may test, and that additions may fetch.
+#define FARLINE_BOUNDED 256
+
 // field == value
 #define FARLINE_EQUAL 0
 
@@ -575,6 +583,31 @@ FarlineError farline_updates_add(struct FarlineUpdates *updates,
                                  const void *values,
                                  size_t values_bytes);
 
+// Lowers `field` of each row's record to its value, unless it is less already. Any number is chosen before a NaN.
+FarlineError farline_updates_min(struct FarlineUpdates *updates,
+                                 const uint64_t *ids,
+                                 size_t id_count,
+                                 const struct FarlineField *field,
+                                 const void *values,
+                                 size_t values_bytes);
+
+// Raises `field` of each row's record to its value, unless it is greater already. Any number is chosen before a NaN.
+FarlineError farline_updates_max(struct FarlineUpdates *updates,
+                                 const uint64_t *ids,
+                                 size_t id_count,
+                                 const struct FarlineField *field,
+                                 const void *values,
+                                 size_t values_bytes);
+
+// As farline_updates_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+FarlineError farline_updates_fetch_add(struct FarlineUpdates *updates,
+                                       const uint64_t *ids,
+                                       size_t id_count,
+                                       const struct FarlineField *field,
+                                       const void *values,
+                                       size_t values_bytes,
+                                       struct FarlineReceipt **receipt);
+
 // Lets the last condition or change name any number of records in each row: the first row takes `lengths[0]` of
 // its ids and values, the second the next `lengths[1]`, and so on.
 FarlineError farline_updates_with_lengths(struct FarlineUpdates *updates,
@@ -617,6 +650,26 @@ FarlineError farline_submit_read_each(const struct FarlineClient *client,
 
 // What this thread's last error was. The text lasts until its next error.
 const char *farline_last_error(void);
+
+// Adds `value` to a bounded counter of record `id`, and waits. `before` gets what that held just before, in as many
+// bytes. To learn it even after FARLINE_UNKNOWN, use farline_update_fetch_add.
+FarlineError farline_fetch_add(const struct FarlineClient *client,
+                               uint64_t id,
+                               const struct FarlineField *field,
+                               const void *value,
+                               size_t value_bytes,
+                               void *before);
+
+// Says whether the update has committed, and if so copies what it fetched to `value`. `item` is 0, or for
+// FarlineUpdates the position in the fetch's arrays, which is usually the row.
+FarlineError farline_receipt_get(const struct FarlineReceipt *receipt,
+                                 size_t item,
+                                 void *value,
+                                 size_t value_bytes,
+                                 bool *committed);
+
+// Frees a receipt. Its update goes on.
+void farline_receipt_free(struct FarlineReceipt *receipt);
 
 // Selects the fields with these names, in this order.
 FarlineError farline_table_select(const struct FarlineTable *table,
@@ -997,6 +1050,28 @@ FarlineError farline_transaction_add(struct FarlineTransaction *transaction,
                                      const void *value,
                                      size_t value_bytes);
 
+// Lowers `field` of record `id` to `value` when the transaction commits, unless it is less already. Any number is chosen before a NaN.
+FarlineError farline_transaction_min(struct FarlineTransaction *transaction,
+                                     uint64_t id,
+                                     const struct FarlineField *field,
+                                     const void *value,
+                                     size_t value_bytes);
+
+// Raises `field` of record `id` to `value` when the transaction commits, unless it is greater already. Any number is chosen before a NaN.
+FarlineError farline_transaction_max(struct FarlineTransaction *transaction,
+                                     uint64_t id,
+                                     const struct FarlineField *field,
+                                     const void *value,
+                                     size_t value_bytes);
+
+// As farline_transaction_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+FarlineError farline_transaction_fetch_add(struct FarlineTransaction *transaction,
+                                           uint64_t id,
+                                           const struct FarlineField *field,
+                                           const void *value,
+                                           size_t value_bytes,
+                                           struct FarlineReceipt **receipt);
+
 // An update that does nothing yet.
 struct FarlineUpdate *farline_update_new(void);
 
@@ -1027,6 +1102,28 @@ FarlineError farline_update_add(struct FarlineUpdate *update,
                                 const struct FarlineField *field,
                                 const void *value,
                                 size_t value_bytes);
+
+// Lowers `field` of record `id` to `value`, unless it is less already. Any number is chosen before a NaN.
+FarlineError farline_update_min(struct FarlineUpdate *update,
+                                uint64_t id,
+                                const struct FarlineField *field,
+                                const void *value,
+                                size_t value_bytes);
+
+// Raises `field` of record `id` to `value`, unless it is greater already. Any number is chosen before a NaN.
+FarlineError farline_update_max(struct FarlineUpdate *update,
+                                uint64_t id,
+                                const struct FarlineField *field,
+                                const void *value,
+                                size_t value_bytes);
+
+// As farline_update_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.
+FarlineError farline_update_fetch_add(struct FarlineUpdate *update,
+                                      uint64_t id,
+                                      const struct FarlineField *field,
+                                      const void *value,
+                                      size_t value_bytes,
+                                      struct FarlineReceipt **receipt);
 
 // Overwrites the whole of record `id`.
 FarlineError farline_update_set_record(struct FarlineUpdate *update,
