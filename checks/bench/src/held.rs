@@ -67,17 +67,19 @@ impl Held {
             let (changes, held, mut updates) =
                 (&self.changes[start..end], &self.updates[start..end], Updates::new());
             records.add_conditions(&mut updates, changes);
+            let mut values = None;
             for _ in 0..held[0].copies {
-                if let Some(values) = records.add_writes(&mut updates, changes) {
-                    for (row, tag) in held.iter().map(|it| it.tag as usize).enumerate() {
-                        self.fetched.resize(self.fetched.len().max(tag + 1), None);
-                        self.fetched[tag] = values.of(row);
-                    }
-                }
+                values = records.add_writes(&mut updates, changes);
                 let bits = Column::from_iter(held.iter().map(|it| it.bit));
                 updates.add(Column::from_iter(held.iter().map(|it| it.receipt)), receipts.bits, bits);
             }
             client.submit_update_each(held.iter().map(|it| it.tag), &updates)?;
+            if let Some(values) = values {
+                for (row, tag) in held.iter().map(|it| it.tag as usize).enumerate() {
+                    self.fetched.resize(self.fetched.len().max(tag + 1), None);
+                    self.fetched[tag] = values.of(row);
+                }
+            }
             start = end;
         }
         self.changes.clear();

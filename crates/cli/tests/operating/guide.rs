@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farline::Comparison::{Equal, GreaterOrEqual};
+use farline::Comparison::{Equal, GreaterOrEqual, Less};
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update, Updates};
 
 use crate::documents::{GUIDE, assert_rust_is_in};
@@ -43,6 +43,15 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     assert_eq!(client.update(update.clone())?, Outcome::Committed);
     // The label is no longer what was read, so the same move cannot happen twice.
     assert_eq!(client.update(update)?, Outcome::Refused { condition: 0 });
+
+    let rooms = client.create_table("rooms", &Schema::new().bounded("size", Type::U32), 10)?;
+    let size = rooms.field::<u32>("size")?;
+    assert_eq!(client.fetch_add(3, size, 39)?, 0);
+
+    let mut join = Update::new();
+    let place = join.require(3, size, Less, 40).fetch_add(3, size, 1);
+    assert_eq!((client.update(join.clone())?, place.get()), (Outcome::Committed, Some(39)));
+    assert_eq!((client.update(join)?, place.get()), (Outcome::Refused { condition: 0 }, None));
 
     let vertex = client.read(&graph, &[7])?;
     let community = client.read_at(vertex.snapshot(), [graph.record(vertex.get(0, label))])?;
