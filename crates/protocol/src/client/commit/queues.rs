@@ -175,10 +175,12 @@ impl Queues {
         };
         if let Some(pending) = self.forwarded.remove(&request_id) {
             self.forwarded_steps -= pending.operands.len();
-            if self.forwarded_fetches > 0
+            let fetches = pending.form.bounded().fetches;
+            self.forwarded_fetches -= fetches;
+            assert!(self.forwarded_fetches <= self.forwarded_steps, "an update that has ended takes no room");
+            if fetches > 0
                 && let Some(pieces) = self.pieces.remove(&request_id)
             {
-                self.forwarded_fetches -= pending.form.bounded().fetches;
                 let values = Answer::values_of(&pieces);
                 pending.receipts.iter().zip(values).for_each(|(receipt, value)| receipt.set(Some(value)));
             }
