@@ -1,5 +1,7 @@
 """Bounded counters, fetch-and-add, min and max."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
@@ -33,7 +35,7 @@ def test_every_way_of_fetching_gives_the_value_before(client, table):
     assert client.fetch_add([3, 4, 3], size, 10).tolist() == [4, 0, 14]
     assert client.transact(lambda it: it.fetch_add(3, size, it.get(4, size))).value() == 24
     client.load(table, 3, np.array([(7, 0, 0)], table.dtype))
-    assert client.fetch_add(3, size, 1) == 7
+    assert asyncio.run(farline.AsyncClient(client).fetch_add(3, size, 1)) == 7
     with pytest.raises(farline.InvalidError, match="not a bounded counter"):
         client.fetch_add(3, table.field("level"), 1)
     with pytest.raises(farline.InvalidError, match="at most 64"):

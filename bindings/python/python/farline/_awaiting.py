@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import closing
+from typing import Any
 
 from numpy.typing import ArrayLike
 
@@ -12,8 +13,8 @@ from ._client import Client
 from ._given import Array
 from ._outcomes import COMMITTED, Outcome, PendingUpdates, outcome_of
 from ._reads import PendingRead, Snapshot
-from ._table import Table
-from ._update import Update
+from ._table import Field, Table
+from ._update import Update, lone_fetch
 from .errors import Error, FinishedError, TimedOutError
 
 
@@ -59,6 +60,12 @@ class AsyncClient:
         if failure := array.failure():
             raise failure
         return outcome_of(int(array.codes()[0]))
+
+    async def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Any:
+        """As `Client.fetch_add`."""
+        update, found = lone_fetch(ids, field, amounts)
+        await self.update(update)
+        return found()
 
     async def update_each(self, update: Update) -> Array:
         """As `Client.update_each`."""

@@ -23,7 +23,7 @@ from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Field, Table, declarations_of
 from ._transaction import Transaction
-from ._update import Update
+from ._update import Update, lone_fetch
 from .errors import ForkedError, InvalidError
 
 T = TypeVar("T")
@@ -184,12 +184,10 @@ class Client(Reader):
         That is a Python number, or an array if the ids or the amounts are one. To learn it even after
         UnknownError, use `Update.fetch_add`.
         """
-        update = Update()
-        found = update.fetch_add(ids, field, amounts)
-        is_single = update._lengths[0][1] is None
+        update, found = lone_fetch(ids, field, amounts)
         return carry_out(
             lambda receipt: self._client.update(receipt, update._steps),
-            lambda _: found.value() if is_single else found.values().data,
+            lambda _: found(),
             _native.UpdateId._ended,
         )
 

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Literal, TypeAlias
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 from numpy.typing import ArrayLike
 
@@ -111,3 +112,11 @@ class Update:
             if length != rows:
                 raise InvalidError(f"the arrays for {first} have {rows} rows, but those for {field} {length}")
         return rows
+
+
+def lone_fetch(ids: ArrayLike, field: Field, amounts: ArrayLike) -> tuple[Update, Callable[[], Any]]:
+    """An update that only fetches and adds, and what gives its number or array once it has committed."""
+    update = Update()
+    receipt = update.fetch_add(ids, field, amounts)
+    [(_, length)] = update._lengths
+    return update, receipt.value if length is None else lambda: receipt.values().data
