@@ -70,7 +70,7 @@ void test_counters(Bank *bank) {
     farline_receipt_free(receipt);
     farline_updates_free(updates);
 
-    OK(farline_transact(bank->client, join, &it));
+    OK(farline_transact(bank->client, join, &it, &outcome));
     EXPECT(fetched(it.receipt, 0) == 7);
     farline_receipt_free(it.receipt);
 
