@@ -1017,7 +1017,7 @@ FarlineError farline_transact(const struct FarlineClient *client,
                               void *context,
                               struct FarlineOutcome *outcome);
 
-// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+// Reads a plain or bounded `field` of record `id`. The transaction commits only if it still has this value.
 FarlineError farline_transaction_get(struct FarlineTransaction *transaction,
                                      uint64_t id,
                                      const struct FarlineField *field,

@@ -89,7 +89,7 @@ unsafe fn read(
     })
 }
 
-/// Reads a plain `field` of record `id`. The transaction commits only if it still has this value.
+/// Reads a plain or bounded `field` of record `id`. The transaction commits only if it still has this value.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_transaction_get(
     transaction: Option<&mut FarlineTransaction>,
