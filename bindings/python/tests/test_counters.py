@@ -44,6 +44,8 @@ def test_every_way_of_fetching_gives_the_value_before(client, table):
 
 def test_min_and_max_keep_the_extreme(client, table):
     level = table.field("level")
-    client.update_each(farline.Update().min(0, level, [-1.5, np.nan, -4, 2]).max(1, level, [1, 9.5, np.nan, 3]))
+    client.update_each(
+        farline.Update().min(0, level, [-1.5, np.nan, -4, 2]).max(1, level, [1, 9.5, np.nan, 3])
+    )
     client.transact(lambda it: (it.max(2, level, 8), it.min(2, level, 7)))
     assert client.read(table, range(3))["level"].tolist() == [-4, 9.5, 7]

@@ -7,7 +7,7 @@ import json
 import os
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import closing
-from typing import NoReturn, TypeAlias, TypeVar, cast
+from typing import Any, NoReturn, TypeAlias, TypeVar, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
@@ -93,7 +93,13 @@ class Client(Reader):
         self._client.set_timeout(seconds)
 
     def create_table(
-        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = (), bounded: Iterable[str] = ()
+        self,
+        name: str,
+        dtype: DTypeLike,
+        record_count: int,
+        *,
+        counters: Iterable[str] = (),
+        bounded: Iterable[str] = (),
     ) -> Table:
         """Creates a table of records that are all zeros, from a structured dtype.
 
@@ -104,7 +110,13 @@ class Client(Reader):
         return carry_out(lambda receipt: self._client.create_table(receipt, name, declared, count), Table)
 
     def open_or_create(
-        self, name: str, dtype: DTypeLike, record_count: int, *, counters: Iterable[str] = (), bounded: Iterable[str] = ()
+        self,
+        name: str,
+        dtype: DTypeLike,
+        record_count: int,
+        *,
+        counters: Iterable[str] = (),
+        bounded: Iterable[str] = (),
     ) -> Table:
         """Opens the table called `name`, which must have these fields, or else creates it.
 

@@ -27,7 +27,9 @@ def dtype_of(layout: _native.Table | _native.Fields) -> np.dtype[np.void]:
     )
 
 
-def declarations_of(dtype: DTypeLike, counters: Iterable[str], bounded: Iterable[str]) -> "_native._Declarations":
+def declarations_of(
+    dtype: DTypeLike, counters: Iterable[str], bounded: Iterable[str]
+) -> "_native._Declarations":
     fields = _arrays.declarations(np.dtype(dtype))
     counters, bounded = ({it} if isinstance(it, str) else set(it) for it in (counters, bounded))
     counters |= bounded
