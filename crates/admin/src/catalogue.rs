@@ -28,6 +28,8 @@ pub struct Listed {
     pub name: String,
     /// When it was taken.
     pub unix_milliseconds: u64,
+    /// Whether it was taken unasked.
+    pub scheduled: bool,
     /// Its tables.
     pub tables: Vec<String>,
     /// In how many folders each shard was found, at least. With 0, a restore needs further disks.
@@ -39,10 +41,17 @@ pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
     let mut client = census::open(cluster)?;
     let (_, configuration) = read_configuration(&mut client.config_store())?;
     let founders = configuration.founders.iter().map(|founder| founder.address);
-    let mut nodes = BTreeSet::from_iter(founders.chain(configuration.addresses()));
+    ask(&mut client, founders.chain(configuration.addresses()).collect(), from)
+}
+
+pub(crate) fn ask(
+    client: &mut Client,
+    mut nodes: BTreeSet<SocketAddr>,
+    from: &[PathBuf],
+) -> Result<Catalogue> {
     let from: Vec<_> = from.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
     let mut unheard = Vec::new();
-    let mut list = |described| list(&mut client, &mut nodes, &from, described, &mut unheard);
+    let mut list = |described| list(client, &mut nodes, &from, described, &mut unheard);
     let confirmed = BTreeSet::from_iter(list(None)?.into_iter().filter(|it| it.confirmed).map(|it| it.state));
     let describe = |state| Ok(describe(state, &list(Some(state))?));
     let checkpoints = confirmed.into_iter().rev().map(describe).collect::<Result<_>>()?;
@@ -85,6 +94,7 @@ fn describe(state: StateId, folders: &[Folder]) -> Listed {
     Listed {
         name: state.to_string(),
         unix_milliseconds: state.unix_milliseconds,
+        scheduled: folders.iter().any(|it| it.state == state && it.is_scheduled),
         tables: tables.into_iter().flatten().map(|table| table.name.clone()).collect(),
         copies: contents.first().map_or(0, |it| (0..it.shard_count).map(copies).fold(COPIES, usize::min)),
     }

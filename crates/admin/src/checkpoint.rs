@@ -3,6 +3,7 @@
 use crate::jobs::{self, Progress, Results};
 use crate::room::{self, Shortage};
 use crate::scan::{Scanned, lacks_room, scan};
+use crate::schedule;
 use crate::uncounted::{self, Listing};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -21,6 +22,13 @@ use std::time::Instant;
 /// How many checkpoints are kept unless another number is given. With one, a checkpoint that is taken after a mistake
 /// would replace the only way back.
 pub const KEEP: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+
+/// A checkpoint replaces only others of its kind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    AskedFor,
+    Scheduled,
+}
 
 /// A checkpoint that is confirmed.
 #[derive(Clone, Debug, Serialize)]
@@ -77,6 +85,7 @@ impl fmt::Display for Difference {
 
 pub(crate) fn checkpoint(
     client: &mut Client,
+    kind: Kind,
     keep: NonZeroUsize,
     mut observe: impl FnMut(Progress),
 ) -> Result<Checkpoint> {
@@ -86,20 +95,24 @@ pub(crate) fn checkpoint(
         return Err(Error::Invalid(NO_TABLES.into()));
     }
     let mut removed_for_room = Vec::new();
-    let (mut saved, listing) = save(client, &mut removed_for_room, &mut observe).map_err(|error| {
-        match removed_for_room.join(", ") {
+    let (mut saved, listing) = save(client, kind, keep, &mut removed_for_room, &mut observe).map_err(
+        |error| match removed_for_room.join(", ") {
             names if names.is_empty() => error,
             names => Error::Partial(format!("{error}; the older {names} had been removed to make room")),
-        }
-    })?;
+        },
+    )?;
     let state = saved.state;
-    let uncounted = confirm(client, &mut saved, &mut observe).map_err(|error| {
+    let uncounted = confirm(client, kind, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
-    let retention =
-        Retention { keep: keep.get(), confirmed: listing.confirmed(), lineage: listing.lineage() };
+    let (confirmed, mut spared): (Vec<_>, Vec<_>) =
+        listing.confirmed().iter().partition(|&&it| listing.kind(it) == kind);
+    if kind == Kind::Scheduled {
+        spared.extend(schedule::last_with_a_table(client, &listing).unwrap_or_else(|_| confirmed.clone()));
+    }
+    let retention = Retention { keep: keep.get(), confirmed, spared, lineage: listing.lineage() };
     let supersede = Job::Supersede { state, copies, uncounted, retention };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
@@ -116,6 +129,8 @@ pub(crate) fn checkpoint(
 /// Saves the present state, in the room of older checkpoints if it must. Returns what else is on the disks too.
 fn save(
     client: &mut Client,
+    kind: Kind,
+    keep: NonZeroUsize,
     removed: &mut Vec<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Scanned, Listing)> {
@@ -128,7 +143,7 @@ fn save(
             listing = uncounted::list(client)?;
         }
         let mut retired = if listing.is_short_of_room() {
-            room::retire_oldest(client, &listing, Shortage::Expected, observe)?
+            room::retire(client, &listing, kind, keep, Shortage::Expected, observe)?
         } else {
             None
         };
@@ -136,7 +151,7 @@ fn save(
             // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
             match scan(client, true, listing.latest(), observe) {
                 Err(error) if lacks_room(&error) => {
-                    let oldest = room::retire_oldest(client, &listing, Shortage::Met, observe)?;
+                    let oldest = room::retire(client, &listing, kind, keep, Shortage::Met, observe)?;
                     retired = Some(oldest.ok_or_else(|| {
                         Error::Failed(format!("{error}; no older checkpoint can be spared, which `farline checkpoint list` shows"))
                     })?);
@@ -146,12 +161,6 @@ fn save(
         }
         removed.extend(retired.map(|state| state.to_string()));
     }
-}
-
-pub(crate) fn verify(client: &mut Client, mut observe: impl FnMut(Progress)) -> Result<Verification> {
-    // For a fresh map, which says whom to ask.
-    client.tables()?;
-    Ok(scan(client, false, None, &mut observe)?.verification())
 }
 
 /// Most members that step aside are back within a second, whereas a checkpoint that begins without one is short
@@ -176,10 +185,15 @@ fn await_late_members(client: &mut Client) -> Result<()> {
 /// so they count as no copy.
 fn confirm(
     client: &mut Client,
+    kind: Kind,
     saved: &mut Scanned,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Vec<NodeId>> {
-    let mark = Job::Confirm { state: saved.state, copies: saved.lasting_copies() };
+    let mark = Job::Confirm {
+        state: saved.state,
+        copies: saved.lasting_copies(),
+        is_scheduled: kind == Kind::Scheduled,
+    };
     let has_marked = |results: &Results, node| results.finished.iter().any(|&(address, _)| address == node);
     let is_enough = |results: &Results| saved.copies(|node| has_marked(results, node)) > 0;
     let marks = saved.nodes().map(|address| (address, mark.clone()));

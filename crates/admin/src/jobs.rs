@@ -16,6 +16,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a job may go without progress, at least. Up to [`STANDSTILL_MAX`] it is twice the client's timeout.
 const STANDSTILL_MIN: Duration = Duration::from_secs(10);
 const PAUSE_MAX: Duration = Duration::from_millis(200);
+/// Long enough for a request to leave.
+const TELLING_WAIT: Duration = Duration::from_millis(100);
 
 /// How far a checkpoint, a verification or a restore has come.
 #[derive(Clone, Copy, Debug)]
@@ -203,6 +205,11 @@ pub(crate) fn follow_jobs(
             _ => true,
         });
     }
+}
+
+/// Sends requests whose responses are of no use.
+pub(crate) fn tell(client: &mut Client, requests: impl Iterator<Item = (SocketAddr, Request)>) {
+    client.ask_each_within(TELLING_WAIT, requests);
 }
 
 /// A client takes note of any newer map that it is sent.

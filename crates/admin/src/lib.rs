@@ -24,8 +24,10 @@ mod remnants;
 mod repair;
 mod restore;
 mod room;
+mod safety;
 mod salvage;
 mod scan;
+mod schedule;
 mod status;
 mod stop;
 mod uncounted;
@@ -37,8 +39,10 @@ pub use jobs::Progress;
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::{Restore, Restored, restore};
+pub use safety::{CheckpointStatus, Outage};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall};
-pub use status::{NodeStatus, Status, status};
+pub use schedule::take_scheduled_checkpoint;
+pub use status::{NodeStatus, Status, has_served, status};
 pub use stop::{Stopped, stop};
 
 use farline::{Client, Result};
@@ -64,6 +68,7 @@ pub trait Admin {
     /// differ; the checkpoint before is then as good as it was. It has no deadline while the nodes make progress. One
     /// that has made none for twice the client's timeout, but from 10 to 60 s, counts as too slow.
     ///
+    /// It waits for a scheduled checkpoint that is under way, and no such one ever replaces it.
     /// It keeps the one before it too: see [`checkpoint_keeping`](Self::checkpoint_keeping).
     fn checkpoint(&mut self, observe: impl FnMut(Progress)) -> Result<Checkpoint> {
         self.checkpoint_keeping(KEEP, observe)
@@ -91,12 +96,16 @@ impl Admin for Client {
     fn checkpoint_keeping(
         &mut self,
         keep: NonZeroUsize,
-        observe: impl FnMut(Progress),
+        mut observe: impl FnMut(Progress),
     ) -> Result<Checkpoint> {
-        checkpoint::checkpoint(self, keep, observe)
+        schedule::holding(self, &mut observe, |client, observe| {
+            checkpoint::checkpoint(client, checkpoint::Kind::AskedFor, keep, observe)
+        })
     }
 
-    fn verify(&mut self, observe: impl FnMut(Progress)) -> Result<Verification> {
-        checkpoint::verify(self, observe)
+    fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
+        schedule::holding(self, &mut observe, |client, observe| {
+            Ok(scan::scan(client, false, None, observe)?.verification())
+        })
     }
 }

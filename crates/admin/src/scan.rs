@@ -14,10 +14,7 @@ use farline_protocol::model::job::{Digest, Job, JobResult, NO_ROOM, ScanCommand,
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::{Duration, SystemTime};
-
-/// Long enough for the request to leave. Its response is of no use.
-const ABANDON_WAIT: Duration = Duration::from_millis(100);
+use std::time::SystemTime;
 
 /// What one node has scanned.
 struct Share {
@@ -92,7 +89,7 @@ pub(crate) fn lacks_room(error: &Error) -> bool {
 /// Tells each node to give up that scan, and does not wait for it to.
 pub(crate) fn abandon(client: &mut Client, scans: impl Iterator<Item = (SocketAddr, JobId)>) {
     let order = |job: JobId| Request::Job(JobId(draw_random()), Some(Job::Abandon(job)));
-    client.ask_each_within(ABANDON_WAIT, scans.map(|(address, job)| (address, order(job))));
+    jobs::tell(client, scans.map(|(address, job)| (address, order(job))));
 }
 
 impl Scanned {

@@ -1,8 +1,10 @@
 //! What the cluster says of itself.
 
-use crate::{Activity, jobs, salvage};
+use crate::restore::read_configuration;
+use crate::{Activity, CheckpointStatus, Outage, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
+use farline_config::ClusterName;
 use farline_protocol::map::{COPIES, Cause, Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
@@ -41,6 +43,10 @@ pub struct Status {
     /// What is wrong with the configuration store, if a member has found that it went back or was emptied, and it has
     /// not been put right. [`repair`](crate::repair()) is the remedy.
     pub store_trouble: Option<String>,
+    /// The last checkpoint, and any failure since.
+    pub checkpoint: CheckpointStatus,
+    /// What has happened, if the cluster waits for members that have been restarted, as after a power cut.
+    pub outage: Option<Outage>,
 }
 
 /// The state of one member. Its figures are zero if it did not answer.
@@ -50,7 +56,7 @@ pub struct NodeStatus {
     pub address: SocketAddr,
     /// The machine that it is on.
     pub machine: String,
-    /// `"active"`, or `"trailing"` if nobody waits for it.
+    /// `"active"`, or `"trailing"` if nobody waits for it. After a power cut it is `"restarted"` or `"missing"`.
     pub state: &'static str,
     /// Why it trails, if it does: it is `"late"`, `"behind"`, `"lost"`, `"draining"` or `"drained"`.
     pub cause: Option<&'static str>,
@@ -232,6 +238,13 @@ pub fn status(cluster: &str, options: Options) -> Result<Status> {
     survey(&mut rpc::open(cluster, options)?)
 }
 
+/// Whether the configuration store is known to hold the map of a cluster that has served.
+pub fn has_served(cluster: &str) -> bool {
+    let stored =
+        cluster.parse::<ClusterName>().ok().and_then(|it| read_configuration(&mut it.config_store()).ok());
+    stored.is_some_and(|(_, it)| it.opened.is_some() && !it.is_unused)
+}
+
 pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     let addresses = |map: &Map| map.members.iter().map(|member| member.address).collect();
     let (description, nodes) = match client.description_or_addresses() {
@@ -250,13 +263,23 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     }
     survey.require_answer()?;
     let map = map?;
+    let report = |member: &Member| match survey.reports.remove(&member.address) {
+        Some(Ok(Response::Reported(report))) => Some(report),
+        _ => None,
+    };
+    let mut reports = Vec::from_iter(map.members.iter().map(report));
+    let (checkpoint, outage) = (CheckpointStatus::of(&map, &reports), Outage::of(&map, &reports));
     let describe = |index: MemberIndex| {
-        let member = &map.members[index.index()];
-        let report = match survey.reports.remove(&member.address) {
-            Some(Ok(Response::Reported(report))) if report.node == member.id => Some(report),
-            _ => None,
-        };
-        node_status(member, map.cause(index), map.shards_of(index).count(), report)
+        let (member, report) = (&map.members[index.index()], &mut reports[index.index()]);
+        let own = report.take_if(|report| report.node == member.id);
+        let status = node_status(member, map.cause(index), map.shards_of(index).count(), own);
+        match (&outage, report) {
+            (Some(_), Some(new)) => NodeStatus { state: "restarted", cause: None, pid: new.pid, ..status },
+            (Some(Outage { survivors: 0, .. }), None) => {
+                NodeStatus { state: "missing", cause: None, ..status }
+            }
+            _ => status,
+        }
     };
     let mut nodes: Vec<_> = map.indexes().map(describe).collect();
     let short_shards = short_shards(&map, |member| nodes[member.index()].answering);
@@ -273,6 +296,8 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         rebuilding: map.is_rebuilding(),
         store_trouble: nodes.iter().find_map(|node| node.activity.store_trouble.clone()),
         nodes,
+        checkpoint,
+        outage,
         lost_records: survey.description.as_ref().map(salvage::lost_records).unwrap_or_default(),
     })
 }

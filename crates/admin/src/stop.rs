@@ -1,9 +1,9 @@
 //! Stops a cluster without losing an acknowledged update: it refuses changes, takes a checkpoint, and only then ends the nodes.
 
-use crate::checkpoint::{self, Checkpoint};
+use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::Progress;
 use crate::restore::{bootstrap, census, endings};
-use crate::{salvage, uncounted};
+use crate::{salvage, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -46,8 +46,20 @@ pub struct Stopped {
 /// It is refused unless every active member has a data directory.
 pub fn stop(cluster: &str, keep: NonZeroUsize, mut observe: impl FnMut(Progress)) -> Result<Stopped> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
-    let (mut client, mut renewer) = (Client::connect(cluster)?, Client::connect(cluster)?);
-    if let Some((node, _)) = uncounted::list(&mut client)?.rooms.iter().find(|it| it.1 == Room::Nowhere) {
+    let (mut client, renewer) = (Client::connect(cluster)?, Client::connect(cluster)?);
+    schedule::holding(&mut client, &mut observe, |client, observe| {
+        carry_out(client, renewer, &name, keep, observe)
+    })
+}
+
+fn carry_out(
+    client: &mut Client,
+    mut renewer: Client,
+    name: &ClusterName,
+    keep: NonZeroUsize,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Stopped> {
+    if let Some((node, _)) = uncounted::list(client)?.rooms.iter().find(|it| it.1 == Room::Nowhere) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
     let attempt = JobId(draw_random());
@@ -59,25 +71,25 @@ pub fn stop(cluster: &str, keep: NonZeroUsize, mut observe: impl FnMut(Progress)
             let _ = order(&mut renewer, StopStep::Renew);
         }
     })?;
-    let (checkpoint, saved) = order(&mut client, StopStep::Begin)
+    let (checkpoint, saved) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
-        .and_then(|()| save(&mut client, keep, &mut observe))
+        .and_then(|()| save(client, keep, observe))
         // Should this fail too, the lease runs out.
-        .inspect_err(|_| _ = order(&mut client, StopStep::CallOff))?;
+        .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
 
     observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
-    let answering = answering_nodes(&mut client)?;
-    order(&mut client, StopStep::Finish(saved.cut)).map_err(|error| match error {
+    let answering = answering_nodes(client)?;
+    order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
             Error::Partial(format!("all was saved, and the nodes may be ending: {error}"))
         }
         _ => Error::Partial(format!("a checkpoint was taken, but no node was ended: {error}")),
     })?;
     let map = Map::clone(&client.description().map);
-    dismiss(&mut client, &name, &map, &answering, Dismissal { attempt, saved })?;
+    dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
     let members = map.members.iter().map(|member| member.address);
     Ok(Stopped {
-        is_map_cleared: clear_map(&client, &map, checkpoint.is_some()).is_ok(),
+        is_map_cleared: clear_map(client, &map, checkpoint.is_some()).is_ok(),
         checkpoint,
         ended: answering.len(),
         unreached: members.filter(|address| !answering.contains(address)).collect(),
@@ -97,7 +109,7 @@ fn save(
     }
     let started = Instant::now();
     loop {
-        match checkpoint::checkpoint(client, keep, &mut *observe) {
+        match checkpoint::checkpoint(client, Kind::AskedFor, keep, &mut *observe) {
             Err(Error::Failed(why)) if why.contains(ALREADY_SCANNING) && started.elapsed() < TURN_TIMEOUT => {
                 thread::sleep(POLL_INTERVAL);
             }

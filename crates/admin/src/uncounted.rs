@@ -7,6 +7,7 @@
 //!
 //! A checkpoint whose command was ended may also have been saved everywhere, and marked nowhere.
 
+use crate::checkpoint::Kind;
 use crate::jobs::{self, Progress};
 use crate::scan;
 use farline::rpc::Rpc;
@@ -108,6 +109,15 @@ impl Listing {
         BTreeSet::from_iter(marked.map(|(_, folder)| folder.state)).into_iter().rev().collect()
     }
 
+    /// The confirmed ones that the present state has come of, the newest first.
+    pub fn ancestors(&self) -> Vec<StateId> {
+        self.present.map_or(Vec::new(), |present| present.ancestors(&self.confirmed(), &self.lineage()))
+    }
+
+    pub fn kind(&self, state: StateId) -> Kind {
+        if self.of(state).any(|(_, folder)| folder.is_scheduled) { Kind::Scheduled } else { Kind::AskedFor }
+    }
+
     pub fn of(&self, state: StateId) -> impl Iterator<Item = &Held> {
         self.folders.iter().filter(move |(_, folder)| folder.state == state)
     }
@@ -191,7 +201,7 @@ pub(crate) fn good_copies(
     let share = |(member, other): &Held| {
         let mut held = other.contents.as_ref().ok()?.shards.clone();
         held.retain(|shard| shards.contains(shard));
-        Some((member.clone(), Part { folder: other.path.clone(), shards: held }))
+        Some((member.clone(), Part { folder: other.path.clone(), shards: held, table: None }))
     };
     let shares: Vec<_> = folders.iter().copied().filter_map(share).collect();
     let checks = shares.iter().map(|(member, part)| (member.address, Job::Check(vec![part.clone()])));

@@ -2,8 +2,9 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use farline_admin::local::Plan;
 use farline_transport::Disorder;
 use farline_workers::println;
@@ -82,6 +83,16 @@ pub struct Tuning {
     /// How much a node reorders reads and holds back writes, as a network card might: mild, or harsh for tests
     #[arg(long, value_name = "LEVEL", default_value_t = Plan::default().disorder)]
     pub disorder: Disorder,
+    /// How long after one checkpoint the next is taken unasked, such as 90s or 2h, or never
+    #[arg(long, value_name = "TIME", default_value = "15m", value_parser = parse_interval)]
+    pub checkpoint_every: Duration,
+}
+
+/// Zero stands for never.
+fn parse_interval(text: &str) -> Result<Duration> {
+    let interval = if text == "never" { Duration::ZERO } else { humantime::parse_duration(text)? };
+    ensure!(interval <= Duration::from_hours(24 * 366), "for more than a year, say never");
+    Ok(interval)
 }
 
 /// Prefers IPv4, since a name often has an IPv6 address too on which nothing listens.

@@ -33,7 +33,7 @@ enum Action {
 pub struct Saving {
     #[command(flatten)]
     pub reporting: Reporting,
-    /// How many checkpoints to keep, counting this one. Where a disk lacks room the oldest go first, but never the
+    /// How many checkpoints to keep, counting this one and no scheduled ones. Where a disk lacks room the oldest go first, but never the
     /// newest confirmed one
     #[arg(long, value_name = "COUNT", default_value_t = farline_admin::KEEP)]
     pub keep: NonZeroUsize,
@@ -89,8 +89,9 @@ fn list(reporting: &Reporting) -> Result<()> {
     let catalogue = farline_admin::checkpoints(&cluster.to_string(), &from)?;
     catalogue.unheard.iter().for_each(|reason| eprintln!("farline: there may be more: {reason}"));
     reporting.print(&catalogue, |Catalogue { checkpoints, .. }| {
-        for Listed { name, unix_milliseconds, tables, copies } in checkpoints {
-            println!("{name}, {}, {copies} copies: {}", age(*unix_milliseconds), tables.join(", "));
+        for Listed { name, unix_milliseconds, scheduled, tables, copies } in checkpoints {
+            let kind = if *scheduled { " on schedule" } else { "" };
+            println!("{name}, {}{kind}, {copies} copies: {}", age(*unix_milliseconds), tables.join(", "));
         }
         if checkpoints.is_empty() {
             println!("there is no confirmed checkpoint");

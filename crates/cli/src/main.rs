@@ -21,6 +21,7 @@ mod progress;
 mod reaper;
 mod repair;
 mod restore;
+mod safety;
 mod salvage;
 mod secret;
 mod selection;

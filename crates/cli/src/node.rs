@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use farline_admin::local::{ClusterDirectory, Plan};
 use farline_config::ClusterName;
-use farline_node::LogQueue;
+use farline_node::{LogQueue, Scheduling};
 use signal_hook::consts::{SIGHUP, SIGXCPU};
 use tracing_subscriber::EnvFilter;
 
@@ -108,6 +108,10 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path, log)?;
     }
+    let scheduling = Scheduling {
+        interval: arguments.tuning.checkpoint_every,
+        take: farline_admin::take_scheduled_checkpoint,
+    };
     farline_node::run(farline_node::Options {
         cluster,
         listen: arguments.listen,
@@ -120,6 +124,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         agent_threads: arguments.agent_threads.map(usize::from),
         disorder: arguments.tuning.disorder,
         data: arguments.data,
+        scheduling: Some(scheduling).filter(|it| !it.interval.is_zero()),
         metrics: arguments.metrics,
     })
 }

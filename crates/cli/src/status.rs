@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use farline::Options;
 use farline::rpc::Rpc;
@@ -12,7 +12,7 @@ use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::Reporting;
-use crate::salvage;
+use crate::{safety, salvage};
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,7 +31,9 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let options = || Options { timeout: TIMEOUT, ..Options::default() };
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
-    let print = |status, runs| arguments.print(&Report { status, runs }, print_table);
+    let print = |status, runs, is_empty| {
+        arguments.print(&Report { status, runs }, |report| print_table(report, &cluster, is_empty))
+    };
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
     // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
     loop {
@@ -40,20 +42,31 @@ pub fn run(arguments: Reporting) -> Result<()> {
             let state = farline_admin::repair(&cluster, Repair::default());
             state.into_iter().flat_map(|it| it.store_trouble).for_each(|trouble| eprintln!("{trouble}"));
         })?;
+        // With no member left, only a cluster that never served begins again by itself.
+        if status.outage.as_ref().is_some_and(|it| it.restarted.len() == status.nodes.len())
+            && farline_admin::has_served(&cluster)
+        {
+            print(status, Vec::new(), false)?;
+            bail!("the cluster does not serve, since all its nodes have been restarted");
+        }
         let mut client = match arguments.cluster.connect_with(options()) {
             Ok(client) => client,
-            Err(error) => return print(survey().unwrap_or(status), Vec::new()).and(Err(error)),
+            Err(error) => return print(survey().unwrap_or(status), Vec::new(), false).and(Err(error)),
         };
         let is_current = u64::from(client.description().map.epoch.0) == status.epoch;
         if is_current || started.elapsed() > TIMEOUT {
             client.set_timeout(RUNS_TIMEOUT);
             let runs = Run::list(&mut client);
-            return print(if is_current { status } else { survey()? }, runs);
+            return print(
+                if is_current { status } else { survey()? },
+                runs,
+                client.description().tables.is_empty(),
+            );
         }
     }
 }
 
-fn print_table(Report { status, runs }: &Report) {
+fn print_table(Report { status, runs }: &Report, cluster: &str, is_empty: bool) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -76,6 +89,15 @@ fn print_table(Report { status, runs }: &Report) {
         println!("the run {run} has not finished: {}", progress.with_age());
         let resuming = settings.as_ref().map_or(String::new(), |it| format!("it was begun as `{it}`, and "));
         println!("  {resuming}`farline discard {run}` drops it");
+    }
+    safety::describe(&status.checkpoint).iter().for_each(|line| println!("checkpoints: {line}"));
+    if let Some(outage) = &status.outage {
+        println!("{}", safety::explain(outage, &status.checkpoint, cluster));
+    } else if let Some(restoring) = safety::restoring(&status.checkpoint, cluster, "")
+        && is_empty
+        && !status.checkpoint.is_own
+    {
+        println!("the cluster has begun anew, with no tables, and {restoring}");
     }
     println!();
     println!(

@@ -24,13 +24,15 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { cluster, nodes, memory, tuning: Tuning { history, log, disorder } } = arguments;
+    let Arguments { cluster, nodes, memory, tuning: Tuning { history, log, disorder, checkpoint_every } } =
+        arguments;
     let plan = Plan {
         nodes,
         disorder,
         memory_bytes: memory,
         history_bytes: history,
         log_bytes: log,
+        checkpoint_interval: Some(checkpoint_every),
         ..Plan::default()
     };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;

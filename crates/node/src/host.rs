@@ -1,6 +1,6 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
-use crate::checkpoint_store::CheckpointStore;
+use crate::checkpoint_store::{CheckpointStore, Scheduling};
 use crate::config_client::ConfigClient;
 use crate::lookout::Lookout;
 use crate::metrics::Metrics;
@@ -62,6 +62,8 @@ pub struct Options {
     pub disorder: Disorder,
     /// Where it keeps its part of checkpoints. Without one, the cluster can take none.
     pub data: Option<PathBuf>,
+    /// The checkpoints that it takes unasked, while it is the sequencer.
+    pub scheduling: Option<Scheduling>,
     /// Where it serves `/metrics` and `/health`, if anywhere.
     pub metrics: Option<SocketAddr>,
 }
@@ -102,7 +104,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);
     let cluster = Whereabouts::of(&options.cluster)?;
-    let checkpoint_store = CheckpointStore::new(cluster.clone(), options.data.as_deref())?;
+    let checkpoint_store =
+        CheckpointStore::new(cluster.clone(), options.data.as_deref(), options.scheduling)?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -229,6 +232,8 @@ impl Host {
                     return Ok(());
                 }
             }
+            let sequencer = self.node.map().map(|map| map.members[map.sequencer().index()].id);
+            self.checkpoint_store.set_sequencer(sequencer == Some(self.id));
             let is_held_up = self.node.is_held_up();
             if let Some(map) = self.node.map()
                 && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))
@@ -310,6 +315,7 @@ impl Host {
         }
         Report {
             node: self.id,
+            pid: std::process::id(),
             cpu_seconds: machine::cpu_seconds_used(),
             wire_bytes: agent.wire_bytes,
             untouched_bytes: self.prefaulter.untouched_bytes(),
@@ -321,6 +327,7 @@ impl Host {
             frames_damaged: agent.frames_damaged,
             memory_bytes: self.memory_bytes,
             metrics: self.metrics.as_ref().map(|metrics| metrics.address),
+            saving: Box::new(self.checkpoint_store.report(self.node.present())),
             activity,
         }
     }

@@ -16,6 +16,6 @@ mod thread_pool;
 mod trailing_log;
 mod whereabouts;
 
-pub use checkpoint_store::{confirmed_checkpoints, is_directory, remove_checkpoints};
+pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use host::{Options, run};
 pub use log_queue::LogQueue;

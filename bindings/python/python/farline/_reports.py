@@ -12,7 +12,7 @@ class NodeStatus(TypedDict):
 
     address: str
     machine: str
-    state: Literal["active", "trailing"]
+    state: Literal["active", "trailing", "restarted", "missing"]
     cause: Literal["late", "behind", "lost", "draining", "drained"] | None
     cuts_behind: int
     response_ms: float
@@ -27,6 +27,25 @@ class NodeStatus(TypedDict):
     keys_rejected: int
 
 
+class CheckpointStatus(TypedDict):
+    """The newest checkpoint. It `is_own` if the cluster took it, or was restored from it."""
+
+    last: str | None
+    unix_milliseconds: int | None
+    is_own: bool
+    interval_seconds: float | None
+    failure: str | None
+    without_data: list[str]
+
+
+class Outage(TypedDict):
+    """Records are missing, since nodes were `restarted`."""
+
+    restarted: list[str]
+    silent: list[str]
+    survivors: int
+
+
 class Status(TypedDict):
     """`short_shards` have fewer than three complete replicas. The sequencer is the first of `nodes`.
 
@@ -37,6 +56,8 @@ class Status(TypedDict):
     short_shards: int
     rebuilding: bool
     nodes: list[NodeStatus]
+    checkpoint: CheckpointStatus
+    outage: Outage | None
     lost_records: dict[str, int]
 
 

@@ -42,6 +42,8 @@ pub struct Plan {
     pub log_bytes: Option<u64>,
     /// How many threads each node's agent has. By default that follows from the machine's cores.
     pub agent_threads: Option<usize>,
+    /// How long after one checkpoint the next is taken unasked, if not the default. With zero, none is.
+    pub checkpoint_interval: Option<Duration>,
 }
 
 impl Default for Plan {
@@ -53,6 +55,7 @@ impl Default for Plan {
             history_bytes: None,
             log_bytes: None,
             agent_threads: None,
+            checkpoint_interval: None,
         }
     }
 }
@@ -165,7 +168,15 @@ impl LocalCluster {
 
     /// As [`add_node`](Self::add_node), in a given place.
     pub fn add_node_at(&mut self, site: Site) -> Result<u32> {
-        let Plan { nodes, disorder, memory_bytes, history_bytes, log_bytes, agent_threads } = self.plan;
+        let Plan {
+            nodes,
+            disorder,
+            memory_bytes,
+            history_bytes,
+            log_bytes,
+            agent_threads,
+            checkpoint_interval,
+        } = self.plan;
         // Each counts twice, since the applier gets as many, and the workers need cores too.
         let agent_threads = agent_threads.unwrap_or_else(|| (machine::cores() / (3 * nodes)).max(1));
         let memory_bytes = memory_bytes
@@ -183,6 +194,7 @@ impl LocalCluster {
             .args(["--memory", &memory_bytes.to_string()])
             .args(history_bytes.map(|bytes| format!("--history={bytes}")))
             .args(log_bytes.map(|bytes| format!("--log={bytes}")))
+            .args(checkpoint_interval.map(|it| format!("--checkpoint-every={}ms", it.as_millis())))
             .args(["--agent-threads", &agent_threads.to_string()])
             .args(["--disorder", &disorder.to_string()])
             .args(["--metrics", "127.0.0.1:0"])

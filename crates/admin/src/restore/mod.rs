@@ -13,19 +13,20 @@ mod sources;
 pub(crate) use bootstrap::{read_configuration, swap};
 
 use crate::jobs::{self, Progress};
+use crate::schedule;
 use census::Finding;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{Job, RestoreCommand, StateId};
+use farline_protocol::model::job::{Job, Part, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::timing::POLL_INTERVAL;
 use farline_protocol::wire::message::Command;
 use serde::Serialize;
-use sources::Sources;
-use std::collections::BTreeSet;
+use sources::{Sources, Wanted};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
@@ -82,8 +83,23 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
     let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-    let Target { mut client, mut checked, others } =
+    let Target { mut client, checked, others } =
         serving_cluster(cluster, restore, wanted, has_changed, observe)?;
+    let wanted = Wanted { named: wanted, ..Wanted::default() };
+    schedule::holding(&mut client, observe, |client, observe| {
+        replace_tables(client, restore, wanted, checked, &others, has_changed, observe)
+    })
+}
+
+fn replace_tables(
+    client: &mut Client,
+    restore: &Restore,
+    wanted: Wanted<'_>,
+    mut checked: Option<Sources>,
+    others: &[SocketAddr],
+    has_changed: &mut bool,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Restored> {
     // This only saves the work of checking. The cut that would drop the tables decides.
     let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
     if let Some(name) = client.tables()?.iter().map(|table| table.name()).find(is_live) {
@@ -91,17 +107,17 @@ fn carry_out(
     }
     let (cluster, (_, table_changes)) = client.description().metadata_version();
     // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
-    let sources = loop {
+    let mut sources = loop {
         let state = checked.as_ref().map(|sources| sources.state);
         let members = client.description().map.members.iter().map(|member| member.address);
         let nodes = Vec::from_iter(BTreeSet::from_iter(members.chain(others.iter().copied())));
-        match sources::find(&mut client, &nodes, wanted, &restore.from, checked, observe)? {
+        match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
             sources if Some(sources.state) == state => break sources,
             sources => checked = Some(sources),
         }
     };
 
-    census::await_replicas(&mut client)?;
+    census::await_replicas(client)?;
     observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
     let (attempt, tables) = (JobId(draw_random()), sources.tables.clone());
     let command = RestoreCommand { attempt, cluster, table_changes, force: restore.force, tables };
@@ -119,20 +135,32 @@ fn carry_out(
         names.ok_or_else(|| Error::Failed("a table was dropped while it was being restored".into()))?;
     client.await_touched_memory(Instant::now());
 
-    let load = |(address, parts)| (address, Job::Load { parts, tables: passing.clone() });
-    let loaded =
-        jobs::run_jobs(&mut client, "loading", sources.parts.into_iter().map(load), &|_| false, observe)?;
-    if !loaded.absent.is_empty() {
-        return Err(loaded.shortage("some shards were not loaded"));
-    }
+    load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
     client.command(Command::Restored(sources.state, names))?;
-    Ok(Restored {
-        checkpoint: sources.state.to_string(),
-        unix_milliseconds: sources.state.unix_milliseconds,
-        tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
-        damage: sources.damage.into_iter().collect(),
-        others: sources.others.iter().map(StateId::to_string).collect(),
-    })
+    Ok(sources.into())
+}
+
+fn load(
+    client: &mut Client,
+    parts: BTreeMap<SocketAddr, Vec<Part>>,
+    tables: &[String],
+    observe: &mut dyn FnMut(Progress),
+) -> Result<()> {
+    let load = |(address, parts)| (address, Job::Load { parts, tables: tables.to_vec() });
+    let loaded = jobs::run_jobs(client, "loading", parts.into_iter().map(load), &|_| false, observe)?;
+    if loaded.absent.is_empty() { Ok(()) } else { Err(loaded.shortage("some shards were not loaded")) }
+}
+
+impl From<Sources> for Restored {
+    fn from(sources: Sources) -> Restored {
+        Restored {
+            checkpoint: sources.state.to_string(),
+            unix_milliseconds: sources.state.unix_milliseconds,
+            tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
+            damage: sources.damage.into_iter().collect(),
+            others: sources.others.iter().map(StateId::to_string).collect(),
+        }
+    }
 }
 
 /// A cluster to restore into.
@@ -198,6 +226,7 @@ fn serving_cluster(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
+            let wanted = Wanted { named: wanted, ..Wanted::default() };
             match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
                 Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
                     return Err(Error::Invalid(format!(

@@ -27,6 +27,17 @@ pub struct Sources {
     pub others: Vec<StateId>,
 }
 
+/// What is asked for.
+#[derive(Clone, Copy, Default)]
+pub struct Wanted<'a> {
+    /// The checkpoint, if not the newest.
+    pub named: Option<StateId>,
+    /// The table, if not all.
+    pub table: Option<&'a str>,
+    /// The checkpoints that are known not to have that.
+    pub lacking: &'a [StateId],
+}
+
 /// The confirmed checkpoints, each with the one that its cluster had been restored from.
 type Confirmed = BTreeMap<StateId, Option<StateId>>;
 
@@ -34,7 +45,7 @@ type Confirmed = BTreeMap<StateId, Option<StateId>>;
 pub fn find(
     client: &mut Client,
     nodes: &[SocketAddr],
-    wanted: Option<StateId>,
+    Wanted { named: wanted, table, lacking }: Wanted<'_>,
     from: &[PathBuf],
     checked: Option<Sources>,
     observe: &mut dyn FnMut(Progress),
@@ -51,7 +62,18 @@ pub fn find(
             .filter(|_| wanted.is_none())
             .for_each(|&state| _ = confirmed.entry(state).or_default());
         checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
-        let state = choose(&confirmed, wanted)?;
+        let mut eligible = confirmed.clone();
+        eligible.retain(|state, _| wanted.is_some() || !lacking.contains(state));
+        if let Some(table) = table.filter(|_| eligible.is_empty()) {
+            return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
+        }
+        let state = choose(&eligible, wanted)?;
+        if let Some(rival) = rival(state, &eligible, &folders).filter(|_| wanted.is_none()) {
+            return Err(Error::Invalid(format!(
+                "the newest checkpoint, {state}, was taken unasked, of a cluster that had begun empty without \
+                 restoring {rival}: say which you want (--checkpoint); `farline checkpoint list` shows their tables"
+            )));
+        }
         if described.replace(state) == Some(state) {
             break (folders, confirmed, state);
         }
@@ -103,6 +125,11 @@ pub fn find(
         }
     }
     let contents = known.ok_or_else(|| refuse("its manifest".into(), &damage))?;
+    let index_of = |name: &str| {
+        let index = contents.tables.iter().position(|table| table.name == name);
+        index.ok_or_else(|| Error::Failed(format!("checkpoint {state} has no table {name:?}")))
+    };
+    let table = table.map(index_of).transpose()?;
     let (mut chosen, mut loads) = (BTreeMap::new(), BTreeMap::<SocketAddr, usize>::new());
     let mut unchecked: Vec<_> = (0..contents.shard_count).map(ShardId).collect();
     while !unchecked.is_empty() {
@@ -116,7 +143,7 @@ pub fn find(
         if !lost.is_empty() {
             return Err(refuse(format!("shards {lost:?}"), &damage));
         }
-        let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])));
+        let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])), table);
         let checks = checks.into_iter().map(|(address, parts)| (address, Job::Check(parts)));
         let results = jobs::try_jobs(client, "checking", checks, observe)?;
         for (absent, reason) in results.absent {
@@ -135,7 +162,13 @@ pub fn find(
         }
     }
     let others = confirmed.into_keys().filter(|&other| other != state).collect();
-    Ok(Sources { state, tables: contents.tables.clone(), parts: by_node(chosen.into_iter()), damage, others })
+    Ok(Sources {
+        state,
+        tables: contents.tables.clone(),
+        parts: by_node(chosen.into_iter(), table),
+        damage,
+        others,
+    })
 }
 
 /// One mark is enough, since none is made before every shard is synced.
@@ -153,6 +186,14 @@ fn choose(confirmed: &Confirmed, wanted: Option<StateId>) -> Result<StateId> {
             Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(confirmed))))
         }
     }
+}
+
+/// The checkpoint that `newest` would displace without anybody's having chosen so: nobody has restored one into its
+/// cluster, nor asked for one of it.
+fn rival(newest: StateId, confirmed: &Confirmed, folders: &[(SocketAddr, Folder)]) -> Option<StateId> {
+    let mut own = folders.iter().filter(|(_, it)| it.confirmed && it.state.history == newest.history);
+    let is_unchosen = own.all(|(_, it)| it.is_scheduled && it.restored_from.is_none());
+    confirmed.keys().copied().filter(|other| is_unchosen && other.history != newest.history).max()
 }
 
 fn names(states: &Confirmed) -> String {
@@ -222,13 +263,16 @@ fn newest(states: &Confirmed) -> Option<StateId> {
     states.keys().copied().max_by_key(|&state| (is_last(state), state))
 }
 
-fn by_node<'a>(copies: impl Iterator<Item = (ShardId, Copy<'a>)>) -> BTreeMap<SocketAddr, Vec<Part>> {
+fn by_node<'a>(
+    copies: impl Iterator<Item = (ShardId, Copy<'a>)>,
+    table: Option<usize>,
+) -> BTreeMap<SocketAddr, Vec<Part>> {
     let mut nodes = BTreeMap::<_, Vec<Part>>::new();
     for (shard, (address, folder)) in copies {
         let parts = nodes.entry(address).or_default();
         match parts.iter_mut().find(|part| part.folder == folder) {
             Some(part) => part.shards.push(shard),
-            None => parts.push(Part { folder: folder.into(), shards: vec![shard] }),
+            None => parts.push(Part { folder: folder.into(), shards: vec![shard], table }),
         }
     }
     nodes

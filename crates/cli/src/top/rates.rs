@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use farline::{StageMeans, StageTimes};
-use farline_admin::{Activity, BusyRecord, Eviction, NodeStatus, Status, Totals, Waits};
+use farline_admin::{Activity, BusyRecord, CheckpointStatus, Eviction, NodeStatus, Status, Totals, Waits};
 use serde::Serialize;
 
 const LISTED_MAX: usize = 10;
@@ -16,6 +16,7 @@ pub struct Rates {
     pub rebuilding: bool,
     pub rebuild_left_bytes: u64,
     pub runs: Vec<farline_graph::Standing>,
+    pub checkpoint: CheckpointStatus,
     pub writers: u64,
     pub committed_per_second: f64,
     pub refused_per_second: f64,
@@ -131,6 +132,7 @@ impl Rates {
         Rates {
             epoch: after.epoch,
             runs: Vec::new(),
+            checkpoint: after.checkpoint.clone(),
             short_shards: after.short_shards,
             rebuilding: after.rebuilding,
             rebuild_left_bytes: activities().map(|activity| activity.rebuild_left_bytes).sum(),

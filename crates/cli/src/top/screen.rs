@@ -10,6 +10,7 @@ use ratatui::text::Line;
 use ratatui::widgets::{Block, Borders, Paragraph, RenderDirection, Row, Sparkline, Table, Widget};
 
 use super::rates::{Durations, NodeRates, Rates};
+use crate::safety;
 
 const SUMMARY_LINES: u16 = 8;
 const TEXT_COLUMNS: u16 = 130;
@@ -67,7 +68,7 @@ impl Widget for Screen<'_> {
 }
 
 fn summary_lines(rates: &Rates) -> u16 {
-    SUMMARY_LINES + rates.runs.len() as u16
+    SUMMARY_LINES + (safety::describe(&rates.checkpoint).len() + rates.runs.len()) as u16
 }
 
 fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
@@ -110,6 +111,7 @@ fn summary(rates: &Rates, trouble: Option<String>) -> Paragraph<'static> {
             format!("{conflicts}/s lock conflicts; evicted: {troubled} in trouble, {routine} routine"),
         ),
     ];
+    lines.extend(safety::describe(&rates.checkpoint).into_iter().map(|text| line("checkpoints: ", text)));
     lines.extend(rates.runs.iter().map(|it| line("run", format!("{}: {}", it.run, it.progress.with_age()))));
     Paragraph::new(lines)
 }

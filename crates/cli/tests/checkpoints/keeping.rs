@@ -24,7 +24,7 @@ fn assert_disks_have(lab: &Lab, names: &[&String]) {
     }
 }
 
-fn take(lab: &Lab, options: &str) -> String {
+pub fn take(lab: &Lab, options: &str) -> String {
     json(&mut lab.farline(&format!("checkpoint{options}")))["name"].as_str().unwrap().to_owned()
 }
 
@@ -37,7 +37,7 @@ fn damage(lab: &Lab, node: usize, checkpoint: &str) {
 
 /// Runs `test` where it can mount disks, with three nodes that have room for so many checkpoints each. If the disk
 /// `is_shared`, each node finds that it has room, and only the writing shows otherwise.
-fn with_room_for(checkpoints: f64, is_shared: bool, test: impl FnOnce(&Lab)) {
+pub fn with_room_for(checkpoints: f64, is_shared: bool, test: impl FnOnce(&Lab)) {
     if env::var_os(IS_INSIDE).is_none() {
         let again = run_again(&this_test());
         let mut command = Command::new("unshare");

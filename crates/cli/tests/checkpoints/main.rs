@@ -18,6 +18,7 @@ mod ranking;
 mod replicas;
 mod restoring;
 mod saving;
+mod scheduled;
 mod stopping;
 mod trailing;
 mod uncounted;

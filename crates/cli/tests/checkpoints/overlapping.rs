@@ -269,7 +269,10 @@ fn a_node_that_is_still_saving_a_confirmed_checkpoint_holds_up_no_other() {
     let saved = |node| lab.folders(node).into_iter().find(|name| lab.file(node, name, "manifest").exists());
     wait_until("another has saved", || (1..3).any(|node| saved(node).is_some()));
     let (node, name) = (1..3).find_map(|node| Some((node, saved(node)?))).unwrap();
-    let confirm = Request::Job(JobId(2), Some(job::Job::Confirm { state: name.parse().unwrap(), copies: 1 }));
+    let confirm = Request::Job(
+        JobId(2),
+        Some(job::Job::Confirm { state: name.parse().unwrap(), copies: 1, is_scheduled: false }),
+    );
     client.ask_each([(crate::trailing::member(&lab, node).address, confirm)]).pop().unwrap().unwrap();
     wait_until("it is confirmed", || lab.file(node, &name, "confirmed").exists());
     for address in (1..3).map(|node| crate::trailing::member(&lab, node).address) {

@@ -16,7 +16,7 @@ use crate::trailing::{checkpoint_without, member};
 /// this delivers it again.
 fn checkpoint_marked_late(lab: &Lab) -> String {
     let name = checkpoint_without(lab, 2, "confirming").name;
-    let confirm = Job::Confirm { state: name.parse().unwrap(), copies: 3 };
+    let confirm = Job::Confirm { state: name.parse().unwrap(), copies: 3, is_scheduled: false };
     let request = Request::Job(JobId(fastrand::u64(..)), Some(confirm));
     let (mut client, address) = (lab.client(), member(lab, 2).address);
     wait_until("it has marked its folder", || {

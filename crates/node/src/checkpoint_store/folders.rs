@@ -4,11 +4,9 @@
 //! confirmed one is removed only when a later one is marked on as many. So a crash at any point leaves one that is
 //! good. The latest few are kept, unless their room is needed. The exception is a folder that was marked too late to count,
 //! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
-//!
-//! The mark's first line is the number of copies. Each further line is the id of a node that was not counted, or the
-//! name of a checkpoint that was restored on the way to this one.
 
 use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
+use super::mark::Mark;
 use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -23,11 +21,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const PREFIX: &str = "checkpoint-";
+/// Checkpoints leave so much of a disk, or this part of a small one. Others write there too, and etcd ends if it cannot.
+const RESERVE_BYTES_MAX: u64 = 256 << 20;
+const RESERVE_DIVISOR: u64 = 16;
 
 pub struct DataDirectory {
     place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
+    /// For the node's thread, which must not wait for the disk.
+    newest: Mutex<Option<StateId>>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -50,13 +53,18 @@ impl DataDirectory {
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle) })
+            let newest = Mutex::new(confirmed_checkpoints(path).ok().and_then(Iterator::max));
+            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle), newest })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
 
     fn lock(&self) -> MutexGuard<'_, File> {
         self.handle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn newest(&self) -> MutexGuard<'_, Option<StateId>> {
+        self.newest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn folder(&self, state: StateId) -> PathBuf {
@@ -99,26 +107,19 @@ impl DataDirectory {
             .with_context(|| format!("cannot write in {}", folder.display()))
     }
 
-    pub fn confirm(
-        &self,
-        state: StateId,
-        copies: usize,
-        uncounted: &[NodeId],
-        earlier_origins: &[StateId],
-    ) -> Result<()> {
-        let ids: String = uncounted.iter().map(|node| format!("{}\n", node.0)).collect();
-        let names: String = earlier_origins.iter().map(|origin| format!("{origin}\n")).collect();
+    pub fn confirm(&self, state: StateId, mark: &Mark) -> Result<()> {
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
         ensure!(!has(&folder, WITHHELD), "another checkpoint has begun, and needs the room of this one");
         private()
             .create(true)
             .open(folder.join(CONFIRMED))
-            .and_then(|mut mark| {
-                mark.write_all(format!("{copies}\n{ids}{names}").as_bytes()).and_then(|()| mark.sync_all())
-            })
+            .and_then(|mut file| file.write_all(mark.encode().as_bytes()).and_then(|()| file.sync_all()))
             .and_then(|()| sync(&folder))
-            .with_context(|| format!("cannot mark {}", folder.display()))
+            .with_context(|| format!("cannot mark {}", folder.display()))?;
+        let mut newest = self.newest();
+        *newest = newest.max(Some(state));
+        Ok(())
     }
 
     /// Removes only what `state` descends from. A cluster that was bootstrapped anew and never restored must
@@ -128,7 +129,7 @@ impl DataDirectory {
         state: StateId,
         copies: usize,
         uncounted: &[NodeId],
-        Retention { keep, confirmed, lineage }: &Retention,
+        Retention { keep, confirmed, spared, lineage }: &Retention,
     ) -> Result<()> {
         let folder = self.folder(state);
         ensure!(is_confirmed(&folder), "{} is not confirmed", folder.display());
@@ -136,15 +137,22 @@ impl DataDirectory {
         let origins = state.origins(restored_from, lineage);
         let earlier_origins = Vec::from_iter(origins.iter().copied().filter(|&it| Some(it) != restored_from));
         // Some nodes may have dropped out since it was marked.
-        if marked_copies(&folder) != copies || !uncounted.is_empty() || !earlier_origins.is_empty() {
-            self.confirm(state, copies, uncounted, &earlier_origins)?;
+        let marked @ Mark { is_scheduled, .. } = Mark::read(&folder);
+        let mark = Mark { copies, is_scheduled, uncounted: uncounted.to_vec(), earlier_origins };
+        if mark != marked {
+            self.confirm(state, &mark)?;
         }
         let mut kept = Present { state, restored_from }.ancestors(confirmed, lineage);
         kept.truncate(keep.saturating_sub(1));
+        kept.extend(spared);
         self.remove(|other, folder| {
+            let its = Mark::read(folder);
             // A checkpoint that went on without this folder's mark is short of a copy.
-            let its_copies = if is_confirmed(folder) { marked_copies(folder) } else { COPIES - 1 };
-            state.has_come_of(other, &origins) && its_copies <= copies && !kept.contains(&other)
+            let its_copies = if is_confirmed(folder) { its.copies } else { COPIES - 1 };
+            state.has_come_of(other, &origins)
+                && its.is_scheduled == is_scheduled
+                && its_copies <= copies
+                && !kept.contains(&other)
         })
     }
 
@@ -152,11 +160,8 @@ impl DataDirectory {
     fn room(&self) -> Result<Room> {
         let Some(last) = confirmed_checkpoints(&self.place.path())?.max() else { return Ok(Room::Enough) };
         let bytes = |name| fs::metadata(self.folder(last).join(name)).map_or(0, |file| file.len());
-        let disk = rustix::fs::statvfs(self.place.path()).ok().filter(|disk| disk.f_blocks > 0);
-        let is_short = disk.is_some_and(|disk| {
-            disk.f_bavail.saturating_mul(disk.f_frsize) < bytes(RECORDS) + bytes(MANIFEST)
-        });
-        Ok(if is_short { Room::Short } else { Room::Enough })
+        let fits = has_room(&self.place.path(), bytes(RECORDS) + bytes(MANIFEST));
+        Ok(if fits { Room::Enough } else { Room::Short })
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
@@ -175,6 +180,14 @@ impl DataDirectory {
     }
 }
 
+/// Whether a disk would keep its reserve after so many more bytes. In doubt it would, and the writing tells.
+pub fn has_room(path: &Path, bytes: u64) -> bool {
+    rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0).is_none_or(|disk| {
+        let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+        free >= bytes + RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR)
+    })
+}
+
 /// In doubt it has, since only what lacks a file is removed lightly.
 fn has(folder: &Path, file: &str) -> bool {
     !fs::symlink_metadata(folder.join(file)).is_err_and(|cause| cause.kind() == ErrorKind::NotFound)
@@ -182,24 +195,6 @@ fn has(folder: &Path, file: &str) -> bool {
 
 fn is_confirmed(folder: &Path) -> bool {
     has(folder, CONFIRMED)
-}
-
-/// In doubt a checkpoint has all its copies, so that only another such takes its place.
-fn marked_copies(folder: &Path) -> usize {
-    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
-    mark.lines().next().and_then(|line| line.parse().ok()).map_or(COPIES, |copies| COPIES.min(copies))
-}
-
-/// In doubt every node was counted, so that none loses its folder.
-fn marked_uncounted(folder: &Path) -> Vec<NodeId> {
-    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
-    mark.lines().skip(1).filter_map(|line| line.parse().ok().map(NodeId)).collect()
-}
-
-/// In doubt there are none, so that no checkpoint is removed on their account.
-fn marked_origins(folder: &Path) -> Vec<StateId> {
-    let mark = fs::read_to_string(folder.join(CONFIRMED)).unwrap_or_default();
-    mark.lines().filter_map(|line| line.parse().ok()).collect()
 }
 
 /// Fails if it cannot be told what is at `path`. That must not pass for absence: it may be the newest checkpoint.
@@ -292,12 +287,13 @@ pub fn list(
             {
                 contents.tables.clear();
             }
-            let (copies, uncounted) = (marked_copies(&path), marked_uncounted(&path));
+            let Mark { copies, is_scheduled, uncounted, earlier_origins } = Mark::read(&path);
             found.push(Folder {
                 confirmed: is_confirmed(&path),
                 copies,
                 uncounted,
-                earlier_origins: marked_origins(&path),
+                earlier_origins,
+                is_scheduled,
                 path,
                 state,
                 restored_from,

@@ -35,12 +35,14 @@ struct Wanted {
     path: PathBuf,
     block: Block,
     offset: u64,
+    /// Which of the tables that are being loaded it belongs to.
+    target: usize,
 }
 
 impl Wanted {
     /// Only bytes that match their hash come out.
     fn read(&self) -> Result<Vec<u8>> {
-        let Wanted { path, block, offset } = self;
+        let Wanted { path, block, offset, .. } = self;
         let mut bytes = vec![0; block.bytes as usize];
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         let damaged =
@@ -55,13 +57,16 @@ impl Wanted {
 
 fn wanted(parts: &[Part], tracker: &Tracker) -> Result<Vec<Wanted>> {
     let mut wanted = Vec::new();
-    for Part { folder, shards } in parts {
+    for Part { folder, shards, table } in parts {
         let manifest = Manifest::read(folder)?;
         let has_all = shards.iter().all(|shard| manifest.contents.shards.contains(shard));
         ensure!(has_all, "{} has changed since it was listed", folder.display());
-        for (block, offset) in manifest.placed_blocks().filter(|(block, _)| shards.contains(&block.shard)) {
+        let is_wanted =
+            |block: &Block| shards.contains(&block.shard) && table.is_none_or(|it| it == block.table);
+        for (block, offset) in manifest.placed_blocks().filter(|(block, _)| is_wanted(block)) {
             tracker.total_bytes.fetch_add(block.bytes.into(), Relaxed);
-            wanted.push(Wanted { path: folder.join(RECORDS), block: block.clone(), offset });
+            let target = if table.is_some() { 0 } else { block.table };
+            wanted.push(Wanted { path: folder.join(RECORDS), block: block.clone(), offset, target });
         }
     }
     Ok(wanted)
@@ -95,7 +100,7 @@ pub fn load(cluster: &str, parts: &[Part], names: &[String], tracker: &Tracker) 
         let tables: Vec<_> =
             names.iter().map(|name| known.iter().find(|table| table.name() == name)).collect();
         while let Some(wanted) = wanted.get(next.fetch_add(1, Relaxed)) {
-            let table = tables.get(wanted.block.table).copied().flatten();
+            let table = tables.get(wanted.target).copied().flatten();
             let table = table.context("a table was dropped while it was being restored")?;
             client.load_scattered(table, format::records(&wanted.read()?, table.record_bytes()))?;
             tracker.advance(wanted.block.bytes.into())?;

@@ -1,26 +1,31 @@
 //! The checkpoint store runs jobs: it saves, finds, checks and loads checkpoints.
 //!
 //! Each job has a thread of its own, so the node's thread never waits for a disk. `format` says what
-//! is in the files, and `folders` where they are and when they go.
+//! is in the files, and `folders` where they are and when they go. `schedule` says when one is taken unasked.
 
 mod folders;
 mod format;
 mod format_1;
 mod format_2;
 mod load;
+mod mark;
 mod save;
+mod schedule;
 
 pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
+pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, ScanCommand, StateId, UNKNOWN_JOB,
+    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saving, ScanCommand, StateId, UNKNOWN_JOB,
 };
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
+use mark::Mark;
+use schedule::Schedule;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -70,6 +75,7 @@ pub struct CheckpointStore {
     jobs: VecDeque<(JobId, Arc<Tracker>)>,
     /// The last scan that began to save.
     last_save: Option<(JobId, StateId)>,
+    schedule: Arc<Schedule>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -77,20 +83,47 @@ fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
 }
 
 impl CheckpointStore {
-    pub fn new(cluster: Whereabouts, data: Option<&Path>) -> Result<CheckpointStore> {
+    pub fn new(
+        cluster: Whereabouts,
+        data: Option<&Path>,
+        scheduling: Option<Scheduling>,
+    ) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
-        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None })
+        let schedule = Schedule::start(scheduling.filter(|_| data.is_some()), cluster.clone())?;
+        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule })
+    }
+
+    pub fn set_sequencer(&self, is_sequencer: bool) {
+        self.schedule.is_sequencer.store(is_sequencer, Relaxed);
+    }
+
+    pub fn report(&self, present: Option<Present>) -> Saving {
+        let newest = self.data.as_ref().and_then(|data| *data.newest());
+        let is_own = |(newest, present): (StateId, Present)| {
+            newest.history == present.state.history || present.restored_from == Some(newest)
+        };
+        Saving {
+            has_data: self.data.is_some(),
+            newest,
+            is_own: newest.zip(present).is_some_and(is_own),
+            interval_seconds: self.schedule.interval.map(|interval| interval.as_secs_f64()),
+            failure: self.schedule.timetable().failure.clone(),
+        }
     }
 
     pub fn scan(&mut self, command: ScanCommand, scan: Result<Box<Scan>, String>) {
-        let data = self.data.clone();
+        let (data, schedule) = (self.data.clone(), Arc::clone(&self.schedule));
         if let Some(scan) = scan.as_ref().ok().filter(|_| command.save) {
             self.last_save = Some((command.job, scan.state));
         }
         self.start(command.job, move |tracker| {
             let mut scan = scan.map_err(anyhow::Error::msg)?;
             let saved_bytes = if command.save {
-                save::save(&mut scan, &*required(data)?, tracker)?
+                save::save(&mut scan, &*required(data)?, tracker).inspect_err(|error| {
+                    if error.is::<std::io::Error>() {
+                        schedule.timetable().failure = Some(format!("{error:#}"));
+                    }
+                })?
             } else {
                 while save::step(&mut scan, tracker, |_| {})? {}
                 0
@@ -105,14 +138,27 @@ impl CheckpointStore {
 
     /// How a job is going, after starting `job` if the id is new.
     pub fn progress(&mut self, id: JobId, job: Option<Job>, present: Option<Present>) -> Progress {
-        if let Some(job) = job {
+        let done = Progress::Over(Ok(JobResult::Done));
+        if job == Some(Job::HoldSchedule) {
+            let must_wait =
+                self.schedule.interval.is_some() && self.schedule.timetable().hold(id, Instant::now());
+            return if must_wait { Progress::Running { done_bytes: 0, total_bytes: 0 } } else { done };
+        } else if job == Some(Job::ReleaseSchedule) {
+            self.schedule.timetable().release(id);
+            return done;
+        } else if let Some(job) = job {
+            let schedule = Arc::clone(&self.schedule);
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
             let walker = if let Job::Abandon(scan) = job { self.find(scan).cloned() } else { None };
             let saving = self.saving(Instant::now());
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
-                    Job::Confirm { state, copies } => required(data)?.confirm(state, copies, &[], &[])?,
+                    Job::Confirm { state, copies, is_scheduled } => {
+                        required(data)?.confirm(state, &Mark { copies, is_scheduled, ..Mark::default() })?;
+                        schedule.timetable().note_checkpoint(Instant::now());
+                    }
+                    Job::HoldSchedule | Job::ReleaseSchedule => {}
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }

@@ -47,20 +47,25 @@ fn name_lack_of_room(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-struct Writer {
+struct Writer<'a> {
+    folder: &'a Path,
     file: File,
     manifest: Manifest,
     written_bytes: u64,
     synced_bytes: u64,
 }
 
-impl Writer {
+impl Writer<'_> {
     /// Writes and empties the block that was being filled for the table and shard at `index`.
     fn write(&mut self, index: usize, block: &mut Vec<u8>) -> io::Result<()> {
         let shards = &self.manifest.contents.shards;
         let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
         let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
         self.manifest.blocks.push(Block { table, shard, bytes, hash });
+        if !folders::has_room(self.folder, bytes.into()) {
+            let reason = "No space left on device, but for a reserve that checkpoints leave to others";
+            return Err(io::Error::new(ErrorKind::StorageFull, reason));
+        }
         self.file.write_all(block)?;
         self.written_bytes += u64::from(bytes);
         block.clear();
@@ -87,7 +92,7 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
         Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
     let create = |name| folders::private().create_new(true).open(folder.join(name));
     let file = create(RECORDS)?;
-    let mut writer = Writer { file, manifest, written_bytes: 0, synced_bytes: 0 };
+    let mut writer = Writer { folder, file, manifest, written_bytes: 0, synced_bytes: 0 };
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
     let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);

@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use std::fmt;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -45,6 +46,11 @@ impl Collector for Scrape {
             ("log_bytes", "The log that it keeps for replicas which are behind.", activity.log_bytes),
             ("table_bytes", "The memory that its shards take.", activity.table_bytes),
             ("budget_bytes", "The memory that its shards may take.", report.memory_bytes),
+            (
+                "checkpoint_failed",
+                "Whether its last checkpoint has failed.",
+                report.saving.failure.is_some().into(),
+            ),
         ] {
             single(encoder, name, help, ConstGauge::new(value as i64))?;
         }
@@ -64,6 +70,15 @@ impl Collector for Scrape {
             single(encoder, name, help, ConstCounter::new(value))?;
         }
         single(encoder, "cpu_seconds", "Processor time used.", ConstCounter::new(report.cpu_seconds))?;
+        let taken = report.saving.newest.map(|it| UNIX_EPOCH + Duration::from_millis(it.unix_milliseconds));
+        if let Some(age) = taken.map(|taken| taken.elapsed().unwrap_or_default().as_secs_f64()) {
+            single(
+                encoder,
+                "checkpoint_age_seconds",
+                "The age of its newest checkpoint.",
+                ConstGauge::new(age),
+            )?;
+        }
         let outcomes = [("committed", totals.updates_committed), ("refused", totals.updates_refused)];
         family(encoder, "updates", "Updates decided.", "outcome", outcomes)?;
         let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);

@@ -139,9 +139,11 @@ impl Present {
 pub struct Retention {
     /// How many of the latest stay, with the new one.
     pub keep: usize,
-    /// The confirmed checkpoints on all nodes, the newest first. A node's own folders do not tell, since it may have
-    /// missed one.
+    /// The confirmed checkpoints of its kind on all nodes, the newest first. A node's own folders do not tell, since it
+    /// may have missed one.
     pub confirmed: Vec<StateId>,
+    /// Those that stay in any case.
+    pub spared: Vec<StateId>,
     /// See [`StateId::origins`].
     pub lineage: Vec<(StateId, StateId)>,
 }
@@ -155,6 +157,21 @@ pub enum Room {
     Short,
     /// It would, as far as the node can tell.
     Enough,
+}
+
+/// How a node stands with its checkpoints.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saving {
+    /// Whether it has a data directory.
+    pub has_data: bool,
+    /// The newest that it found confirmed there when it started, or has marked since.
+    pub newest: Option<StateId>,
+    /// Whether its cluster took that one, or was restored from it.
+    pub is_own: bool,
+    /// How long after one it takes the next, while it is the sequencer.
+    pub interval_seconds: Option<f64>,
+    /// Why it has failed to take one, or to save its part of one, if it has marked none since.
+    pub failure: Option<String>,
 }
 
 /// Has every active member scan its serving replicas, as they are after the cut that carries this.
@@ -211,9 +228,11 @@ pub enum Job {
         state: StateId,
         /// On how many machines each shard is synced, at least.
         copies: usize,
+        /// See [`Folder::is_scheduled`].
+        is_scheduled: bool,
     },
-    /// Remove the checkpoints that this one takes the place of: the earlier ones that are not to be kept, and have no
-    /// more copies.
+    /// Remove the checkpoints that this one takes the place of: the earlier ones of its kind that are not to be kept,
+    /// and have no more copies.
     Supersede {
         /// The checkpoint.
         state: StateId,
@@ -248,9 +267,13 @@ pub enum Job {
     Load {
         /// Where they are.
         parts: Vec<Part>,
-        /// The table to load into, for each table of the checkpoint.
+        /// The table to load into, for each table of the checkpoint, or for the one that the parts name.
         tables: Vec<String>,
     },
+    /// Begin no scheduled checkpoint for now. It is over once none is under way.
+    HoldSchedule,
+    /// End the hold that has the same id.
+    ReleaseSchedule,
 }
 
 impl Job {
@@ -276,6 +299,8 @@ pub struct Part {
     pub folder: PathBuf,
     /// The shards, as the cluster that saved them counted.
     pub shards: Vec<ShardId>,
+    /// The index of the table, if only one is meant.
+    pub table: Option<usize>,
 }
 
 /// How a job is going.
@@ -349,6 +374,8 @@ pub struct Folder {
     pub state: StateId,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
+    /// Whether the mark says that nobody asked for the checkpoint.
+    pub is_scheduled: bool,
     /// On how many machines the mark says that every shard is.
     pub copies: usize,
     /// The nodes that were asked to mark the checkpoint and did not answer, so that it does not count on them.

@@ -549,6 +549,8 @@ impl ClientMetadata {
 pub struct Report {
     /// Who it is, since a new process may answer at a member's address.
     pub node: NodeId,
+    /// Its process id.
+    pub pid: u32,
     /// The processor time that all its threads have used.
     pub cpu_seconds: f64,
     /// The bytes that its agent has received and sent.
@@ -571,6 +573,8 @@ pub struct Report {
     pub memory_bytes: u64,
     /// Where it serves metrics, if it does.
     pub metrics: Option<SocketAddr>,
+    /// How it stands with its checkpoints.
+    pub saving: Box<crate::model::job::Saving>,
     /// What the node itself says.
     pub activity: Box<Activity>,
 }

@@ -1,0 +1,88 @@
+//! Scheduled checkpoints: taking one, keeping them out of a command's way, and which are the last with some table.
+//!
+//! The sequencer's process decides when one is due, and then acts as any client would.
+
+use crate::checkpoint::{self, KEEP, Kind};
+use crate::jobs::{self, Progress};
+use crate::uncounted::Listing;
+use farline::rpc::{Rpc, draw_random};
+use farline::{Client, Error, Result};
+use farline_protocol::model::ids::JobId;
+use farline_protocol::model::job::{self, Job, JobResult, NO_TABLES, RESTORING, StateId};
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
+use farline_protocol::wire::message::{Request, Response};
+use std::collections::BTreeSet;
+
+/// How many checkpoints are kept for their dropped tables, at most. Every checkpoint lists all the others.
+const KEPT_FOR_TABLES_MAX: usize = 32;
+
+/// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save.
+pub fn take_scheduled_checkpoint(cluster: &str) -> Result<(), String> {
+    let take = |mut client| checkpoint::checkpoint(&mut client, Kind::Scheduled, KEEP, |_| {});
+    match Client::connect(cluster).and_then(take).map_err(|error| error.to_string()) {
+        Err(reason) if !reason.contains(NO_TABLES) && !reason.contains(RESTORING) => Err(reason),
+        _ => Ok(()),
+    }
+}
+
+/// Waits for any scheduled checkpoint that is under way, and lets none begin during `work`. That only saves both from
+/// failing: a node that is not reached may begin one, and then it is as with any two at once.
+pub(crate) fn holding<T>(
+    client: &mut Client,
+    observe: &mut dyn FnMut(Progress),
+    work: impl FnOnce(&mut Client, &mut dyn FnMut(Progress)) -> Result<T>,
+) -> Result<T> {
+    // For a fresh map, which says whom to ask.
+    client.tables()?;
+    let (id, map) = (JobId(draw_random()), client.description().map.clone());
+    let nodes = Vec::from_iter(map.active().map(|member| map.members[member.index()].address));
+    let requests = |job: Job| nodes.iter().map(move |&node| (node, Request::Job(id, Some(job.clone()))));
+    let is_running = |response: &_| matches!(response, Ok(Response::Job(job::Progress::Running { .. })));
+    let result = loop {
+        let responses = client.ask_each_within(SILENCE_LIMIT, requests(Job::HoldSchedule));
+        if client.is_interrupted() {
+            break Err(Error::Failed("it was interrupted before it had begun".into()));
+        } else if !responses.iter().any(is_running) {
+            break work(client, observe);
+        }
+        observe(Progress { stage: "waiting", done_bytes: 0, total_bytes: 0 });
+        std::thread::sleep(PROBE_INTERVAL);
+    };
+    jobs::tell(client, requests(Job::ReleaseSchedule));
+    result
+}
+
+/// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them. Those that were
+/// asked for do not count, since they go without regard to their tables. In doubt a checkpoint is among these.
+pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Result<Vec<StateId>> {
+    let mut scheduled = listing.ancestors();
+    scheduled.retain(|&state| listing.kind(state) == Kind::Scheduled);
+    let mut seen = BTreeSet::from_iter(client.description().tables.iter().map(|entry| entry.spec.nonce));
+    let mut last = Vec::new();
+    for state in scheduled {
+        let is_news = |table: &&TableSpec| seen.insert(table.nonce) && !is_passing(&table.name);
+        if tables_of(client, listing, state)?.is_none_or(|tables| tables.iter().filter(is_news).count() > 0) {
+            last.push(state);
+        }
+    }
+    last.truncate(KEPT_FOR_TABLES_MAX);
+    Ok(last)
+}
+
+/// Whether a table is one that farline's own commands make in order to drop it. A run does so at every level.
+fn is_passing(name: &str) -> bool {
+    name.starts_with("job-") && name.contains('/')
+}
+
+fn tables_of(client: &mut Client, listing: &Listing, state: StateId) -> Result<Option<Vec<TableSpec>>> {
+    let holder = listing.of(state).find(|(_, folder)| folder.contents.is_ok());
+    let list =
+        holder.map(|(member, _)| (member.address, Job::List { others: Vec::new(), described: Some(state) }));
+    let Some((_, JobResult::Listed { folders, .. })) =
+        jobs::try_jobs(client, "listing", list, &mut |_| {})?.finished.pop()
+    else {
+        return Ok(None);
+    };
+    Ok(folders.into_iter().flat_map(|it| it.contents).map(|it| it.tables).find(|tables| !tables.is_empty()))
+}

@@ -1,0 +1,123 @@
+//! Checkpoints that nobody asks for. Only one test leaves their times to the nodes.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::time::UNIX_EPOCH;
+
+use farline::{Schema, Type};
+use serde_json::Value;
+
+use crate::common::{Sandbox, fail, json, succeed, wait_until};
+use crate::keeping::{take, with_room_for};
+use crate::lab::{Lab, create_tables};
+
+/// The oldest comes first.
+fn listed(lab: &Lab) -> Vec<String> {
+    let catalogue = farline_admin::checkpoints(&lab.name(), &[]).unwrap();
+    catalogue.checkpoints.into_iter().rev().map(|it| it.name).collect()
+}
+
+fn scheduled(lab: &Lab) -> String {
+    farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap();
+    listed(lab).pop().unwrap()
+}
+
+fn checkpoint_status(lab: &Lab) -> Value {
+    json(&mut lab.farline("status"))["checkpoint"].take()
+}
+
+#[test]
+fn each_kind_replaces_only_its_own_and_the_last_with_a_dropped_table_stays() {
+    let lab = Lab::new(3);
+    let asked_for = take(&lab, "");
+    succeed(&mut lab.farline("table create job-1/level --records 1 label:u64"));
+    scheduled(&lab);
+    succeed(&mut lab.farline("table drop job-1/level"));
+    let with_wide = scheduled(&lab);
+    succeed(&mut lab.farline("table drop wide"));
+    succeed(&mut lab.farline("table create wide --records 1 label:u64"));
+    let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
+    assert_eq!(listed(&lab), [&*asked_for, &with_wide, &second, &third]);
+    let next = take(&lab, " --keep 1");
+    assert_eq!(listed(&lab), [with_wide, second, third, next]);
+    assert_eq!(succeed(&mut lab.farline("checkpoint list")).matches("on schedule").count(), 3);
+}
+
+#[test]
+fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
+    with_room_for(2.5, true, |lab| {
+        let kept = [take(lab, ""), scheduled(lab)];
+        let failure = farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap_err();
+        assert!(failure.contains("its disk has no room"), "{failure}");
+        assert!(checkpoint_status(lab)["failure"].as_str().unwrap().contains("its disk has no room"));
+        assert_eq!(listed(lab), kept);
+        lab.change_tables();
+        take(lab, "");
+        assert_eq!(checkpoint_status(lab)["failure"], Value::Null);
+    });
+}
+
+#[test]
+fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be_restored() {
+    let lab = Lab::new(3);
+    let (old, before) = (scheduled(&lab), lab.contents());
+    lab.cut_power();
+    lab.up(3);
+    assert_eq!(scheduled(&lab), old);
+    assert!(succeed(&mut lab.farline("status")).contains("\n  farline restore --cluster"));
+    lab.client().create_table("other", &Schema::new().plain("label", Type::U64), 1).unwrap();
+    let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
+    assert_eq!(listed(&lab), [&*old, &second, &third]);
+    fail(&mut lab.farline("restore --force"), &format!("without restoring {old}"));
+    succeed(&mut lab.farline(&format!("restore --force --checkpoint {old}")));
+    assert!(lab.contents() == before);
+}
+
+#[test]
+fn after_a_power_cut_status_gives_the_command_that_restores_what_the_nodes_saved_by_themselves() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    // No other test has this address, so its ports stay free.
+    let [_, a, b, c] = (std::process::id() | 1 << 23).to_be_bytes();
+    let listeners = [(); 3].map(|()| TcpListener::bind(format!("127.{a}.{b}.{c}:0")).unwrap());
+    let addresses = listeners.map(|listener| listener.local_addr().unwrap());
+    let start = || {
+        [0, 1, 2].map(|node| {
+            let place = format!("--machine m{node} --data disk-{node} --listen {}", addresses[node]);
+            let mut command =
+                lab.farline(&format!("node --nodes 3 --agent-threads 1 --checkpoint-every 1s {place}"));
+            command.stderr(File::create(lab.sandbox.path(&format!("log-{node}"))).unwrap()).spawn().unwrap()
+        })
+    };
+    let old = start();
+    crate::common::assert_serves(&lab.name());
+    create_tables(&mut lab.client());
+    let before = lab.contents();
+    let filled = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    wait_until("a later checkpoint is taken", || {
+        checkpoint_status(&lab)["unix_milliseconds"].as_u64() > Some(filled)
+    });
+    lab.cut_power();
+
+    let (new, mut printed) = (start(), String::new());
+    let options = farline::Options::default;
+    let outage = || farline_admin::status(&lab.name(), options()).ok()?.outage;
+    wait_until("the new nodes answer", || outage().is_some_and(|it| it.restarted.len() == 3));
+    wait_until("status has heard them", || {
+        let output = lab.farline("status").output().unwrap();
+        assert!(!output.status.success());
+        printed = String::from_utf8(output.stdout).unwrap();
+        printed.contains("3 of the 3 nodes have been restarted")
+    });
+    assert!(
+        !printed.contains("active") && new.iter().all(|it| printed.contains(&format!(" {} ", it.id()))),
+        "{printed}"
+    );
+    succeed(
+        &mut lab.sandbox.farline(printed.lines().find_map(|line| line.strip_prefix("  farline ")).unwrap()),
+    );
+    assert!(lab.contents() == before);
+    for mut node in old.into_iter().chain(new) {
+        node.kill().and_then(|()| node.wait()).unwrap();
+    }
+}
