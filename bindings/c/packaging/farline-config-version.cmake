@@ -1,9 +1,8 @@
-# A version will do for any that is asked for with the same first two numbers, and is no newer.
+# A version will do for any that is asked for with the same first number, and is no newer.
 
 set(PACKAGE_VERSION "@VERSION@")
-string(REGEX MATCH "^[0-9]+\\.[0-9]+" series "${PACKAGE_VERSION}")
-if(series VERSION_EQUAL "${PACKAGE_FIND_VERSION_MAJOR}.${PACKAGE_FIND_VERSION_MINOR}"
-   AND NOT PACKAGE_FIND_VERSION VERSION_GREATER PACKAGE_VERSION)
+string(REGEX MATCH "^[0-9]+" series "${PACKAGE_VERSION}")
+if(PACKAGE_FIND_VERSION_MAJOR EQUAL series AND PACKAGE_FIND_VERSION VERSION_LESS_EQUAL PACKAGE_VERSION)
   set(PACKAGE_VERSION_COMPATIBLE TRUE)
 endif()
 if(PACKAGE_FIND_VERSION VERSION_EQUAL PACKAGE_VERSION)

@@ -42,7 +42,7 @@ use farline_graph::Method;
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
-#[command(name = "farline", version, max_term_width = 110, after_help = exit::STATUSES)]
+#[command(name = "farline", version = &*farline::version().leak(), max_term_width = 110, after_help = exit::STATUSES)]
 enum Command {
     /// Start a cluster on this machine, and return once it serves
     Up(up::Arguments),

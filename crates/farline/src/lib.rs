@@ -79,6 +79,7 @@ pub use farline_protocol::model::schema::{FieldSpec, Schema, Type};
 pub use farline_protocol::model::stages::{Stage, StageMeans, StageTimes};
 pub use farline_protocol::model::update::{Comparison, Outcome};
 pub use fetch::{Receipt, Receipts};
+pub use farline_protocol::wire::version::version;
 pub use field::{Bytes, Field, FieldType, Number, Untyped};
 pub use fields::Fields;
 pub use in_hand::{Handover, InHand};

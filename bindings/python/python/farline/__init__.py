@@ -11,7 +11,7 @@ from ._communities import Communities, communities
 from ._fetch import Receipt
 from ._group import Applied, Group, Parcel, View
 from ._local import LocalCluster
-from ._native import UpdateId
+from ._native import UpdateId, __version__
 from ._outcomes import OUTCOME, Outcome, PendingUpdates
 from ._reads import PendingRead, PendingReads, Snapshot
 from ._reports import Checkpoint, Counters, Difference, NodeStatus, Restored, Status, Verification
@@ -47,5 +47,5 @@ __all__ = [
     "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead",
     "PendingReads", "PendingUpdates", "Receipt", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
     "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
-    "UnknownError", "Update", "UpdateId", "Verification", "View", "communities", "restore",
+    "UnknownError", "Update", "UpdateId", "Verification", "View", "__version__", "communities", "restore",
 ]  # fmt: skip

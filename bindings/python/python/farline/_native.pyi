@@ -11,7 +11,10 @@ __all__ = [
     "Client", "Fetch", "Field", "Fields",
     "Group", "Kept", "LocalCluster", "Preparation", "Read", "ReadArray", "Receipt",
     "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "set_turn_holder", "turn_holder",
+    "__version__",
 ]  # fmt: skip
+
+__version__: str
 
 _Ids: TypeAlias = NDArray[np.uint64]
 _Bytes: TypeAlias = NDArray[np.uint8]

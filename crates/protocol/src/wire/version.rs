@@ -10,6 +10,12 @@ use std::fmt;
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
 pub const PROTOCOL: u32 = 65;
 
+/// This build's version, as in `0.2.0+14.63`. After the release come the versions of the fabric and of the protocol, so
+/// two builds work together exactly if they agree from the `+` on.
+pub fn version() -> String {
+    format!("{}+{}.{PROTOCOL}", env!("CARGO_PKG_VERSION"), farline_verbs::VERSION)
+}
+
 /// What a build speaks. These two fields keep their names in every version. Zero is for a build from
 /// before the configuration store had them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
