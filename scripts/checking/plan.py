@@ -80,7 +80,11 @@ def long_steps() -> list[Step]:
     fleet = "cargo test --locked --workspace --all-features --test fleet -- --ignored the_sequencer_of_256"
     first = [BUILD_RELEASE, BUILD_PYTHON, models, Step("fleet", fleet)]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
-    return [*first, known, Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])]
+    audit = Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])
+    machines = "cargo build --locked --quiet --package farline-lab --bin farline-machines"
+    wheel = Step("wheel", f"{PLAIN} scripts/release && {machines}", after=[audit])
+    stories = 'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
+    return [*first, known, audit, wheel, Step("newcomer", f"{PLAIN} {stories}", [wheel])]
 
 
 def chosen_steps() -> tuple[list[Step], bool]:

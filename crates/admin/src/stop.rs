@@ -3,14 +3,14 @@
 use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::Progress;
 use crate::restore::{bootstrap, census, endings};
-use crate::{salvage, schedule, uncounted};
+use crate::{resume, salvage, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, Room, StateId};
-use farline_protocol::model::stop::{Dismissal, StopStep};
+use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{Command, Request, Response};
 use serde::Serialize;
@@ -88,8 +88,10 @@ fn carry_out(
     let map = Map::clone(&client.description().map);
     dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
     let members = map.members.iter().map(|member| member.address);
+    let nodes = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining).count();
+    let bequest = Bequest { checkpoint: checkpoint.as_ref().map(|it| it.name.clone()), nodes };
     Ok(Stopped {
-        is_map_cleared: clear_map(client, &map, checkpoint.is_some()).is_ok(),
+        is_map_cleared: clear_map(client, &map, bequest).is_ok(),
         checkpoint,
         ended: answering.len(),
         unreached: members.filter(|address| !answering.contains(address)).collect(),
@@ -169,10 +171,37 @@ fn dismiss(
 
 /// Lets the nodes that are started next found a cluster, on whichever machines. If there is a checkpoint, that cluster
 /// takes no other tables in place of the restore's.
-fn clear_map(client: &Client, last: &Map, awaits_restore: bool) -> Result<()> {
+fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
+    // A cluster that is stopped before it has been restored passes on what it was left.
+    let inherited = bootstrap::read_configuration(&mut client.config_store())?.1.stopped;
+    let bequest = inherited
+        .filter(|it| it.checkpoint.is_some() && resume::is_untouched(client.description()))
+        .unwrap_or(bequest);
     let stored = salvage::opened_map(client)?;
     // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
     let is_stopped = stored.cluster == last.cluster && last.makes_cuts();
     let map = if is_stopped { &stored } else { last };
-    bootstrap::clear(&mut client.config_store(), map, |_| Ok(None), awaits_restore, &mut false)
+    bootstrap::clear(&mut client.config_store(), map, |_| Ok(None), Some(&bequest), &mut false)
+}
+
+/// What the configuration store says of the end of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parting {
+    /// Its cluster has been stopped.
+    Stopped,
+    /// Its cluster has gone on without it.
+    Left,
+    /// Neither, so far.
+    Pending,
+}
+
+/// Asks the configuration store about the node at this address.
+pub fn parting(cluster: &ClusterName, node: SocketAddr) -> Result<Parting> {
+    let (_, configuration) = bootstrap::read_configuration(&mut cluster.config_store())?;
+    Ok(match configuration.map() {
+        _ if configuration.founders.iter().any(|founder| founder.address == node) => Parting::Pending,
+        None if configuration.stopped.is_some() => Parting::Stopped,
+        Some(_) if !configuration.addresses().contains(&node) => Parting::Left,
+        _ => Parting::Pending,
+    })
 }

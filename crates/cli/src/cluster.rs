@@ -12,7 +12,7 @@ use crate::exit;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct ClusterArguments {
-    /// The cluster: a directory, or etcd://host:port,.../name
+    /// The cluster: a directory, etcd://host:port,.../name, or what `farline start` has printed
     #[arg(long, value_name = "NAME", env = "FARLINE_CLUSTER", global = true)]
     cluster: Option<ClusterName>,
 }

@@ -25,6 +25,7 @@ mod safety;
 mod salvage;
 mod secret;
 mod selection;
+mod start;
 mod status;
 mod stop;
 mod table;
@@ -48,6 +49,9 @@ enum Command {
     Up(up::Arguments),
     /// Stop a cluster on this machine and remove its files
     Down(down::Arguments),
+    /// Start this machine's part of a cluster on several machines, and keep it running
+    #[command(after_help = start::EXAMPLE)]
+    Start(start::Arguments),
     /// Show a cluster's members and health
     Status(arguments::Reporting),
     /// Watch a cluster's rates, waits, nodes and busiest records
@@ -104,6 +108,10 @@ enum Command {
     Reaper(reaper::Arguments),
     #[command(hide = true)]
     LouvainWorker,
+    #[command(hide = true)]
+    Supervisor(start::supervisor::Arguments),
+    #[command(hide = true)]
+    Tethered(start::children::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -126,6 +134,7 @@ impl Command {
             Command::Louvain(arguments) | Command::Leiden(arguments) => arguments.makes_a_change(),
             Command::Up(_)
             | Command::Down(_)
+            | Command::Start(_)
             | Command::Update(_)
             | Command::Load(_)
             | Command::Export(_)
@@ -144,6 +153,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     let result = match command {
         Command::Up(arguments) => up::run(arguments),
         Command::Down(arguments) => down::run(arguments),
+        Command::Start(arguments) => return start::run(arguments),
+        Command::Supervisor(arguments) => return start::supervisor::run(arguments),
+        Command::Tethered(arguments) => start::children::run(arguments),
         Command::Status(arguments) => status::run(arguments),
         Command::Top(arguments) => top::run(arguments),
         Command::Table(arguments) => table::run(arguments),

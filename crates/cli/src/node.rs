@@ -34,6 +34,24 @@ pub struct Arguments {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
     advertise: Option<SocketAddr>,
+    // It allows checkpoints, the only thing that outlasts a power cut (journal/checkpoints.md). It is unset because
+    // no folder can be assumed to be local and to have room for two. Give it whenever the records cannot be loaded
+    // again. No cost was measured while no checkpoint is being taken.
+    /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
+    #[arg(long, value_name = "DIRECTORY")]
+    data: Option<PathBuf>,
+    // It lets a node outlive `farline up`, which alone gives it. It is off so that a service manager or Ctrl-C can
+    // end a node. It has no gain to measure (journal/local-clusters.md).
+    /// Leave the terminal and the process group of the command that started this node
+    #[arg(long, hide = true)]
+    detach: bool,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// What `start` passes on too.
+#[derive(clap::Args)]
+pub struct Settings {
     /// The address of this machine that its own links leave from [default: the system's choice]
     #[arg(long, value_name = "IPV4")]
     source: Option<Ipv4Addr>,
@@ -48,12 +66,6 @@ pub struct Arguments {
     /// The budget for tables, such as 12GiB [default: what the history and the log leave of this machine's memory]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     memory: Option<u64>,
-    // It allows checkpoints, the only thing that outlasts a power cut (journal/checkpoints.md). It is unset because
-    // no folder can be assumed to be local and to have room for two. Give it whenever the records cannot be loaded
-    // again. No cost was measured while no checkpoint is being taken.
-    /// Where this node keeps its part of checkpoints. None can be taken unless every node has its own
-    #[arg(long, value_name = "DIRECTORY")]
-    data: Option<PathBuf>,
     // It lets a monitor see a stalled or short cluster. It is off because it opens a port that asks for no secret.
     // Turn it on where something watches. The counting took 17 of about 43,000 samples of a profile, and goes on
     // either way (journal/watching.md).
@@ -69,18 +81,17 @@ pub struct Arguments {
     agent_threads: Option<std::num::NonZeroUsize>,
     #[command(flatten)]
     tuning: Tuning,
-    // It lets a node outlive `farline up`, which alone gives it. It is off so that a service manager or Ctrl-C can
-    // end a node. It has no gain to measure (journal/local-clusters.md).
-    /// Leave the terminal and the process group of the command that started this node
-    #[arg(long, hide = true)]
-    detach: bool,
 }
 
-/// Nothing here writes to standard error but through the queue, since that may fail or block.
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if arguments.detach {
         rustix::process::setsid().context("cannot leave the terminal")?;
     }
+    as_daemon(|log| serve(arguments, log))
+}
+
+/// Nothing here writes to standard error but through the queue, since that may fail or block.
+pub fn as_daemon(serve: impl FnOnce(LogQueue) -> Result<()>) -> Result<ExitCode> {
     // A terminal that closes, or a soft limit on processor time, may reach all nodes at once, and should end none.
     for signal in [SIGHUP, SIGXCPU] {
         signal_hook::flag::register(signal, Arc::default())?;
@@ -94,14 +105,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .with_ansi(std::io::stderr().is_terminal())
         .log_internal_errors(false)
         .init();
-    let served =
-        serve(arguments, log).inspect_err(|error| log.push(format!("farline: {error:#}\n").as_bytes()));
+    let served = serve(log).inspect_err(|error| log.push(format!("farline: {error:#}\n").as_bytes()));
     log.finish();
     Ok(served.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS))
 }
 
 fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
-    if let Some(source) = arguments.source {
+    let settings = arguments.settings;
+    if let Some(source) = settings.source {
         farline_transport::set_source_address(source);
     }
     let cluster = arguments.cluster.required()?.clone();
@@ -109,23 +120,23 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         end_with_directory(path, log)?;
     }
     let scheduling = Scheduling {
-        interval: arguments.tuning.checkpoint_every,
+        interval: settings.tuning.checkpoint_every,
         take: farline_admin::take_scheduled_checkpoint,
     };
     farline_node::run(farline_node::Options {
         cluster,
         listen: arguments.listen,
         advertise: arguments.advertise,
-        founders: arguments.nodes,
-        machine: arguments.machine,
-        memory_bytes: arguments.memory,
-        history_bytes: arguments.tuning.history,
-        log_bytes: arguments.tuning.log,
-        agent_threads: arguments.agent_threads.map(usize::from),
-        disorder: arguments.tuning.disorder,
+        founders: settings.nodes,
+        machine: settings.machine,
+        memory_bytes: settings.memory,
+        history_bytes: settings.tuning.history,
+        log_bytes: settings.tuning.log,
+        agent_threads: settings.agent_threads.map(usize::from),
+        disorder: settings.tuning.disorder,
         data: arguments.data,
         scheduling: Some(scheduling).filter(|it| !it.interval.is_zero()),
-        metrics: arguments.metrics,
+        metrics: settings.metrics,
     })
 }
 

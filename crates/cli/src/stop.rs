@@ -14,12 +14,17 @@ pub fn run(Saving { reporting, keep }: Saving) -> Result<()> {
         "unless all had been saved and the nodes end, the cluster takes updates again in a few seconds",
     )?;
     let (cluster, started) = (reporting.cluster.required()?.to_string(), Instant::now());
+    let next = if reporting.cluster.required()?.is_guarded() {
+        "`farline start` on their machines brings the records back"
+    } else {
+        "start them again with the same --data, and run `farline restore`"
+    };
     let stopped = farline_admin::stop(&cluster, keep, progress::observer()).context("the stop has failed")?;
     reporting.print(&stopped, |Stopped { checkpoint, ended, unreached, is_map_cleared }| {
         match checkpoint {
             Some(checkpoint) => {
                 checkpoint::print(checkpoint, started);
-                println!("stopped {ended} nodes; start them again with the same --data, and run `farline restore`");
+                println!("stopped {ended} nodes; {next}");
             }
             None => println!("stopped {ended} nodes, which had no tables to save"),
         }

@@ -1,47 +1,91 @@
 //! Where a cluster's nodes were last seen, so that a new client can find them while etcd is down. They are only
-//! places to ask: the nodes themselves say which map is in force.
+//! places to ask: the nodes themselves say which map is in force. The members of a guarded etcd are kept likewise.
 //!
 //! They are kept beside the secret, or else in the user's cache, since the secret's folder may be read-only.
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::{env, fs};
+use std::{env, fs, io};
 
-use crate::ClusterName;
+use crate::{ClusterName, write_private};
 
 impl ClusterName {
     /// What [`remember_addresses`](Self::remember_addresses) last kept on this machine, if anything.
     pub fn remembered_addresses(&self) -> Vec<SocketAddr> {
-        let read = |path: PathBuf| {
-            let lines = fs::read_to_string(&path).ok()?.strip_prefix(&format!("{self}\n"))?.to_owned();
-            Some((path.metadata().ok()?.modified().ok()?, lines))
-        };
-        let (_, lines) = self.addresses_paths().into_iter().filter_map(read).max().unzip();
-        lines.iter().flat_map(|lines| lines.lines()).filter_map(|line| line.parse().ok()).collect()
+        self.recall("nodes", &self.to_string()).iter().filter_map(|line| line.parse().ok()).collect()
     }
 
     /// Keeps these for a cluster in etcd, unless neither folder can be written.
     pub fn remember_addresses(&self, addresses: &[SocketAddr]) {
-        let write = |path: &Path| {
-            let folder = path.parent().filter(|folder| fs::create_dir_all(folder).is_ok())?;
-            let mut draft = tempfile::NamedTempFile::new_in(folder).ok()?;
-            let lines: String = addresses.iter().map(|address| format!("{address}\n")).collect();
-            write!(draft, "{self}\n{lines}").ok()?;
-            draft.persist(path).ok()
-        };
         if self.remembered_addresses() != addresses {
-            self.addresses_paths().iter().find_map(|path| write(path));
+            self.remember("nodes", &self.to_string(), addresses, |path, text| {
+                let mut draft = tempfile::NamedTempFile::new_in(path.parent()?).ok()?;
+                io::Write::write_all(&mut draft, text.as_bytes()).ok()?;
+                draft.persist(path).ok().map(drop)
+            });
         }
     }
 
+    /// Where to ask etcd. The members of a guarded one may have changed since its name was written down.
+    pub fn endpoints(&self) -> Vec<String> {
+        let Self::Etcd { endpoints: named, .. } = self else { return Vec::new() };
+        let known = self.remembered_endpoints();
+        known.iter().chain(named.iter().filter(|it| !known.contains(it))).cloned().collect()
+    }
+
+    /// The same cluster, by all the members that its etcd is known to have. That name needs no one machine.
+    pub fn in_full(&self) -> ClusterName {
+        match self.remembered_endpoints() {
+            endpoints if endpoints.is_empty() => self.clone(),
+            endpoints => Self::Etcd { endpoints, name: self.name_on_links().into(), is_guarded: true },
+        }
+    }
+
+    /// Keeps the members of a guarded etcd, through a power cut too.
+    pub fn remember_endpoints(&self, endpoints: &[String]) {
+        if self.remembered_endpoints() != endpoints {
+            self.remember("etcd", self.name_on_links(), endpoints, |path, text| {
+                write_private(path, text).ok()
+            });
+        }
+    }
+
+    fn remembered_endpoints(&self) -> Vec<String> {
+        if self.is_guarded() { self.recall("etcd", self.name_on_links()) } else { Vec::new() }
+    }
+
+    /// The lines of the latest file of this kind that has this heading.
+    fn recall(&self, kind: &str, heading: &str) -> Vec<String> {
+        let read = |path: PathBuf| {
+            let lines = fs::read_to_string(&path).ok()?.strip_prefix(&format!("{heading}\n"))?.to_owned();
+            Some((path.metadata().ok()?.modified().ok()?, lines))
+        };
+        let (_, lines) = self.addresses_paths(kind).into_iter().filter_map(read).max().unzip();
+        lines.iter().flat_map(|lines| lines.lines()).map(String::from).collect()
+    }
+
+    fn remember(
+        &self,
+        kind: &str,
+        heading: &str,
+        lines: &[impl ToString],
+        write: impl Fn(&Path, &str) -> Option<()>,
+    ) {
+        let text =
+            format!("{heading}\n{}", String::from_iter(lines.iter().map(|line| line.to_string() + "\n")));
+        let paths = self.addresses_paths(kind);
+        paths
+            .iter()
+            .find_map(|path| fs::create_dir_all(path.parent()?).ok().and_then(|()| write(path, &text)));
+    }
+
     /// systemd names a unit's cache in `CACHE_DIRECTORY`.
-    fn addresses_paths(&self) -> Vec<PathBuf> {
+    fn addresses_paths(&self, kind: &str) -> Vec<PathBuf> {
         let Self::Etcd { name, .. } = self else { return Vec::new() };
         let variable = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
         let users = variable("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
         let cache = variable("CACHE_DIRECTORY").or_else(|| Some(users?.join("farline")));
-        let beside_secret = self.secret_path().ok().map(|secret| secret.with_added_extension("nodes"));
-        beside_secret.into_iter().chain(cache.map(|cache| cache.join(format!("{name}.nodes")))).collect()
+        let beside_secret = self.secret_path().ok().map(|secret| secret.with_added_extension(kind));
+        beside_secret.into_iter().chain(cache.map(|cache| cache.join(format!("{name}.{kind}")))).collect()
     }
 }

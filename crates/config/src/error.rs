@@ -9,7 +9,9 @@ use crate::SECRET_FILE_VARIABLE;
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The text names no cluster.
-    #[error("{name:?} is not a cluster's name (a directory, or etcd://host:port,.../name): {reason}")]
+    #[error(
+        "{name:?} is not a cluster's name (a directory, or etcd://host:port,.../name, or the same with farline://): {reason}"
+    )]
     BadName {
         /// The text as it was given.
         name: String,

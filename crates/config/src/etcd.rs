@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::members::{Answer, Members};
-use crate::{Error, Version, compression, parity};
+use crate::{ClusterName, Error, Version, compression, parity};
 
 /// How often a value is written, while it arrives damaged.
 const WRITES_MAX: usize = 4;
@@ -35,11 +35,12 @@ struct Held {
 }
 
 impl Etcd {
-    pub(crate) fn new(endpoints: &[String], name: &str) -> Self {
+    pub(crate) fn new(cluster: &ClusterName) -> Self {
+        let name = cluster.name_on_links();
         let [key, checksum_key, parity_key, end] = ["", ".crc", ".parity", "/"]
             .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
         let [range, whole_range] = [&parity_key, &end].map(|end| json!({ "key": key, "range_end": end }));
-        Self { members: Members::new(endpoints), key, checksum_key, parity_key, range, whole_range }
+        Self { members: Members::new(cluster), key, checksum_key, parity_key, range, whole_range }
     }
 
     pub(crate) fn read(&mut self) -> Result<Option<(Version, Vec<u8>)>, Error> {

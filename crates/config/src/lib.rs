@@ -9,6 +9,7 @@ mod directory;
 mod error;
 mod etcd;
 mod generation;
+mod guarded;
 mod members;
 mod name;
 mod parity;
@@ -21,10 +22,11 @@ mod tls;
 pub use compression::as_in_etcd;
 pub use error::Error;
 pub use generation::Generation;
+pub use guarded::{Credentials, EtcdMember, EtcdRoster};
 pub use name::ClusterName;
 pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
-pub use secret::SECRET_FILE_VARIABLE;
+pub use secret::{SECRET_FILE_VARIABLE, write_private};
 pub use tls::TLS_VARIABLE;
 
 /// How the name of a secret or a store begins until it is whole. Nobody else would choose it, so leftovers can be removed.

@@ -15,8 +15,9 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use ureq::http::StatusCode;
 
+use crate::guarded::Follower;
 use crate::scouting::Scouting;
-use crate::{Error, tls};
+use crate::{ClusterName, Error, tls};
 
 /// While none answers, every member is asked once in this time.
 const ROUND: Duration = Duration::from_millis(500);
@@ -34,6 +35,8 @@ pub(crate) struct Members {
     /// Or what is wrong with the certificates.
     uses_tls: Result<bool, String>,
     endpoints: Vec<String>,
+    /// If they may change.
+    follower: Option<Follower>,
     /// The member to ask next. After a response, it is the one that gave it.
     next: usize,
     /// The leader's term in the last response.
@@ -69,8 +72,8 @@ struct Failure {
 }
 
 impl Members {
-    pub(crate) fn new(endpoints: &[String]) -> Self {
-        let tls = tls::etcd_config();
+    pub(crate) fn new(cluster: &ClusterName) -> Self {
+        let tls = tls::etcd_config(cluster);
         let uses_tls = tls.clone().map(|config| config.is_some());
         let http = ureq::Agent::config_builder()
             .proxy(None)
@@ -79,7 +82,15 @@ impl Members {
             .tls_config(tls.ok().flatten().unwrap_or_default())
             .build()
             .into();
-        Self { http, uses_tls, endpoints: endpoints.to_vec(), next: 0, term: 0, timeouts: BTreeMap::new() }
+        Self {
+            http,
+            uses_tls,
+            endpoints: cluster.endpoints(),
+            follower: Follower::of(cluster),
+            next: 0,
+            term: 0,
+            timeouts: BTreeMap::new(),
+        }
     }
 
     /// Gives up when every member has failed, or time is up. A request that is costly to repeat has a `scout`.
@@ -90,6 +101,9 @@ impl Members {
         scout: Option<Value>,
     ) -> Result<Answer, Error> {
         let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
+        if let Some(endpoints) = self.follower.as_mut().and_then(Follower::news) {
+            (self.next, self.endpoints) = (self.next % endpoints.len(), endpoints);
+        }
         let scheme = if uses_tls { "https" } else { "http" };
         let (request, scout) = (Arc::new(request), scout.map(Arc::new));
         let ((reply_to, replies), stagger) = (channel(), ROUND / self.endpoints.len().max(1) as u32);
@@ -97,7 +111,8 @@ impl Members {
         let (began, timeout) = (Instant::now(), self.timeouts.get(call).copied().unwrap_or(TIMEOUT));
         let (mut scouting, mut next_turn) = (None::<Scouting>, began);
         let send = |this: &Self, member: usize, path: &str, body: &Arc<Value>, scouted_at| {
-            let url = format!("{scheme}://{}/v3/kv/{path}", this.endpoints[member]);
+            let service = if path.contains('/') { "" } else { "kv/" };
+            let url = format!("{scheme}://{}/v3/{service}{path}", this.endpoints[member]);
             this.send(member, url, Arc::clone(body), scouted_at, timeout, reply_to.clone())
         };
         while failures.contains(&None) && began.elapsed() < timeout {
@@ -147,7 +162,11 @@ impl Members {
             format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {timeout:?}")))
         };
         let failures: Vec<_> = self.endpoints.iter().zip(failures).map(describe).collect();
-        Err(Error::Etcd(format!("{} ({})", failures.join("; "), tls::hint(uses_tls))))
+        Err(Error::Etcd(format!(
+            "{} ({})",
+            failures.join("; "),
+            tls::hint(uses_tls, self.follower.is_some())
+        )))
     }
 
     fn send(

@@ -19,6 +19,8 @@ pub enum ClusterName {
         endpoints: Vec<String>,
         /// Tells this cluster from others in the same etcd.
         name: String,
+        /// Whether it is one that `farline start` runs for holders of the secret. It is then written `farline://`.
+        is_guarded: bool,
     },
 }
 
@@ -27,8 +29,13 @@ impl ClusterName {
     pub fn config_store(&self) -> ConfigStore {
         ConfigStore(match self {
             Self::Directory(path) => Backend::Directory(Directory::new(path)),
-            Self::Etcd { endpoints, name } => Backend::Etcd(Box::new(Etcd::new(endpoints, name))),
+            Self::Etcd { .. } => Backend::Etcd(Box::new(Etcd::new(self))),
         })
+    }
+
+    /// Whether its etcd is one that `farline start` runs.
+    pub fn is_guarded(&self) -> bool {
+        matches!(self, Self::Etcd { is_guarded: true, .. })
     }
 
     /// What its links prove beside the secret. A directory has a secret of its own and may have many paths, as an etcd
@@ -44,14 +51,14 @@ impl ClusterName {
         match text.split_once("://") {
             // Absolute, so that the name means the same to a child process and after a change of directory.
             None => std::path::absolute(text).map(Self::Directory).map_err(|error| error.to_string()),
-            Some(("etcd", rest)) => {
+            Some((scheme @ ("etcd" | "farline"), rest)) => {
                 let (endpoints, name) = rest.split_once('/').unwrap_or((rest, ""));
                 let allowed = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
                 if name.is_empty() || !name.chars().all(allowed) {
                     return Err("it must end in a name of letters, digits, '-', '_' and '.'".into());
                 }
                 let endpoints = endpoints.split(',').map(parse_endpoint).collect::<Result<_, _>>()?;
-                Ok(Self::Etcd { endpoints, name: name.into() })
+                Ok(Self::Etcd { endpoints, name: name.into(), is_guarded: scheme == "farline" })
             }
             Some((scheme, _)) => Err(format!("{scheme}:// is unknown")),
         }
@@ -77,7 +84,12 @@ impl fmt::Display for ClusterName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Directory(path) => path.display().fmt(formatter),
-            Self::Etcd { endpoints, name } => write!(formatter, "etcd://{}/{name}", endpoints.join(",")),
+            Self::Etcd { endpoints, name, is_guarded } => write!(
+                formatter,
+                "{}://{}/{name}",
+                if *is_guarded { "farline" } else { "etcd" },
+                endpoints.join(",")
+            ),
         }
     }
 }

@@ -53,25 +53,45 @@ impl ClusterName {
     /// Makes a new secret and returns it. One that exists is never replaced. A directory cluster's
     /// directory must exist already.
     pub fn create_secret(&self) -> Result<[u8; 32], Error> {
+        let (path, mut secret) = (self.secret_path()?, [0; 32]);
+        getrandom::fill(&mut secret)
+            .map_err(|error| Error::file(&path, io::Error::other(error.to_string())))?;
+        self.keep_secret(secret).map(|()| secret)
+    }
+
+    /// The same for a secret that another machine has made.
+    pub fn keep_secret(&self, secret: [u8; 32]) -> Result<(), Error> {
         let path = self.secret_path()?;
-        let parent = path.parent().unwrap_or(&path);
-        if matches!(self, Self::Etcd { .. }) {
+        let (parent, must_last) = (path.parent().unwrap_or(&path), matches!(self, Self::Etcd { .. }));
+        if must_last {
             let made = DirBuilder::new().recursive(true).mode(0o700).create(parent);
             made.map_err(|cause| Error::file(parent, cause))?;
         }
-        write_new_secret(parent, &path).map_err(|cause| match cause.kind() {
+        let write = || {
+            let file = draft(parent, &format!("{}\n", hex::encode(secret)))?.persist_noclobber(&path)?;
+            if must_last { file.sync_all().and_then(|()| File::open(parent)?.sync_all()) } else { Ok(()) }
+        };
+        write().map_err(|cause| match cause.kind() {
             ErrorKind::AlreadyExists => Error::SecretExists(path.clone()),
             _ => Error::file(&path, cause),
         })
     }
 }
 
-fn write_new_secret(parent: &Path, path: &Path) -> io::Result<[u8; 32]> {
-    let mut secret = [0; 32];
-    getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
-    // A temporary file is born with mode 0600, and gets its name only when it is whole.
+/// A temporary file is born with mode 0600, and gets its name only when it is whole.
+fn draft(parent: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
     let mut file = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(parent)?;
-    writeln!(file, "{}", hex::encode(secret))?;
-    file.persist_noclobber(path)?;
-    Ok(secret)
+    file.write_all(text.as_bytes()).map(|()| file)
+}
+
+/// Replaces a file with one that only its owner can read, and that is whole after a power cut.
+pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
+    let parent = path.parent().unwrap_or(path);
+    let write = || {
+        let file = draft(parent, text)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        File::open(parent)?.sync_all()
+    };
+    write().map_err(|cause| Error::file(path, cause))
 }

@@ -1,4 +1,5 @@
-//! Whether links use TLS, and the certificates with which etcd is reached. Both come from the environment.
+//! Whether links use TLS, and the certificates with which etcd is reached. Both come from the environment, unless
+//! that etcd is [guarded](crate::guarded) by the secret.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,8 +29,8 @@ impl ClusterName {
     /// Whether this process's links use TLS. It fails, too, if the files named for etcd are unusable,
     /// which would otherwise look like an etcd that is down.
     pub fn uses_tls(&self) -> Result<bool, Error> {
-        if matches!(self, Self::Etcd { .. }) {
-            etcd_config().map_err(Error::Tls)?;
+        if matches!(self, Self::Etcd { is_guarded: false, .. }) {
+            etcd_config(self).map_err(Error::Tls)?;
         }
         match env::var_os(TLS_VARIABLE) {
             None => Ok(false),
@@ -40,9 +41,20 @@ impl ClusterName {
 }
 
 /// `None` if etcd is to be reached by plain HTTP.
-pub(crate) fn etcd_config() -> Result<Option<TlsConfig>, String> {
-    let (authorities, chain) = (PemFile::read(AUTHORITY_VARIABLE)?, PemFile::read(CERTIFICATE_VARIABLE)?);
-    let identity = match (chain, PemFile::read(KEY_VARIABLE)?) {
+pub(crate) fn etcd_config(cluster: &ClusterName) -> Result<Option<TlsConfig>, String> {
+    let [authorities, chain, key] = if cluster.is_guarded() {
+        let own = cluster.credentials(Vec::new()).map_err(|error| error.to_string())?;
+        let issued =
+            |text: String| PemFile { variable: "the secret", path: PathBuf::new(), bytes: text.into() };
+        [own.authority, own.certificate, own.key].map(issued).map(Some)
+    } else {
+        [
+            PemFile::read(AUTHORITY_VARIABLE)?,
+            PemFile::read(CERTIFICATE_VARIABLE)?,
+            PemFile::read(KEY_VARIABLE)?,
+        ]
+    };
+    let identity = match (chain, key) {
         (None, None) => None,
         (Some(chain), Some(key)) if authorities.is_some() => Some(identity(&chain, &key)?),
         _ => {
@@ -60,8 +72,10 @@ pub(crate) fn etcd_config() -> Result<Option<TlsConfig>, String> {
 }
 
 /// What a failure to reach etcd should add, since neither side can say that the other speaks differently.
-pub(crate) fn hint(uses_tls: bool) -> String {
-    if uses_tls {
+pub(crate) fn hint(uses_tls: bool, is_guarded: bool) -> String {
+    if is_guarded {
+        "`farline start` runs it, for those who have the same secret".into()
+    } else if uses_tls {
         format!("asked by HTTPS, since {AUTHORITY_VARIABLE} is set")
     } else {
         format!("asked by plain HTTP, since {AUTHORITY_VARIABLE} is not set")

@@ -19,3 +19,4 @@ mod whereabouts;
 pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
+pub use predecessor::listen;

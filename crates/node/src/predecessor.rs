@@ -25,6 +25,7 @@ pub fn outwait<T>(what: impl Display, mut take: impl FnMut() -> io::Result<T>) -
     taken
 }
 
+/// Listens on an address, once any node that has just been killed has let go of it.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     outwait(address, || TcpListener::bind(address))
 }

@@ -8,6 +8,7 @@ use farline::{Error, Result};
 use farline_config::{ConfigStore, Version};
 use farline_protocol::map::{Configuration, Founding, Map, Member};
 use farline_protocol::model::ids::Epoch;
+use farline_protocol::model::stop::Bequest;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::would_take_restore;
 use farline_protocol::wire::message::Response;
@@ -66,7 +67,7 @@ pub fn clear(
     config_store: &mut ConfigStore,
     map: &Map,
     plan: impl Fn(Epoch) -> Result<Option<Founding>>,
-    is_for_restore: bool,
+    stopped: Option<&Bequest>,
     has_changed: &mut bool,
 ) -> Result<()> {
     loop {
@@ -77,7 +78,9 @@ pub fn clear(
         let founding = plan(configuration.proposed.next())?;
         // A swap that gets no response may have been made.
         *has_changed = true;
-        let cleared = Configuration { is_for_restore, ..configuration.cleared(founding) };
+        let is_for_restore = stopped.is_none_or(|it| it.checkpoint.is_some());
+        let cleared =
+            Configuration { is_for_restore, stopped: stopped.cloned(), ..configuration.cleared(founding) };
         if swap(config_store, version, &cleared)? {
             return Ok(());
         }
@@ -89,6 +92,7 @@ pub fn clear(
 pub fn await_founders(
     config_store: &mut ConfigStore,
     enough: Option<usize>,
+    is_for_restore: bool,
     has_changed: &mut bool,
 ) -> Result<()> {
     let started = Instant::now();
@@ -99,7 +103,7 @@ pub fn await_founders(
             return Ok(());
         } else if enough.is_some_and(|enough| count >= enough) {
             configuration.open_first_map(draw_random());
-            configuration.is_for_restore = true;
+            configuration.is_for_restore = is_for_restore;
             *has_changed = true;
             swap(config_store, version, &configuration)?;
         } else if started.elapsed() > BOOTSTRAP_TIMEOUT {

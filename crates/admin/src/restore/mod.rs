@@ -49,6 +49,13 @@ pub struct Restore {
     pub confirm_ended: bool,
 }
 
+impl Restore {
+    fn wanted(&self) -> Result<Wanted<'static>> {
+        let named = self.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
+        Ok(Wanted { named, ..Wanted::default() })
+    }
+}
+
 /// What has been restored.
 #[derive(Clone, Debug, Serialize)]
 pub struct Restored {
@@ -82,27 +89,29 @@ fn carry_out(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let wanted = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
+    let wanted = restore.wanted()?;
     let Target { mut client, checked, others } =
         serving_cluster(cluster, restore, wanted, has_changed, observe)?;
-    let wanted = Wanted { named: wanted, ..Wanted::default() };
     schedule::holding(&mut client, observe, |client, observe| {
-        replace_tables(client, restore, wanted, checked, &others, has_changed, observe)
+        client.tables()?;
+        replace_tables(client, restore, checked, &others, has_changed, observe)
     })
 }
 
-fn replace_tables(
+/// It yields to any restore that has begun since the client last looked at the tables.
+pub(crate) fn replace_tables(
     client: &mut Client,
     restore: &Restore,
-    wanted: Wanted<'_>,
     mut checked: Option<Sources>,
     others: &[SocketAddr],
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
+    let wanted = restore.wanted()?;
     // This only saves the work of checking. The cut that would drop the tables decides.
     let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
-    if let Some(name) = client.tables()?.iter().map(|table| table.name()).find(is_live) {
+    if let Some(name) = client.description().tables.iter().map(|table| table.spec.name.as_str()).find(is_live)
+    {
         return Err(Error::Invalid(RestoreCommand::refusal(name)));
     }
     let (cluster, (_, table_changes)) = client.description().metadata_version();
@@ -176,7 +185,7 @@ struct Target {
 fn serving_cluster(
     cluster: &str,
     restore: &Restore,
-    wanted: Option<StateId>,
+    wanted: Wanted<'_>,
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Target> {
@@ -226,7 +235,6 @@ fn serving_cluster(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
-            let wanted = Wanted { named: wanted, ..Wanted::default() };
             match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
                 Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
                     return Err(Error::Invalid(format!(
@@ -258,9 +266,9 @@ fn serving_cluster(
             // Nor for one that has no room. After a power cut, more nodes may come.
             planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
         };
-        bootstrap::clear(&mut config_store, map, plan, true, has_changed)?;
+        bootstrap::clear(&mut config_store, map, plan, None, has_changed)?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
-    bootstrap::await_founders(&mut config_store, enough, has_changed)?;
+    bootstrap::await_founders(&mut config_store, enough, true, has_changed)?;
     connect(true, checked, others)
 }

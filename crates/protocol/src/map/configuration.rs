@@ -4,6 +4,7 @@ use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
+use crate::model::stop::Bequest;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -146,6 +147,8 @@ pub struct Configuration {
     pub is_unused: bool,
     /// Whether the cluster is founded for a restore. Its first tables must then be the restore's.
     pub is_for_restore: bool,
+    /// What the cluster before this one has left, if a stop ended it.
+    pub stopped: Option<Bequest>,
     /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
     pub given_up: Vec<GivenUp>,
     /// Whether a node has put the map back after the store had lost it. It may then not be the last, so none may follow.
@@ -175,6 +178,7 @@ impl Configuration {
             founding,
             roll_call: None,
             opened: None,
+            stopped: None,
             given_up: self.giving_up(false),
             is_in_doubt: false,
             ..self.clone()
@@ -183,7 +187,7 @@ impl Configuration {
 
     /// The same, where no operator has asked for it, since the cluster seems never to have had a table.
     pub(crate) fn cleared_as_unused(&self) -> Configuration {
-        Configuration { given_up: self.giving_up(true), ..self.cleared(None) }
+        Configuration { given_up: self.giving_up(true), stopped: self.stopped.clone(), ..self.cleared(None) }
     }
 
     /// How many founders a restore has counted on.

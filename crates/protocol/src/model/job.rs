@@ -28,6 +28,9 @@ pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --d
 /// Why a node has failed to save, where the removal of an older checkpoint may help.
 pub const NO_ROOM: &str = "its disk has no room";
 
+/// The attempt of a restore that has founded the cluster, and given no order yet.
+pub(crate) const AWAITED: JobId = JobId(0);
+
 /// Names one committed state, and the checkpoint that holds it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateId {
@@ -207,6 +210,11 @@ impl RestoreCommand {
     /// The name that a table has until it is whole.
     pub fn passing_name(&self, index: usize) -> String {
         format!("{}{:016x}-{index}", Self::PREFIX, self.attempt.0)
+    }
+
+    /// Whether a table is the one that stands in for a restore which has given no order yet.
+    pub fn is_stand_in(table_name: &str) -> bool {
+        table_name.starts_with(&format!("{}{:016x}-", Self::PREFIX, AWAITED.0))
     }
 
     /// Why it is refused without [`force`](Self::force).

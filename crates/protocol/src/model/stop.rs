@@ -40,3 +40,12 @@ pub struct Dismissal {
     /// What has been saved. A node that may have a later update does not obey.
     pub saved: StateId,
 }
+
+/// What a stop leaves in the configuration store. It is how the next build takes over, so its fields keep their names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The name of the checkpoint that has every acknowledged update, unless there were no tables.
+    pub checkpoint: Option<String>,
+    /// How many members ended.
+    pub nodes: usize,
+}

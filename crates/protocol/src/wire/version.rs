@@ -4,6 +4,8 @@
 //! compares both. `fingerprint.rs` fails when something has changed and the version has not.
 
 use crate::map::Configuration;
+use crate::model::ids::Epoch;
+use crate::model::stop::Bequest;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -39,6 +41,16 @@ struct Stored<T> {
     #[serde(flatten)]
     versions: Versions,
     configuration: T,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    vacancy: Option<Vacancy>,
+}
+
+/// It is there from a stop until the next node starts, and lets a build of any version take over.
+#[derive(Serialize, Deserialize)]
+struct Vacancy {
+    #[serde(flatten)]
+    bequest: Bequest,
+    epoch: u32,
 }
 
 /// Why the configuration store's value cannot be used.
@@ -58,14 +70,25 @@ pub enum Unusable {
 impl Configuration {
     /// The value to put in the configuration store.
     pub fn to_stored(&self) -> Vec<u8> {
-        serde_json::to_vec(&Stored { versions: OURS, configuration: self }).expect("a map is plain data")
+        let bequest = self.stopped.clone().filter(|_| self.opened.is_none() && self.founders.is_empty());
+        let vacancy = bequest.map(|bequest| Vacancy { bequest, epoch: self.proposed.0 });
+        serde_json::to_vec(&Stored { versions: OURS, configuration: self, vacancy })
+            .expect("a map is plain data")
     }
 
     /// Reads what [`to_stored`](Self::to_stored) wrote. The versions come first, since the rest may have any shape.
     pub fn from_stored(bytes: &[u8]) -> Result<Configuration, Unusable> {
         match serde_json::from_slice(bytes)? {
             OURS => Ok(serde_json::from_slice::<Stored<Configuration>>(bytes)?.configuration),
-            others => Err(Unusable::OtherVersions(others)),
+            others => match serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes) {
+                Ok(Stored { vacancy: Some(Vacancy { bequest, epoch }), .. }) => Ok(Configuration {
+                    proposed: Epoch(epoch),
+                    is_for_restore: bequest.checkpoint.is_some(),
+                    stopped: Some(bequest),
+                    ..Configuration::default()
+                }),
+                _ => Err(Unusable::OtherVersions(others)),
+            },
         }
     }
 }
@@ -73,6 +96,31 @@ impl Configuration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_build_takes_over_from_a_stop_until_a_node_has_started() {
+        let vacancy = r#","vacancy":{"checkpoint":"name","nodes":5,"epoch":9}}"#;
+        let read = |end| {
+            Configuration::from_stored(
+                format!(r#"{{"fabric":1,"protocol":1,"configuration":7{end}"#).as_bytes(),
+            )
+        };
+        let mut stopped = read(vacancy).unwrap();
+        assert!(stopped.is_for_restore && stopped.to_stored().ends_with(vacancy.as_bytes()));
+        assert!(matches!(read("}"), Err(Unusable::OtherVersions(_))));
+        let (id, address, machine) = (Default::default(), ([127, 0, 0, 1], 1).into(), "a".into());
+        stopped.founders.push(crate::map::Member {
+            id,
+            address,
+            machine,
+            pid: 2,
+            network: 0,
+            memory_bytes: 0,
+            draining: false,
+        });
+        assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
+        assert_eq!(stopped.cleared(None).stopped, None);
+    }
 
     #[test]
     fn builds_from_before_the_configuration_store_had_versions_are_refused_and_refuse() {

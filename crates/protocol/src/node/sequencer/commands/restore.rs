@@ -5,16 +5,13 @@
 
 use super::tables;
 use crate::map::{COPIES, Map, machines};
-use crate::model::ids::{JobId, TableId};
-use crate::model::job::RestoreCommand;
+use crate::model::ids::TableId;
+use crate::model::job::{AWAITED, RestoreCommand};
 use crate::model::metadata::{Event, Metadata};
 use crate::model::schema::{Schema, Type};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection, TOO_FEW_MACHINES};
 use std::sync::Arc;
-
-/// The attempt of a restore that has founded the cluster, and given no order yet.
-const AWAITED: JobId = JobId(0);
 
 /// What follows the drop of every table in the cut that begins a restore, or `None` if it has begun already.
 pub fn begin(

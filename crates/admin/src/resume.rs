@@ -1,0 +1,102 @@
+//! How far a cluster has come in starting, and the one restore that needs nobody's word: that of a clean stop.
+//!
+//! A stop leaves its checkpoint's name in the configuration store, where it lasts only through the next cluster. It is
+//! restored only while that cluster has never had a table or a restore. So no state is brought back that had a successor.
+
+use crate::jobs::Progress;
+use crate::restore::{self, Restore, Restored, bootstrap, read_configuration};
+use crate::{Status, status};
+use farline::rpc::Rpc;
+use farline::{Client, Error, Options, Result};
+use farline_config::ClusterName;
+use farline_protocol::map::COPIES;
+use farline_protocol::model::job::RestoreCommand;
+use farline_protocol::wire::message::ClientMetadata;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How far a cluster has come, for one of its nodes.
+pub enum Stage {
+    /// It waits for its founders, of whom it has so many.
+    Founding(usize),
+    /// The node has yet to make itself known, or the cluster to take it in.
+    Joining,
+    /// It does not serve, and this is what its nodes say.
+    Stalled(Status),
+    /// It was stopped with so many more nodes than it has, and its records wait for those.
+    Incomplete(usize),
+    /// This node is the one to [`resume`] it from this checkpoint.
+    Due(String),
+    /// Its records are being restored, or are about to be.
+    Restoring {
+        /// Whether the nodes are loading them.
+        is_loading: bool,
+    },
+    /// It serves, and nothing more happens unasked.
+    Serving {
+        /// What its nodes say.
+        status: Status,
+        /// Whether it has no tables.
+        is_empty: bool,
+    },
+}
+
+/// Looks at the cluster. If that was stopped with fewer nodes than its founders wait for, it has them go ahead.
+pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
+    let mut config_store = cluster.config_store();
+    let (_, configuration) = read_configuration(&mut config_store)?;
+    let (founders, stopped) = (&configuration.founders, configuration.stopped.as_ref());
+    if configuration.map().is_none() {
+        let enough = stopped.map(|it| it.nodes.max(COPIES)).filter(|&enough| founders.len() >= enough);
+        if enough.is_some() {
+            bootstrap::await_founders(&mut config_store, enough, configuration.is_for_restore, &mut false)?;
+        }
+        let waits = enough.is_none() && founders.iter().any(|founder| founder.address == node);
+        return Ok(if waits { Stage::Founding(founders.len()) } else { Stage::Joining });
+    }
+    let (name, options) =
+        (cluster.to_string(), || Options { timeout: SERVICE_TIMEOUT, ..Options::default() });
+    let Ok(mut client) = Client::connect_with(&name, options()) else {
+        return status(&name, options()).map(Stage::Stalled);
+    };
+    let status = status::survey(&mut client)?;
+    let tables = &client.description().tables;
+    let is_unfinished = tables.iter().any(|it| it.spec.name.starts_with(RestoreCommand::PREFIX));
+    // The same disks may have served another cluster since.
+    let is_newest = |name: &String| status.checkpoint.last.as_ref().is_none_or(|last| last <= name);
+    let saved = stopped.and_then(|it| Some((it.checkpoint.clone().filter(is_newest)?, it.nodes)));
+    Ok(match saved.filter(|_| is_untouched(client.description())) {
+        _ if !status.nodes.iter().any(|it| it.address == node && it.answering) => Stage::Joining,
+        Some((_, nodes)) if status.nodes.len() < nodes => Stage::Incomplete(nodes - status.nodes.len()),
+        Some((checkpoint, _)) if status.nodes.iter().all(|it| it.address <= node) => Stage::Due(checkpoint),
+        Some(_) => Stage::Restoring { is_loading: false },
+        None if is_unfinished => Stage::Restoring { is_loading: status.nodes[0].activity.writers > Some(0) },
+        None => Stage::Serving { status, is_empty: tables.is_empty() },
+    })
+}
+
+/// Restores the checkpoint that is [due](Stage::Due), unless somebody else has begun a restore.
+pub fn resume(
+    cluster: &ClusterName,
+    checkpoint: String,
+    mut observe: impl FnMut(Progress),
+) -> Result<Restored> {
+    let mut client = Client::connect(&cluster.to_string())?;
+    let others = restore::census::await_newcomers(&mut client, true)?;
+    crate::schedule::holding(&mut client, &mut observe, |client, observe| {
+        client.tables()?;
+        if !is_untouched(client.description()) {
+            return Err(Error::Invalid("another restore has begun".into()));
+        }
+        let restore = Restore { checkpoint: Some(checkpoint), ..Restore::default() };
+        restore::replace_tables(client, &restore, None, &others, &mut false, observe)
+    })
+}
+
+/// Whether a cluster has never had a table, but for the one that stands in for the restore which it awaits.
+pub(crate) fn is_untouched(description: &ClientMetadata) -> bool {
+    let (_, (_, table_changes)) = description.metadata_version();
+    table_changes == 0 || description.tables.iter().any(|it| RestoreCommand::is_stand_in(&it.spec.name))
+}

@@ -1,0 +1,38 @@
+//! Which of its addresses a machine gives to the others, if the user does not say.
+
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs, UdpSocket};
+
+use anyhow::{Result, bail};
+
+use crate::arguments::resolve;
+
+/// The one from which this machine reaches any of `others`, or else the one that others are most likely to know it by.
+pub fn choose(others: &[String]) -> Result<IpAddr> {
+    if let Some(address) = others.iter().find_map(|other| towards(other)) {
+        return Ok(address);
+    }
+    let mut interfaces = if_addrs::get_if_addrs()?;
+    interfaces.retain(|it| it.ip().is_ipv4() && !it.is_loopback());
+    let named = Vec::from_iter(
+        (farline_config::host_name(), 0).to_socket_addrs().into_iter().flatten().map(|it| it.ip()),
+    );
+    let routes = procfs::net::route().unwrap_or_default();
+    let default = routes.iter().filter(|route| route.mask.is_unspecified()).min_by_key(|route| route.metrics);
+    let by_name = interfaces.iter().find(|it| named.contains(&it.ip()));
+    match (
+        by_name.or_else(|| interfaces.iter().find(|it| Some(&it.name) == default.map(|it| &it.iface))),
+        &interfaces[..],
+    ) {
+        (Some(chosen), _) | (None, [chosen]) => Ok(chosen.ip()),
+        _ => bail!(
+            "say at which address the others reach this machine (--address); it has {:?}",
+            Vec::from_iter(interfaces.iter().map(|it| it.ip()))
+        ),
+    }
+}
+
+/// This only consults the routes, and sends nothing.
+fn towards(other: &str) -> Option<IpAddr> {
+    let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
+    socket.connect(resolve(other).ok()?).and_then(|()| socket.local_addr()).ok().map(|own| own.ip())
+}

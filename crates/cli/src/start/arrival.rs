@@ -1,0 +1,140 @@
+//! Follows the cluster until it serves, restores what a clean stop has saved, and tells the user what to do next.
+//!
+//! The command returns once this machine has done its part. So it waits for the cluster only if no other machine is missing.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use farline_admin::{Stage, Status};
+use farline_config::{SECRET_FILE_VARIABLE, TLS_VARIABLE};
+use farline_workers::println;
+
+use super::plan::Plan;
+use super::supervisor::{ARRIVED, Machine, NOT_READY};
+use crate::safety;
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// Once nobody is waiting.
+const IDLE_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the members of etcd take to elect a leader, once enough of them run.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long any stage may take that needs no further machine.
+const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const RESUMING_ATTEMPTS: usize = 3;
+
+pub fn follow(machine: &Machine) {
+    let (plan, cluster) = (&machine.plan, machine.plan.cluster());
+    let (mut moved, mut attempts, mut heard) = (Instant::now(), 0, Instant::now());
+    loop {
+        let is_seated = machine.is_seated.load(Relaxed);
+        let stage = farline_admin::stage(&cluster, plan.endpoint(0));
+        if stage.is_ok() || cluster.config_store().read().is_ok() {
+            heard = Instant::now();
+        }
+        match stage {
+            Ok(Stage::Due(_)) if attempts == RESUMING_ATTEMPTS => return arrive(machine, &unfinished(plan)),
+            Ok(Stage::Due(checkpoint)) => {
+                match farline_admin::resume(&cluster, checkpoint, |_| {}) {
+                    Ok(restored) => tracing::info!(restored.checkpoint, "the records are back"),
+                    Err(error) => tracing::warn!("the records have not been restored: {error}"),
+                }
+                (moved, attempts) = (Instant::now(), attempts + 1);
+            }
+            Ok(Stage::Restoring { is_loading: true }) => moved = Instant::now(),
+            Ok(Stage::Serving { status, is_empty }) if is_seated => {
+                return arrive(machine, &serving(plan, &status, is_empty));
+            }
+            Ok(Stage::Founding(count)) if is_seated && count < plan.founders() => {
+                arrive(
+                    machine,
+                    &format!(
+                        "{count} of {} nodes have started, and the cluster serves when all have",
+                        plan.founders()
+                    ),
+                );
+            }
+            Ok(Stage::Incomplete(count)) if is_seated => {
+                arrive(
+                    machine,
+                    &format!(
+                        "the records come back once {count} more nodes have started, or by `farline restore`"
+                    ),
+                );
+            }
+            Ok(Stage::Stalled(Status { outage: Some(outage), checkpoint, .. }))
+                if is_seated && farline_admin::has_served(&cluster.to_string()) =>
+            {
+                arrive(machine, &safety::explain(&outage, &checkpoint, &cluster.in_full().to_string()));
+            }
+            Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
+                arrive(
+                    machine,
+                    "the cluster is waiting for more of its machines, since most of etcd's members do not answer",
+                );
+            }
+            Err(error) if plan.is_founding && moved.elapsed() > STAGE_TIMEOUT && !is_seated => {
+                return machine.fail(anyhow!(error));
+            }
+            _ if moved.elapsed() > STAGE_TIMEOUT => arrive(machine, &unfinished(plan)),
+            _ => {}
+        }
+        std::thread::sleep(if machine.has_arrived.load(Relaxed) {
+            IDLE_LOOK_INTERVAL
+        } else {
+            LOOK_INTERVAL
+        });
+    }
+}
+
+fn serving(plan: &Plan, status: &Status, is_empty: bool) -> String {
+    let count = status.nodes.len();
+    match safety::restoring(&status.checkpoint, &plan.cluster().in_full().to_string(), "") {
+        Some(restoring) if is_empty && !status.checkpoint.is_own => {
+            format!("{count} nodes are serving, with no tables; {restoring}")
+        }
+        _ if is_empty => format!("{count} nodes are serving"),
+        _ => format!("{count} nodes are serving, with the cluster's tables"),
+    }
+}
+
+fn unfinished(plan: &Plan) -> String {
+    format!("{NOT_READY}; `farline status` and the logs in {} say more", plan.folder().display())
+}
+
+/// Only the first call says anything.
+fn arrive(machine: &Machine, news: &str) {
+    if machine.has_arrived.swap(true, Relaxed) {
+        return;
+    }
+    let (plan, cluster) = (&machine.plan, machine.plan.cluster().in_full());
+    println!(
+        "a node runs at {} under process {}, with its files in {}",
+        plan.endpoint(0),
+        std::process::id(),
+        plan.data.display()
+    );
+    if let Some(secret) = cluster.secret_path().ok().filter(|_| plan.is_first) {
+        let setting = |name| Some(format!("{name}={} ", safety::quoted(&std::env::var(name).ok()?)));
+        let settings =
+            String::from_iter([TLS_VARIABLE, SECRET_FILE_VARIABLE].into_iter().filter_map(setting));
+        let options = String::from_iter(
+            plan.common_options()
+                .iter()
+                .filter_map(|it| it.split_once('='))
+                .map(|(name, value)| format!(" {name} {}", safety::quoted(value))),
+        );
+        println!(
+            "on each of the other machines, run:\n  {settings}farline start --join {}{options}",
+            safety::quoted(&cluster.to_string())
+        );
+        println!(
+            "one that does not share this home directory needs the secret too, as in:\n  ssh MACHINE 'THAT COMMAND' < {}",
+            safety::quoted(&secret.to_string_lossy())
+        );
+    }
+    println!(
+        "to use the cluster:\n  export FARLINE_CLUSTER={}\n{news}\n{ARRIVED}",
+        safety::quoted(&cluster.to_string())
+    );
+}

@@ -1,0 +1,312 @@
+//! What one machine is to run. It comes of the command line and of what was run before, and is kept in the folder `start`
+//! of the data directory, beside etcd's data and the logs.
+//!
+//! An etcd is founded only together with a new secret. So a machine that has lost its folder can never found a second
+//! one, which the other machines would take for theirs.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File};
+use std::io::{ErrorKind, IsTerminal, Read, Seek, SeekFrom};
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::parser::ValueSource;
+use clap::{Args, CommandFactory};
+use farline_admin::Parting;
+use farline_config::{ClusterName, host_name, write_private};
+use farline_workers::println;
+use serde::{Deserialize, Serialize};
+
+use super::{Arguments, address, etcd_member};
+use crate::node;
+
+const PORT: u16 = 7400;
+/// How long a supervisor may take to end after its node has, and a killed node to let go of its port.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a cluster may be out of reach, at a machine's first start.
+const REACHING_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const LAST_WORDS_BYTES: u64 = 2000;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Plan {
+    /// Of this file, which a later build reads after an upgrade.
+    format: u32,
+    #[serde(skip)]
+    pub data: PathBuf,
+    cluster: String,
+    /// Tells the secret from others, and reveals nothing of it.
+    fingerprint: Option<String>,
+    /// Whether this machine made the secret, and has yet to see its etcd serve.
+    pub is_founding: bool,
+    pub is_first: bool,
+    pub address: IpAddr,
+    pub port: u16,
+    /// Those of the node's options that were given, by name.
+    options: BTreeMap<String, String>,
+}
+
+impl Plan {
+    const FORMAT: u32 = 1;
+
+    /// Returns the plan and the lock on its folder, unless this machine has been started already.
+    pub fn settle(arguments: &Arguments) -> Result<Option<(Plan, File)>> {
+        let Arguments { join, name, etcd, .. } = arguments;
+        let own_etcd =
+            etcd.as_ref().map(|endpoints| format!("etcd://{endpoints}/{name}").parse()).transpose()?;
+        let named: Option<ClusterName> = join.clone().or(own_etcd);
+        let name = named.as_ref().map_or(name.as_str(), ClusterName::name_on_links);
+        let founded_at = |endpoint: SocketAddr| format!("farline://{endpoint}/{name}").parse::<ClusterName>();
+        // The name becomes part of a path.
+        founded_at(([0; 4], 0).into())?;
+        if named.as_ref().is_none_or(ClusterName::is_guarded) {
+            etcd_member::help()?;
+        }
+        let data = std::path::absolute(arguments.data.clone().map_or_else(|| default_data(name), Ok)?)?;
+        let earlier = Plan::read(&data)?;
+        let named = named.clone().or(earlier.as_ref().map(Plan::cluster));
+        let others = named.iter().filter(|_| etcd.is_none()).flat_map(ClusterName::endpoints);
+        let address = arguments.address.or(earlier.as_ref().map(|it| it.address));
+        let address = address.map_or_else(|| address::choose(&Vec::from_iter(others)), Ok)?;
+        ensure!(!address.is_unspecified(), "others cannot reach {address}");
+        let port = arguments.port.or(earlier.as_ref().map(|it| it.port)).unwrap_or(PORT);
+        let is_founding = join.is_none() && earlier.as_ref().is_some_and(|it| it.is_founding);
+        let named = named.filter(|it| !is_founding || !it.is_guarded());
+        let cluster = named.map_or_else(|| founded_at((address, port + 1).into()), Ok)?;
+        let mut plan = Plan {
+            format: Plan::FORMAT,
+            data,
+            cluster: cluster.to_string(),
+            fingerprint: earlier.as_ref().and_then(|it| it.fingerprint.clone()),
+            is_founding,
+            is_first: join.is_none() && earlier.as_ref().is_none_or(|it| it.is_first),
+            address,
+            port,
+            options: earlier.iter().flat_map(|it| it.options.clone()).chain(given_options()).collect(),
+        };
+        if let Some(earlier) =
+            earlier.filter(|it| it.endpoint(0) != plan.endpoint(0) && etcd_member::has_data(it))
+        {
+            bail!(
+                "{} is that of the node at {}; give each its own --data",
+                plan.folder().display(),
+                earlier.endpoint(0)
+            );
+        }
+        let Some(lock) = plan.lock()? else {
+            ensure!(!arguments.foreground, "a node is running already, with {}", plan.data.display());
+            println!(
+                "this machine has been started already, and stays as it is:\n  export FARLINE_CLUSTER={}",
+                cluster.in_full()
+            );
+            return Ok(None);
+        };
+        plan.await_ports()?;
+        plan.settle_secret()?;
+        plan.write()?;
+        Ok(Some((plan, lock)))
+    }
+
+    pub fn read(data: &Path) -> Result<Option<Plan>> {
+        let path = data.join("start/plan.json");
+        let read = || {
+            let plan: Plan = match fs::read(&path) {
+                Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+                bytes => serde_json::from_slice(&bytes?)?,
+            };
+            ensure!(plan.format == Plan::FORMAT, "it is in format {}, of a later build", plan.format);
+            plan.cluster.parse::<ClusterName>()?;
+            Ok(Some(Plan { data: data.into(), ..plan }))
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn write(&self) -> Result<()> {
+        Ok(write_private(&self.folder().join("plan.json"), &serde_json::to_string_pretty(self)?)?)
+    }
+
+    pub fn cluster(&self) -> ClusterName {
+        self.cluster.parse().expect("it has been parsed before")
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        self.data.join("start")
+    }
+
+    /// The node's is the first. etcd serves its clients at the second, and its peers at the third.
+    pub fn endpoint(&self, index: u16) -> SocketAddr {
+        (self.address, self.port + index).into()
+    }
+
+    /// How many nodes a new cluster waits for.
+    pub fn founders(&self) -> usize {
+        self.options
+            .get("nodes")
+            .and_then(|it| it.parse().ok())
+            .unwrap_or(farline_admin::local::Plan::default().nodes)
+    }
+
+    pub fn node_options(&self) -> impl Iterator<Item = String> {
+        self.options.iter().map(|(name, value)| format!("--{name}={value}"))
+    }
+
+    /// The options that suit the other machines too.
+    pub fn common_options(&self) -> Vec<String> {
+        let is_own = |option: &String| {
+            option.starts_with("--machine=")
+                || option.starts_with("--source=")
+                || option.contains(&format!("={}:", self.address))
+        };
+        let is_default = default_data(self.cluster().name_on_links()).is_ok_and(|it| it == self.data);
+        let data = (!is_default).then(|| format!("--data={}", self.data.display()));
+        let port = (self.port != PORT).then(|| format!("--port={}", self.port));
+        self.node_options().filter(|option| !is_own(option)).chain(data).chain(port).collect()
+    }
+
+    pub fn open_log(&self, program: &str) -> Result<File> {
+        let path = self.folder().join(format!("{program}.log"));
+        let opened = File::options().create(true).read(true).append(true).mode(0o600).open(&path);
+        opened.with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    /// The last line of a log.
+    pub fn last_words(&self, program: &str) -> String {
+        let mut end = Vec::new();
+        let _any_part_will_do = self.open_log(program).and_then(|mut log| {
+            log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LAST_WORDS_BYTES)))?;
+            Ok(log.read_to_end(&mut end)?)
+        });
+        String::from_utf8_lossy(&end).lines().last().unwrap_or("it has said nothing").to_owned()
+    }
+
+    /// A supervisor whose node has ended is about to end too, and is waited for.
+    fn lock(&self) -> Result<Option<File>> {
+        let (folder, node) = (self.folder(), self.endpoint(0));
+        TcpListener::bind((self.address, 0)).with_context(|| {
+            format!(
+                "{} is not this machine's address; give --address, and a --data that no other machine uses",
+                self.address
+            )
+        })?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&folder)
+            .with_context(|| format!("cannot make {}", folder.display()))?;
+        let lock = File::create(folder.join("lock"))?;
+        let is_stopped =
+            || farline_admin::parting(&self.cluster(), node).is_ok_and(|it| it == Parting::Stopped);
+        let is_ours = retry(ENDING_TIMEOUT, || match lock.try_lock() {
+            Err(fs::TryLockError::WouldBlock) if is_listened_on(node) && !is_stopped() => Ok(false),
+            other => other.map(|()| true),
+        });
+        Ok(is_ours
+            .with_context(|| format!("an earlier start is using {}, whose logs say more", folder.display()))?
+            .then_some(lock))
+    }
+
+    fn await_ports(&self) -> Result<()> {
+        (0..if self.cluster().is_guarded() { 3 } else { 1 }).map(|index| self.endpoint(index)).try_for_each(
+            |endpoint| {
+                farline_node::listen(endpoint)
+                    .map(drop)
+                    .with_context(|| format!("cannot listen on {endpoint}; give another --port"))
+            },
+        )
+    }
+
+    /// Makes the secret on the first machine, and takes it from standard input on another that lacks it.
+    fn settle_secret(&mut self) -> Result<()> {
+        let (cluster, path) = (self.cluster(), self.cluster().secret_path()?);
+        let is_missing = matches!(cluster.secret(), Err(farline_config::Error::NoSecret(_)));
+        if is_missing && self.is_first && !etcd_member::has_data(self) {
+            let mut secret = [0; 32];
+            getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
+            (self.is_founding, self.fingerprint) = (cluster.is_guarded(), Some(fingerprint_of(&secret)));
+            self.write()?;
+            cluster.keep_secret(secret)?;
+            cluster.remember_endpoints(&[]);
+        } else if is_missing {
+            let (mut text, input) = (String::new(), std::io::stdin());
+            if !input.is_terminal() {
+                input.take(LAST_WORDS_BYTES).read_to_string(&mut text)?;
+            }
+            ensure!(
+                !text.is_empty(),
+                "this machine lacks the cluster's secret: copy {} from another, or give that file as standard input",
+                path.display()
+            );
+            let secret = hex::FromHex::from_hex(text.trim())
+                .ok()
+                .context("standard input does not hold a cluster's secret")?;
+            cluster.keep_secret(secret)?;
+        }
+        // One that was mistaken must not stand in the way of the right one.
+        self.check_secret().inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
+    }
+
+    fn check_secret(&mut self) -> Result<()> {
+        let (cluster, path) = (self.cluster(), self.cluster().secret_path()?);
+        cluster.uses_tls()?;
+        let fingerprint = fingerprint_of(&cluster.secret()?);
+        if self.fingerprint.replace(fingerprint.clone()) == Some(fingerprint) {
+            return Ok(());
+        }
+        // Another machine with the same home was quicker.
+        self.is_founding = false;
+        ensure!(
+            !etcd_member::has_data(self),
+            "{} is of a cluster with another secret than {}; if that cluster is gone, remove the folder, which holds no records",
+            self.folder().display(),
+            path.display()
+        );
+        let mut store = cluster.config_store();
+        retry(REACHING_TIMEOUT, || store.read()).map(drop).with_context(|| match self.is_first && cluster.is_guarded() {
+            true => format!(
+                "{} is the secret of an earlier cluster, which does not answer: give the --data that this machine had, or \
+                 start the other machines first and --join them, or begin a new cluster under another --name",
+                path.display()
+            ),
+            false => format!("cannot reach {cluster} with the secret in {}", path.display()),
+        })
+    }
+}
+
+fn fingerprint_of(secret: &[u8]) -> String {
+    hex::encode(&blake3::derive_key("farline plan 1", secret)[..8])
+}
+
+/// Home directories are often shared.
+fn default_data(name: &str) -> Result<PathBuf> {
+    let home = std::env::home_dir().context("there is no home directory, so give --data")?;
+    Ok(home.join(".local/share/farline").join(name).join(host_name()))
+}
+
+/// The node's options, as they stand on this process's command line.
+fn given_options() -> Vec<(String, String)> {
+    let (_, matches) = crate::Command::command().get_matches().remove_subcommand().expect("this is one");
+    let given = |argument: &clap::Arg| {
+        let id = argument.get_id().as_str();
+        let mut values =
+            matches.get_raw(id).filter(|_| matches.value_source(id) == Some(ValueSource::CommandLine))?;
+        Some((argument.get_long()?.to_owned(), values.next()?.to_str()?.to_owned()))
+    };
+    node::Settings::augment_args(clap::Command::new("node")).get_arguments().filter_map(given).collect()
+}
+
+fn is_listened_on(endpoint: SocketAddr) -> bool {
+    TcpListener::bind(endpoint).is_err_and(|cause| cause.kind() == ErrorKind::AddrInUse)
+}
+
+fn retry<T, E>(timeout: Duration, mut attempt: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let started = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if started.elapsed() < timeout => std::thread::sleep(RETRY_INTERVAL),
+            last => return last,
+        }
+    }
+}

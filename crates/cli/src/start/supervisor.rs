@@ -1,0 +1,170 @@
+//! The process that `farline start` leaves on a machine. It starts the node and etcd again when they end, until the node
+//! has been drained or its cluster stopped.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use farline_admin::Parting;
+
+use super::etcd_member::Keeper;
+use super::plan::Plan;
+use super::{arrival, children};
+use crate::node;
+
+/// The line after which the command that has started the supervisor returns.
+pub const ARRIVED: &str = "";
+/// How the line before that begins, if the command is to fail though the supervisor goes on.
+pub const NOT_READY: &str = "this machine runs, but the cluster is not ready";
+
+const BUSY_INTERVAL: Duration = Duration::from_millis(200);
+/// Every machine looks at etcd's members so often, which makes 400 requests a second among a thousand.
+const RESTING_INTERVAL: Duration = Duration::from_secs(5);
+/// A node that keeps failing is started at gaps that double, from the first of these to the second.
+const RESTART_GAPS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(16)];
+/// How long etcd stays for a stop that has yet to clear the map. That waits for every node to free its memory.
+const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it stays afterwards, so that the other machines see that too.
+const LINGER: Duration = Duration::from_secs(1);
+/// Without a quorum for so long, the others are taken to have seen it and gone.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    data: PathBuf,
+}
+
+/// What the supervisor's threads share.
+pub struct Machine {
+    pub plan: Plan,
+    /// Whether its member of etcd votes, or it needs none.
+    pub is_seated: AtomicBool,
+    /// Until then somebody is waiting, and a failure is theirs to see.
+    pub has_arrived: AtomicBool,
+    /// The first that is sent ends the supervisor.
+    ending: Sender<Result<()>>,
+}
+
+impl Machine {
+    pub fn fail(&self, error: anyhow::Error) {
+        if self.has_arrived.load(Relaxed) {
+            tracing::warn!("{error:#}");
+        } else {
+            let _ = self.ending.send(Err(error.context(format!(
+                "the start has failed, with its logs in {}",
+                self.plan.folder().display()
+            ))));
+        }
+    }
+}
+
+pub fn run(Arguments { data }: Arguments) -> Result<ExitCode> {
+    rustix::process::setsid().context("cannot leave the terminal")?;
+    supervise(Plan::read(&data)?.context("`farline start` has left no plan")?)
+}
+
+pub fn supervise(plan: Plan) -> Result<ExitCode> {
+    node::as_daemon(|_| {
+        let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
+        let is_guarded = plan.cluster().is_guarded();
+        let machine =
+            Arc::new(Machine { plan, is_seated: (!is_guarded).into(), has_arrived: false.into(), ending });
+        let etcd =
+            is_guarded.then(|| spawn(&machine, move |machine| keep_etcd(machine, &parted))).transpose()?;
+        spawn(&machine, keep_node)?;
+        spawn(&machine, arrival::follow)?;
+        let result = ended.recv()?;
+        if let Some(etcd) = etcd {
+            let _ =
+                parting.send(if result.is_ok() { await_parting(&machine.plan) } else { Parting::Pending });
+            let _ = etcd.join();
+        }
+        result
+    })
+}
+
+fn spawn(
+    machine: &Arc<Machine>,
+    work: impl FnOnce(&Machine) + Send + 'static,
+) -> Result<thread::JoinHandle<()>> {
+    let machine = Arc::clone(machine);
+    Ok(thread::Builder::new().spawn(move || work(&machine))?)
+}
+
+fn keep_node(machine: &Machine) {
+    let (plan, [least, most]) = (&machine.plan, RESTART_GAPS);
+    let run = || {
+        let mut command = children::command(plan, children::FARLINE, "node")?;
+        command.args([
+            "node",
+            "--cluster",
+            &plan.cluster().to_string(),
+            "--listen",
+            &plan.endpoint(0).to_string(),
+        ]);
+        match command.arg("--data").arg(&plan.data).args(plan.node_options()).status()? {
+            status if status.success() => Ok(()),
+            status => Err(anyhow!("the node has ended with {status}: {}", plan.last_words("node"))),
+        }
+    };
+    let (mut gap, mut started) = (least, Instant::now());
+    while let Err(error) = run() {
+        machine.fail(error);
+        gap = if started.elapsed() > most { least } else { most.min(2 * gap) };
+        thread::sleep(gap);
+        started = Instant::now();
+    }
+    let _ = machine.ending.send(Ok(()));
+}
+
+fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
+    let (mut keeper, mut next_step) = (Keeper::new(machine.plan.clone()), Instant::now());
+    let parting = loop {
+        match keeper.keep_running() {
+            Err(error) if machine.plan.is_founding => machine.fail(error),
+            // It may have been removed while it was away.
+            Err(error) => tracing::warn!("{error:#}"),
+            Ok(()) => {}
+        }
+        if Instant::now() >= next_step
+            && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
+        {
+            machine.is_seated.store(true, Relaxed);
+            next_step =
+                Instant::now() + if keeper.has_free_seats { RESTING_INTERVAL / 10 } else { RESTING_INTERVAL };
+        }
+        match parted.recv_timeout(BUSY_INTERVAL) {
+            Err(RecvTimeoutError::Timeout) => {}
+            other => break other,
+        }
+    };
+    if parting == Ok(Parting::Left)
+        && let Err(error) = keeper.leave()
+    {
+        tracing::warn!("etcd may still count on this machine: {error:#}");
+    }
+    keeper.end();
+}
+
+/// Finds out why the node has ended of its own accord.
+fn await_parting(plan: &Plan) -> Parting {
+    let (started, mut heard) = (Instant::now(), Instant::now());
+    while started.elapsed() < STOP_TIMEOUT && heard.elapsed() < QUORUM_TIMEOUT {
+        match farline_admin::parting(&plan.cluster(), plan.endpoint(0)) {
+            Ok(Parting::Pending) => heard = Instant::now(),
+            Ok(parting) => {
+                tracing::info!(?parting, "the node has ended for good");
+                thread::sleep(LINGER);
+                return parting;
+            }
+            Err(_) => {}
+        }
+        thread::sleep(BUSY_INTERVAL);
+    }
+    Parting::Pending
+}

@@ -1,0 +1,139 @@
+//! `farline start`, on machines that are loopback addresses with homes of their own. checks/newcomer has the longer stories.
+
+mod common;
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::process::Command;
+use std::thread;
+
+use common::{Sandbox, fail, json, signal, succeed, wait_until};
+use farline_lab::Hosts;
+use rustix::process::Signal;
+
+const SECRET: &str = ".config/farline/lab.secret";
+const WHOLE: &str = "3 nodes, every shard has three complete replicas";
+
+struct Machines {
+    sandbox: Sandbox,
+    hosts: Vec<String>,
+}
+
+impl Machines {
+    fn new(count: usize) -> Machines {
+        Machines { sandbox: Sandbox::new(), hosts: Hosts::loopback(count).hosts }
+    }
+
+    fn cluster(&self) -> String {
+        format!("farline://{}:7401/lab", self.hosts[0])
+    }
+
+    fn farline(&self, machine: usize, arguments: &str) -> Command {
+        let mut command = self.sandbox.farline(arguments);
+        command.env("HOME", self.sandbox.path(&machine.to_string())).env("FARLINE_CLUSTER", self.cluster());
+        command.env_remove("XDG_CACHE_HOME");
+        command
+    }
+
+    fn start(&self, machine: usize) -> Command {
+        let place = format!("--address {} --machine m{machine}", self.hosts[machine]);
+        let mut command = self.farline(machine, &format!("start --nodes 3 --agent-threads 1 {place}"));
+        if machine > 0 {
+            command
+                .args(["--join", &self.cluster()])
+                .stdin(File::open(self.sandbox.path("0").join(SECRET)).unwrap());
+        }
+        command
+    }
+
+    fn start_together(&self, machines: Range<usize>) {
+        thread::scope(|scope| {
+            machines.for_each(|machine| _ = scope.spawn(move || succeed(&mut self.start(machine))))
+        });
+    }
+
+    fn await_output(&self, arguments: &str, expected: &str) {
+        let output = || self.farline(1, arguments).output().unwrap().stdout;
+        wait_until(expected, || String::from_utf8_lossy(&output()).contains(expected));
+    }
+
+    fn await_ending(&self) {
+        wait_until("every process has ended", || self.sandbox.processes().is_empty());
+    }
+}
+
+#[test]
+fn the_records_come_back_by_themselves_after_a_stop_and_only_then() {
+    let machines = Machines::new(3);
+    let run = |arguments| succeed(&mut machines.farline(1, arguments));
+    machines.start_together(0..1);
+    machines.start_together(1..3);
+    machines.await_output("status", WHOLE);
+    run("table create graph --records 9 label:u64");
+    run("update graph 7.label=42");
+    run("stop");
+    machines.await_ending();
+    machines.start_together(0..3);
+    machines.await_output("get graph 7", "7: label=42");
+
+    let answering = || {
+        let status = json(&mut machines.farline(1, "status"));
+        let nodes = status["nodes"].as_array().unwrap().iter().filter(|node| node["answering"] == true);
+        Vec::from_iter(nodes.map(|node| node["pid"].as_u64().unwrap() as u32))
+    };
+    let victim = answering()[0];
+    signal(victim, Signal::KILL);
+    wait_until("it has been started again", || answering().iter().filter(|&&pid| pid != victim).count() == 3);
+    machines.await_output("status", WHOLE);
+
+    let is_supervisor = |pid: &u32| {
+        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0supervisor\0"))
+    };
+    machines.sandbox.processes().into_iter().filter(is_supervisor).for_each(|pid| signal(pid, Signal::KILL));
+    machines.await_ending();
+    machines.start_together(0..3);
+    machines.await_output("status", "3 of the 3 nodes have been restarted");
+}
+
+#[test]
+fn nobody_gets_into_etcd_without_the_secret() {
+    let machines = Machines::new(2);
+    let (printed, home) = (succeed(&mut machines.start(0)), machines.sandbox.path("0"));
+    assert!(
+        printed.contains(&format!(
+            "\n  farline start --join {} --agent-threads 1 --nodes 3\n",
+            machines.cluster()
+        ))
+    );
+    assert!(!printed.contains(fs::read_to_string(home.join(SECRET)).unwrap().trim()));
+
+    // Another cluster's member stands for a stranger with a certificate of the same kind.
+    succeed(&mut machines.farline(1, &format!("start --address {}", machines.hosts[1])));
+    let folder = |machine: &str| {
+        machines.sandbox.path(machine).join(".local/share/farline/lab").join(farline_config::host_name())
+    };
+    fs::write(machines.sandbox.path("request"), "GET /version HTTP/1.0\r\n\r\n").unwrap();
+    let is_answered = |port: u16, holder: Option<&str>| {
+        let mut client = Command::new("openssl");
+        client.args(["s_client", "-quiet", "-connect", &format!("{}:{port}", machines.hosts[0])]);
+        for (holder, part) in holder.iter().flat_map(|it| [(it, "cert"), (it, "key")]) {
+            client.arg(format!("-{part}")).arg(folder(holder).join(format!("start/etcd-{part}.pem")));
+        }
+        let output = client.stdin(File::open(machines.sandbox.path("request")).unwrap()).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("etcdserver")
+    };
+    for port in [7401, 7402] {
+        assert_eq!(
+            [Some("0"), Some("1"), None].map(|holder| is_answered(port, holder)),
+            [true, false, false],
+            "{port}"
+        );
+    }
+}
+
+#[test]
+fn without_etcd_it_says_how_to_get_that_and_leaves_nothing() {
+    let machines = Machines::new(1);
+    fail(machines.start(0).env("PATH", "/nowhere"), "conda install");
+    machines.sandbox.assert_empty();
+}
