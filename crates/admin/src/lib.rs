@@ -39,6 +39,7 @@ pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Tota
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
+pub use restore::table::{RestoreTable, restore_table};
 pub use restore::{Restore, Restored, restore};
 pub use resume::{Stage, resume, stage};
 pub use safety::{CheckpointStatus, Outage};

@@ -72,7 +72,7 @@ pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Resul
 
 /// Whether a table is one that farline's own commands make in order to drop it. A run does so at every level.
 fn is_passing(name: &str) -> bool {
-    name.starts_with("job-") && name.contains('/')
+    (name.starts_with("job-") && name.contains('/')) || name.starts_with(crate::restore::table::PREFIX)
 }
 
 fn tables_of(client: &mut Client, listing: &Listing, state: StateId) -> Result<Option<Vec<TableSpec>>> {

@@ -71,7 +71,7 @@ enum Command {
     Checkpoint(checkpoint::Arguments),
     /// Refuse further updates, take a checkpoint, and only then end the nodes
     Stop(checkpoint::Saving),
-    /// Bring a checkpoint back, on any number of nodes
+    /// Bring a checkpoint back, on any number of nodes, or one table of it
     Restore(restore::Arguments),
     /// Go on after a shard's last complete replica is gone for good, with the records that are left
     Salvage(salvage::Arguments),

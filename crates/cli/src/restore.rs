@@ -1,11 +1,11 @@
-//! `farline restore`: brings a checkpoint back. Nothing else ever does.
+//! `farline restore`: brings a checkpoint back, or one table of it.
 
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use farline_admin::Restore;
 use farline_admin::local::ClusterDirectory;
+use farline_admin::{Restore, RestoreTable, Restored};
 use farline_config::ClusterName;
 use farline_workers::{eprintln, println};
 
@@ -16,6 +16,12 @@ use crate::{checkpoint, exit, progress};
 pub struct Arguments {
     #[command(flatten)]
     reporting: Reporting,
+    /// Only this table, from the newest checkpoint that has it. The other tables stay as they are, and in use
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["nodes", "confirm_ended"])]
+    table: Option<String>,
+    /// The name that the table is to have [default: the same]
+    #[arg(long = "as", value_name = "NAME", requires = "table")]
+    new_name: Option<String>,
     // This and the next two are for a restore that cannot go the usual way: the newest checkpoint is damaged, or
     // machines are gone. They are unset because each settles for less, which only an operator may decide. They have
     // no gain to measure (journal/checkpoints.md).
@@ -30,7 +36,8 @@ pub struct Arguments {
     nodes: Option<usize>,
     // It lets a cluster that has records go back to a checkpoint. It is off because every later update is then lost.
     // Give it only when that is meant. It has no gain to measure (journal/bugs/bug-03-restore-wipes-survivors.md).
-    /// Give up what the cluster holds, even if it is serving or could still recover
+    /// Give up what the cluster holds, even if it is serving or could still recover. With --table, only the table
+    /// that has the name
     #[arg(long)]
     force: bool,
     // It is off because no program can tell an ended node from one that is cut off, and a false statement allows
@@ -43,7 +50,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { reporting, checkpoint, mut from, nodes, force, confirm_ended } = arguments;
+    let Arguments { reporting, table, new_name, checkpoint, mut from, nodes, force, confirm_ended } =
+        arguments;
     let (cluster, started) = (reporting.cluster.required()?, Instant::now());
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
@@ -54,22 +62,30 @@ pub fn run(arguments: Arguments) -> Result<()> {
         });
         from.extend(directories);
     }
-    exit::explain_any_signal(
-        "the tables may have been given up already, and if so the restore must be run again",
-    )?;
-    let restore = Restore { checkpoint, from, nodes, force, confirm_ended };
-    let restored = farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?;
+    let restored = if let Some(table) = table {
+        exit::explain_any_signal("run it again, or drop any table whose name begins with unfinished-table-")?;
+        let restore = RestoreTable { table, new_name, checkpoint, from, force };
+        farline_admin::restore_table(&cluster.to_string(), &restore, progress::observer())?
+    } else {
+        exit::explain_any_signal(
+            "the tables may have been given up already, and if so the restore must be run again",
+        )?;
+        let restore = Restore { checkpoint, from, nodes, force, confirm_ended };
+        farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?
+    };
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
     reporting.print(&restored, |restored| {
-        let age = checkpoint::age(restored.unix_milliseconds);
-        println!(
-            "restored checkpoint {}, {age}, in {:.1} s: {}",
-            restored.checkpoint,
-            started.elapsed().as_secs_f64(),
-            restored.tables.join(", ")
-        );
+        println!("{}", describe(restored, started));
         if !restored.others.is_empty() {
             println!("the disks also have the checkpoints {}", restored.others.join(", "));
         }
     })
+}
+
+pub fn describe(
+    Restored { checkpoint, unix_milliseconds, tables, .. }: &Restored,
+    started: Instant,
+) -> String {
+    let (age, seconds) = (checkpoint::age(*unix_milliseconds), started.elapsed().as_secs_f64());
+    format!("restored checkpoint {checkpoint}, {age}, in {seconds:.1} s: {}", tables.join(", "))
 }

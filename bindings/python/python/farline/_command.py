@@ -30,14 +30,20 @@ def restore(
     cluster: str | os.PathLike[str] | None = None,
     *,
     checkpoint: str | None = None,
+    table: str | None = None,
+    new_name: str | None = None,
     directories: list[str | os.PathLike[str]] | None = None,
     nodes: int | None = None,
     force: bool = False,
     confirm_ended: bool = False,
 ) -> Restored:
-    """Runs `farline restore`, whose `--from` is `directories`. Tables must be opened again afterwards."""
+    """Runs `farline restore`, whose `--from` is `directories`, and whose `--as` is `new_name`.
+
+    The tables that are restored must be opened again afterwards.
+    """
     command = [str(PROGRAM), "restore", "--json", f"--cluster={cluster_name(cluster)}"]
     options = [("checkpoint", checkpoint), ("nodes", nodes), *(("from", path) for path in directories or ())]
+    options += [("table", table), ("as", new_name)]
     command += [f"--{name}={value}" for name, value in options if value is not None]
     command += ["--force"] * force + ["--confirm-ended"] * confirm_ended
     try:

@@ -9,6 +9,7 @@ pub(crate) mod bootstrap;
 pub(crate) mod census;
 pub(crate) mod endings;
 mod sources;
+pub(crate) mod table;
 
 pub(crate) use bootstrap::{read_configuration, swap};
 

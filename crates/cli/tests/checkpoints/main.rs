@@ -13,6 +13,7 @@ mod keeping;
 mod lab;
 mod lineage;
 mod melee;
+mod one_table;
 mod overlapping;
 mod ranking;
 mod replicas;

@@ -224,6 +224,8 @@ pub enum Command {
     Grow(TableId, u64),
     /// Give a table another name, if it exists.
     Rename(TableId, String),
+    /// The same, but drop any table that has the name, in the same cut.
+    Replace(TableId, String),
 }
 
 impl Command {

@@ -67,6 +67,7 @@ impl Commands {
             Command::Create(_)
             | Command::Grow(..)
             | Command::Rename(..)
+            | Command::Replace(..)
             | Command::Drop(_)
             | Command::Restore(_)
             | Command::Restored(..)
@@ -75,7 +76,11 @@ impl Commands {
                 return Err(Response::Rejected(Rejection::Stopping).into());
             }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
-            Command::Create(_) | Command::Grow(..) | Command::Rename(..) | Command::Join { .. }
+            Command::Create(_)
+            | Command::Grow(..)
+            | Command::Rename(..)
+            | Command::Replace(..)
+            | Command::Join { .. }
                 if !role.takes_updates =>
             {
                 return Err(Response::NotNow(why_no_updates(&role.map)).into());
@@ -131,6 +136,16 @@ impl Commands {
             }
             Command::Rename(table, ref name) => {
                 if tables::admit_name(draft.metadata, table, name).map_err(Response::Rejected)? {
+                    draft.record(Event::Rename(table, name.clone()));
+                }
+            }
+            Command::Replace(table, ref name) => {
+                if let Some(old) =
+                    tables::admit_replacement(draft.metadata, table, name).map_err(Response::Rejected)?
+                {
+                    if !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old) {
+                        return Ok(None);
+                    }
                     draft.record(Event::Rename(table, name.clone()));
                 }
             }

@@ -75,6 +75,18 @@ pub fn admit_name(metadata: &Metadata, table: TableId, name: &str) -> Result<boo
     Ok(true)
 }
 
+/// What must be dropped for a table to take this name, if it has yet to.
+pub fn admit_replacement(
+    metadata: &Metadata,
+    table: TableId,
+    name: &str,
+) -> Result<Option<Vec<TableId>>, Rejection> {
+    let mut rest = metadata.clone();
+    let old = rest.tables.extract_if(.., |&other, entry| other != table && entry.spec.name == name);
+    let old = Vec::from_iter(old.map(|(id, _)| id));
+    Ok(admit_name(&rest, table, name)?.then_some(old))
+}
+
 fn others(metadata: &Metadata, table: TableId) -> impl Iterator<Item = &TableSpec> {
     metadata.tables.values().filter(move |entry| entry.shape.table != table).map(|entry| &entry.spec)
 }

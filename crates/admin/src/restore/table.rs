@@ -1,0 +1,91 @@
+//! Brings one table back from a checkpoint, into a cluster that serves, and leaves the others as they are.
+//!
+//! The nodes load it under a passing name. Only when it is whole does it take its real one, in the cut that drops any
+//! table which had that.
+
+use super::{Restored, load, sources};
+use crate::jobs::Progress;
+use crate::{catalogue, schedule};
+use farline::rpc::{Rpc, draw_random};
+use farline::{Client, Error, Result};
+use farline_protocol::model::schema::check_name;
+use farline_protocol::wire::message::Command;
+use sources::Wanted;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::path::PathBuf;
+
+/// How the name of a table begins until it is whole.
+pub const PREFIX: &str = "unfinished-table-";
+
+/// Which table to restore, and how.
+#[derive(Clone, Debug, Default)]
+pub struct RestoreTable {
+    /// Its name in the checkpoint.
+    pub table: String,
+    /// The name that it is to have, if not the same.
+    pub new_name: Option<String>,
+    /// The checkpoint's name. The default is the newest that has the table.
+    pub checkpoint: Option<String>,
+    /// See [`Restore::from`](crate::Restore::from).
+    pub from: Vec<PathBuf>,
+    /// Give up a table that has the name now.
+    pub force: bool,
+}
+
+/// Restores one table beside the others, whose updates go on. A table that it replaces stays until the new one is whole,
+/// so there must be memory for both, and clients must open it again afterwards.
+pub fn restore_table(
+    cluster: &str,
+    restore: &RestoreTable,
+    mut observe: impl FnMut(Progress),
+) -> Result<Restored> {
+    let name = restore.new_name.as_ref().unwrap_or(&restore.table);
+    check_name("table", name).map_err(Error::Invalid)?;
+    schedule::holding(&mut Client::connect(cluster)?, &mut observe, |client, observe| {
+        carry_out(client, restore, name, observe)
+    })
+}
+
+fn carry_out(
+    client: &mut Client,
+    restore: &RestoreTable,
+    name: &str,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Restored> {
+    let named = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
+    let tables = client.tables()?;
+    let is_taken = tables.iter().any(|table| table.name() == name);
+    if is_taken && !restore.force {
+        return Err(Error::Invalid(format!(
+            "the cluster has a table {name:?}: restore it under another name (--as), or give that one up (--force)"
+        )));
+    }
+    let nodes = Vec::from_iter(client.description().map.members.iter().map(|member| member.address));
+    let mut listed = catalogue::ask(client, nodes.iter().copied().collect(), &restore.from)?.checkpoints;
+    listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
+    let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
+    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking };
+    let mut sources = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
+    let spec =
+        sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");
+
+    // This also stops the loaders of an earlier attempt, which go by the whole name.
+    let stem = format!("{PREFIX}{:016x}-", BuildHasherDefault::<DefaultHasher>::new().hash_one(name));
+    tables.iter().filter(|table| table.name().starts_with(&stem)).try_for_each(|it| client.drop_table(it))?;
+    observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
+    let passing = format!("{stem}{:016x}", draw_random());
+    let table = client.create_table(&passing, &spec.schema, spec.record_count)?;
+    let id = table.shape().table;
+    load(client, std::mem::take(&mut sources.parts), &[passing], observe)
+        .inspect_err(|_| _ = client.drop_table(&table))?;
+    let renamed = client.command(if is_taken { Command::Replace } else { Command::Rename }(id, name.into()));
+    // If it may have its real name, it may be in use.
+    let tables =
+        renamed.inspect_err(|error| _ = (!error.may_have_happened()).then(|| client.drop_table(&table)))?;
+    if !tables.iter().any(|table| table.shape().table == id) {
+        return Err(Error::Partial(format!(
+            "table {name:?} was dropped while it was being restored, or just after"
+        )));
+    }
+    Ok(Restored { tables: vec![name.into()], ..sources.into() })
+}

@@ -1,0 +1,33 @@
+//! One table comes back from a checkpoint, and the others stay as they are.
+
+use crate::common::{export, fail, json, succeed};
+use crate::keeping::take;
+use crate::lab::Lab;
+
+#[test]
+fn a_table_comes_back_from_the_newest_checkpoint_that_has_it_and_no_other_goes_back() {
+    let lab = Lab::new(3);
+    let run = |arguments: &str| succeed(&mut lab.farline(arguments));
+    lab.change_tables();
+    let (with_wide, [old_narrow, old_wide]) = (take(&lab, ""), lab.contents());
+    lab.change_tables();
+    let [narrow, _] = lab.contents();
+    run("table drop wide");
+    let without = take(&lab, "");
+    fail(&mut lab.farline("restore --table other"), "no checkpoint has a table");
+    fail(&mut lab.farline(&format!("restore --table wide --checkpoint {without}")), "has no table");
+    assert_eq!(json(&mut lab.farline("restore --table wide"))["checkpoint"], with_wide);
+    fail(&mut lab.farline("restore --table narrow"), "--force");
+    assert!(lab.contents() == [narrow.clone(), old_wide.clone()]);
+
+    run(&format!("restore --table narrow --force --checkpoint {with_wide}"));
+    assert!(lab.contents() == [old_narrow.clone(), old_wide.clone()]);
+    (0..3).for_each(|node| std::fs::write(lab.file(node, &with_wide, "records"), "").unwrap());
+    fail(&mut lab.farline("restore --table wide --force"), "no good copy");
+    assert!(lab.contents() == [old_narrow, old_wide]);
+
+    run("restore --table narrow --as copy");
+    let mut client = lab.client();
+    let copy = client.open_table("copy").unwrap();
+    assert!(export(&mut client, &copy) == narrow);
+}
