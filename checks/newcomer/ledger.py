@@ -1,16 +1,15 @@
 """A load whose every state can be recomputed: step N moves N from one account to another, and counts itself.
 
-    ledger.py run      takes steps until its standard input ends, and notes when each was acknowledged
-    ledger.py check    fails unless the accounts are those of the count, which it prints
+ledger.py run      takes steps until its standard input ends, and notes when each was acknowledged
+ledger.py check    fails unless the accounts are those of the count, which it prints
 """
 
 import select
 import sys
 import time
 
-import numpy as np
-
 import farline
+import numpy as np
 
 ACCOUNTS, STRIDE = 1_000_003, 7919
 RECORD = np.dtype([("balance", "i8"), ("steps", "i8")])

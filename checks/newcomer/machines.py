@@ -56,7 +56,9 @@ class Machine:
 
     def is_whole(self, nodes: int) -> bool:
         status = self.status()
-        return bool(status["short_shards"] == 0 and not status["rebuilding"] and len(status["nodes"]) == nodes)
+        return bool(
+            status["short_shards"] == 0 and not status["rebuilding"] and len(status["nodes"]) == nodes
+        )
 
     def processes(self) -> list[Path]:
         network, found = os.readlink(f"/proc/{self.launcher[-1]}/ns/net"), []

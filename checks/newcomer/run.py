@@ -50,7 +50,9 @@ def finish(load: subprocess.Popen[str]) -> None:
 
 def await_checkpoint(machine: Machine) -> None:
     now = time.time() * 1000
-    wait_until("a checkpoint is taken", lambda: (machine.status()["checkpoint"]["unix_milliseconds"] or 0) > now)
+    wait_until(
+        "a checkpoint is taken", lambda: (machine.status()["checkpoint"]["unix_milliseconds"] or 0) > now
+    )
 
 
 def first_day(machines: list[Machine]) -> None:
@@ -88,14 +90,19 @@ def after_the_power_cut(machines: list[Machine]) -> None:
     print(f"{owed} steps were acknowledged before the checkpoint, and {len(notes)} before the power cut")
     assert owed <= int(second.run(f"{LEDGER} check")) <= len(notes) + 1
 
-    ledger, load = second.spawn(f"{LEDGER} run"), bench(machines[2], "--records 200000 --workers 2 --seconds 15")
+    ledger, load = (
+        second.spawn(f"{LEDGER} run"),
+        bench(machines[2], "--records 200000 --workers 2 --seconds 15"),
+    )
     machines[0].destroy()
     wait_until("four machines have three copies", lambda: second.is_whole(4))
     finish(load)
     await_checkpoint(second)
     victim = second.status()["nodes"][0]["pid"]
     second.run(f"kill -KILL {victim}")
-    wait_until("a killed node is replaced", lambda: victim not in [it["pid"] for it in second.status()["nodes"]])
+    wait_until(
+        "a killed node is replaced", lambda: victim not in [it["pid"] for it in second.status()["nodes"]]
+    )
     wait_until("it has its share again", lambda: second.is_whole(4))
 
     name = printed(second.run("farline start"), "export").split("=")[1]
@@ -132,7 +139,9 @@ def cost(machines: list[Machine]) -> None:
         moves[is_saving] += after[0] - before[0]
         seconds[is_saving] += after[1] - before[1]
     without, during = (count / span for count, span in zip(moves, seconds, strict=True))
-    print(f"{without:.0f} moves a second, and {during:.0f} during a checkpoint: {1 - during / without:.1%} less")
+    print(
+        f"{without:.0f} moves a second, and {during:.0f} during a checkpoint: {1 - during / without:.1%} less"
+    )
     assert during > (1 - COST_MAX) * without
 
 
@@ -181,7 +190,9 @@ def main(wheel: str, program: str, *stories: str) -> None:
             os.setuid(nobody.pw_uid)
         os.environ |= {"HOME": work, "PATH": "/usr/bin:/bin:/usr/sbin:/sbin", "PYTHONUNBUFFERED": "1"}
         subprocess.run(["python3", "-m", "venv", "venv"], cwd=work, check=True)
-        subprocess.run(["venv/bin/pip", "install", "--quiet", "--only-binary=:all:", wheel], cwd=work, check=True)
+        subprocess.run(
+            ["venv/bin/pip", "install", "--quiet", "--only-binary=:all:", wheel], cwd=work, check=True
+        )
         for story in stories or STORIES:
             os.mkdir(f"{work}/{story}")
             for index in range(len(STORIES[story])):

@@ -83,7 +83,9 @@ def long_steps() -> list[Step]:
     audit = Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])
     machines = "cargo build --locked --quiet --package farline-lab --bin farline-machines"
     wheel = Step("wheel", f"{PLAIN} scripts/release && {machines}", after=[audit])
-    stories = 'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
+    stories = (
+        'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
+    )
     return [*first, known, audit, wheel, Step("newcomer", f"{PLAIN} {stories}", [wheel])]
 
 

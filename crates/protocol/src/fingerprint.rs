@@ -99,6 +99,7 @@ const FINGERPRINTS: &[&str] = &[
     "bde91a7c212c6c60",
     "ac479735c1ae30e0",
     "6f977554cd44c2f0",
+    "1e0a79e62ac1830d",
 ];
 
 #[test]
