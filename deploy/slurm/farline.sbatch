@@ -121,7 +121,8 @@ while is_running $command && ! $is_cancelled && ! is_time_up; do sleep 0.2 || tr
 # The command may have stopped the cluster itself. A machine that is lost meanwhile may fail one attempt.
 trap 'exit 143' TERM INT
 attempts=0
-while is_running "${node_steps[@]}" && ! farline stop; do
+while is_running "${node_steps[@]}" && ! farline stop 2>"$folder/stop.log" && is_running "${node_steps[@]}"; do
+  cat "$folder/stop.log" >&2
   ((++attempts < 3)) || fail "the tables were not saved; any earlier checkpoint is in $folder/data"
 done
 ! compgen -G "$folder/data/*/checkpoint-*/confirmed" >/dev/null ||
