@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 
 /// About how much one update of a load carries.
 const LOAD_STEP_BYTES: usize = 128 << 10;
-/// Commits take longer in a larger cluster, so within these bounds a load has one in flight for every few members.
+/// Commits take longer in a larger cluster, so within these bounds a load has so much in flight for each member. Twice the
+/// most made the slowest of 64 machines late (journal/two-billion.md).
+const LOAD_BYTES_PER_MEMBER: usize = 16 << 10;
+const LOAD_BYTES_MAX: usize = 1 << 20;
 const LOADS_IN_FLIGHT_MIN: usize = 4;
-const LOADS_IN_FLIGHT_MAX: usize = 16;
-const MEMBERS_PER_LOAD_IN_FLIGHT: usize = 4;
 
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
@@ -92,12 +93,13 @@ impl Client {
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
     ) -> Result<()> {
         self.check_not_lost(fields.table(), records.clone().map(|(id, _)| id))?;
-        let most_in_flight = (self.description().map.members.len() / MEMBERS_PER_LOAD_IN_FLIGHT)
-            .clamp(LOADS_IN_FLIGHT_MIN, LOADS_IN_FLIGHT_MAX);
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         let (mut is_in_doubt, mut step) = (false, Overwriting::new(fields));
         let step_records =
             LOAD_STEP_BYTES / (8 * step.steps_per_record()).max(fields.table().record_bytes()).max(64);
+        let most_bytes = (self.description().map.members.len() * LOAD_BYTES_PER_MEMBER).min(LOAD_BYTES_MAX);
+        let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
+        let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
         let mut records = records.peekable();
         let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
         loop {

@@ -65,5 +65,5 @@ fn provide_mail(client: &mut Client, tables: &Tables, members: &[Seat]) -> Resul
     let largest = held.iter().map(|(_, table)| table.record_count()).max().unwrap_or(0);
     let pages = if largest >= needed { largest } else { needed.max(2 * largest) };
     let name = format!("{MAIL}{pages}");
-    tables.provide(client, &name, &pages::schema(), pages).map(|_| Some(name))
+    tables.provide(client, &name, &pages::unlocked_schema(), pages).map(|_| Some(name))
 }

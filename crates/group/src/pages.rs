@@ -16,6 +16,11 @@ pub fn schema() -> Schema {
     Schema::new().plain("page", Type::Bytes(PAGE_BYTES as _))
 }
 
+/// For pages that are written in bulk. Counters need no trip for locks, and are never left to the combiner.
+pub fn unlocked_schema() -> Schema {
+    (0..PAGE_BYTES / 8).fold(Schema::new(), |schema, word| schema.counter(format!("w{word}"), Type::U64))
+}
+
 pub fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     postcard::to_stdvec(value).map_err(|error| Error::Invalid(format!("cannot encode a value: {error}")))
 }

@@ -11,8 +11,8 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, VisitState};
+use super::choosing;
 use super::level::{Fetch, Level, Moves};
-use super::moving;
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
@@ -98,8 +98,8 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
             return VisitState::Over;
         }
         block.count(visit, share, &mut tally);
-        let Some(moving::Choice { community: to, weight, .. }) =
-            moving::choose(share.scale, share.degree(vertex), &tally, 0.0, |it| block.total(it))
+        let Some(choosing::Choice { community: to, weight, .. }) =
+            choosing::choose(share.scale, share.degree(vertex), &tally, 0.0, |it| block.total(it))
         else {
             return VisitState::Waiting;
         };

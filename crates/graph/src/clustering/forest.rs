@@ -68,9 +68,9 @@ impl<'a> Forest<'a> {
             let mut asked = Numbering::default();
             asked.reset(open.len());
             let places = Vec::from_iter(open.iter().map(|&row| asked.number(self.parents[row])));
-            let notes = Vec::from_iter(asked.keys().iter().map(|&parent| (parent, ())));
+            let notes = asked.keys().iter().map(|&parent| (parent, ()));
             let parent_of = |&(vertex, ()): &(u32, ())| self.parents[share.row(vertex)];
-            let above = share.owners.ask(crew, &notes, |_, _| Ok(parent_of))?;
+            let above = share.owners.ask(crew, notes, |_, _| Ok(parent_of))?;
             let mut grandparents = places.into_iter().map(|place| above[place]);
             open.retain(|&row| {
                 let grandparent = grandparents.next().expect("each has one");
@@ -81,37 +81,28 @@ impl<'a> Forest<'a> {
     }
 }
 
-/// Disjoint sets within one worker. A vertex is alone when it is first named.
+/// Disjoint sets of the first few numbers, within one worker.
+#[derive(Default)]
 pub struct Sets {
-    places: Numbering,
-    /// By place.
     parents: Vec<u32>,
 }
 
 impl Sets {
-    pub fn new(most_vertices: usize) -> Self {
-        let mut places = Numbering::default();
-        places.reset(most_vertices);
-        Self { places, parents: (0..most_vertices as u32).collect() }
+    pub fn new(count: usize) -> Self {
+        Self { parents: (0..count as u32).collect() }
     }
 
     /// Of the two roots, that of the lower `rank` stays one.
-    pub fn unite<Rank: Ord>(&mut self, one: u32, other: u32, rank: impl Fn(u32) -> Rank) {
-        let mut roots = [one, other].map(|vertex| self.place_of_root(vertex));
-        roots.sort_unstable_by_key(|&place| rank(self.places.keys()[place]));
-        self.parents[roots[1]] = roots[0] as u32;
+    pub fn unite<Rank: Ord>(&mut self, pair: [usize; 2], rank: impl Fn(usize) -> Rank) {
+        let [one, other] = pair.map(|place| self.root(place));
+        let (child, parent) = if rank(one) > rank(other) { (one, other) } else { (other, one) };
+        self.parents[child] = parent as u32;
     }
 
-    pub fn root(&mut self, vertex: u32) -> u32 {
-        let place = self.place_of_root(vertex);
-        self.places.keys()[place]
-    }
-
-    fn place_of_root(&mut self, vertex: u32) -> usize {
-        let (mut place, parents) = (self.places.number(vertex), &mut self.parents);
-        while parents[place] as usize != place {
-            parents[place] = parents[parents[place] as usize];
-            place = parents[place] as usize;
+    pub fn root(&mut self, mut place: usize) -> usize {
+        while self.parents[place] as usize != place {
+            self.parents[place] = self.parents[self.parents[place] as usize];
+            place = self.parents[place] as usize;
         }
         place
     }
@@ -119,11 +110,16 @@ impl Sets {
 
 /// The fewest pairs that unite the same sets: each member with the lowest of its set, which comes second.
 fn stars(pairs: &[(u32, u32)]) -> Vec<(u32, u32)> {
-    let mut sets = Sets::new(2 * pairs.len());
-    pairs.iter().for_each(|&(one, other)| sets.unite(one, other, rank));
-    let vertices = sets.places.keys().to_vec();
-    let with_roots = vertices.into_iter().map(|vertex| (vertex, sets.root(vertex)));
-    with_roots.filter(|(vertex, root)| vertex != root).collect()
+    let mut places = Numbering::default();
+    places.reset(2 * pairs.len());
+    let pairs =
+        Vec::from_iter(pairs.iter().map(|&(one, other)| [one, other].map(|it| places.number(it) as u32)));
+    let (vertices, mut sets) = (places.keys(), Sets::new(places.keys().len()));
+    for pair in pairs {
+        sets.unite(pair.map(|place| place as usize), |root| rank(vertices[root]));
+    }
+    let with_root = |(place, &vertex)| (vertex, vertices[sets.root(place)]);
+    vertices.iter().enumerate().map(with_root).filter(|(vertex, root)| vertex != root).collect()
 }
 
 #[cfg(test)]

@@ -29,14 +29,7 @@ pub struct Entry {
     pub total: i64,
 }
 
-impl Entry {
-    /// Each field has a word of its own, since a read fetches whole words.
-    fn encode(self) -> [u64; 3] {
-        [self.label.into(), self.total as u64, self.coarse.into()]
-    }
-}
-
-/// Which fields a read fetches.
+/// Which fields a read fetches, or a load sets.
 #[derive(Clone, Copy, Default)]
 pub struct Fetch {
     pub label: bool,
@@ -113,7 +106,7 @@ impl Level {
     /// Puts each of this worker's vertices in a community of its own.
     pub fn separate(&self, crew: &mut Crew, share: &Share) -> Result<()> {
         let alone = |vertex| Entry { label: vertex, coarse: 0, total: share.degree(vertex) as i64 };
-        self.write(crew, share, &Vec::from_iter(share.owners.vertices().map(alone)))
+        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &Vec::from_iter(share.owners.vertices().map(alone)))
     }
 
     /// Gives this worker's vertices these labels, and every community the total that follows from them. Returns its records.
@@ -123,7 +116,7 @@ impl Level {
         for (community, sum) in share.owners.tell(crew, sums)?.into_iter().flatten() {
             entries[share.row(community)].total += sum as i64;
         }
-        self.write(crew, share, &entries).map(|()| entries)
+        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &entries).map(|()| entries)
     }
 
     pub fn fields(&self, Fetch { label, coarse, total }: Fetch) -> Result<Fields> {
@@ -166,14 +159,21 @@ impl Level {
         Ok(entries)
     }
 
-    /// Overwrites this worker's records. It does not wait for the others.
-    pub fn write(&self, crew: &mut Crew, share: &Share, entries: &[Entry]) -> Result<()> {
-        let (mut rest, mut bytes) = (entries, Vec::new());
+    /// Overwrites some fields of this worker's records. It does not wait for the others.
+    pub fn write(&self, crew: &mut Crew, share: &Share, which: Fetch, mut entries: &[Entry]) -> Result<()> {
+        let (fields, mut rows) = (self.fields(which)?, Vec::new());
         for range in share.owners.ranges() {
-            let entries = rest.split_off(..range.len()).expect("each row has one");
-            bytes.clear();
-            bytes.extend(entries.iter().flat_map(|entry| entry.encode()).flat_map(u64::to_le_bytes));
-            crew.client.load(&self.table, range.start.into(), &bytes)?;
+            rows.clear();
+            for &Entry { label, coarse, total } in entries.split_off(..range.len()).expect("each row has one")
+            {
+                let end = rows.len() + fields.row_bytes();
+                let words =
+                    [(which.label, label.into()), (which.total, total as u64), (which.coarse, coarse.into())];
+                words.iter().filter(|it| it.0).for_each(|(_, word)| rows.extend(word.to_le_bytes()));
+                rows.truncate(end);
+            }
+            let (work, rows) = (crew.client.take_on(), rows.chunks(fields.row_bytes()));
+            crew.client.load_fields(work.handover(), &fields, range.map(u64::from).zip(rows))?;
         }
         Ok(())
     }
@@ -191,7 +191,7 @@ impl Level {
         let entries = self.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
         let (sums, places) = sum_degrees(share, &entries);
         let (mut communities, mut penalty) = (0, 0.0);
-        let numbers = share.owners.ask(crew, &sums, |crew, sums| {
+        let numbers = share.owners.ask(crew, sums.into_iter(), |crew, sums| {
             let (occupied, own) = count_occupied(share, &entries, sums)?;
             let all = crew.gather((occupied.len() as u32, own))?;
             (communities, penalty) = (all.iter().map(|it| it.0).sum(), all.iter().map(|it| it.1).sum());
@@ -223,7 +223,7 @@ impl Level {
         {
             entries[share.row(spread(label))].total = community.total;
         }
-        self.write(crew, share, &entries)
+        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &entries)
     }
 }
 
@@ -260,6 +260,7 @@ fn count_occupied(share: &Share, entries: &[Entry], sums: &[Vec<(u32, u64)>]) ->
     Ok((rows, penalty))
 }
 
+/// Each field has a word of its own, since a read fetches whole words.
 fn schema() -> Schema {
     Schema::new().counter("label", Type::U32).counter("total", Type::I64).counter("coarse", Type::U32)
 }

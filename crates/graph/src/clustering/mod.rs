@@ -4,7 +4,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `state`, `stages` | where a run stands, and each step from there |
-//! | `moving`, `calls` | sweeps of visits and moves, and who is visited next |
+//! | `moving`, `choosing`, `calls` | sweeps of visits and moves, where a vertex goes, and who is visited next |
 //! | `refining`, `contracting` | from one level to the next |
 //! | `splitting`, `forest`, `connecting` | the last step, which leaves every community connected |
 //! | `hierarchy` | the result |
@@ -16,6 +16,7 @@
 
 mod block;
 mod calls;
+mod choosing;
 mod connecting;
 mod contracting;
 mod dealing;

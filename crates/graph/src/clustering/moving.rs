@@ -7,14 +7,19 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{self, Block, Visit, VisitState};
 use super::calls::{Calls, Urgency};
+use super::choosing::{NEAR_TIE, choose};
 use super::level::{Fetch, Level};
 use super::numbering::Tally;
-use super::share::{Scale, Share};
+use super::share::Share;
 use crate::crew::Crew;
 
 /// A sweep that adds less than this to the modularity is the level's last, and a level
 /// that does is the top one.
 pub const GAIN_MIN: f64 = 3e-4;
+/// In a large graph, so is a sweep that adds less than this for each time that it has followed the graph's links.
+const SWEEP_YIELD_MIN: f64 = 3e-3;
+/// A smaller graph takes seconds at most, and has few near ties.
+const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 const SWEEPS_MAX: usize = 32;
 /// When several workers share a level, each has one in this many of its vertices in flight.
 const STEPS_PER_SWEEP: usize = 8;
@@ -26,9 +31,6 @@ const SAMPLED_ONE_IN: usize = 16;
 const SAMPLE_MIN: usize = 4096;
 /// Vertices are numbered at random, so many are shuffled in runs of this length, whose rows lie together in memory.
 const RUN_VERTICES: usize = 32;
-/// In a large graph most of a vertex's first choices are ties but for this share of the weight, and the smallest community
-/// would win them all. Giving them to the largest saves a quarter of the moves and half of the sweeps (journal/two-billion.md).
-const NEAR_TIE: f64 = 0.002;
 
 /// How a level's visits may overlap. It is the same in every worker.
 #[derive(Clone, Copy)]
@@ -39,9 +41,14 @@ pub struct Pace {
     pub caution: u32,
     /// Whether the result must follow from the seed alone.
     pub is_repeatable: bool,
+    pub graph_edges: u64,
 }
 
 impl Pace {
+    pub fn is_large_graph(self) -> bool {
+        self.graph_edges >= LARGE_GRAPH_EDGES
+    }
+
     fn turns(self, share: &Share) -> usize {
         share.owners.count.min(1 << self.caution)
     }
@@ -74,6 +81,8 @@ pub enum Start {
 pub struct Sweeps {
     pub count: usize,
     pub visits: u64,
+    /// Those that the visits followed.
+    pub links: u64,
     pub moves: u64,
     /// In modularity, as each vertex reckoned it when it chose to move.
     pub gain: f64,
@@ -83,6 +92,7 @@ impl std::ops::AddAssign for Sweeps {
     fn add_assign(&mut self, other: Self) {
         self.count += other.count;
         self.visits += other.visits;
+        self.links += other.links;
         self.moves += other.moves;
         self.gain += other.gain;
     }
@@ -166,8 +176,9 @@ impl Mover {
             }
         }
         drop(awake);
-        let gain = self.end_sweep(crew, share)?;
-        Ok(gain < GAIN_MIN * visited_share || self.all.count >= SWEEPS_MAX)
+        let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
+        let cost = if pace.is_large_graph() { links as f64 / (2 * pace.graph_edges) as f64 } else { 0.0 };
+        Ok(gain < (GAIN_MIN * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
     }
 
     /// Every vertex of a partition that is new to this worker is awake.
@@ -211,6 +222,7 @@ impl Mover {
             (to, gain, inside) = (choice.community, choice.gain, choice.weight);
         }
         self.own.visits += 1;
+        self.own.links += visit.links.len() as u64;
         self.own.gain += gain;
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
@@ -236,8 +248,8 @@ impl Mover {
         VisitState::Over
     }
 
-    /// Waits for the others, wakes the vertices that they have called, and returns what all gained.
-    fn end_sweep(&mut self, crew: &mut Crew, share: &Share) -> Result<f64> {
+    /// Waits for the others, wakes the vertices that they have called, and returns what all did.
+    fn end_sweep(&mut self, crew: &mut Crew, share: &Share) -> Result<Sweeps> {
         let mut messages = vec![(self.own, Vec::new()); crew.size];
         for summons in self.calls.drain() {
             messages[share.owners.holders[summons.partition] as usize].1.push(summons);
@@ -261,87 +273,6 @@ impl Mover {
         }
         self.own = Sweeps::default();
         self.all += sweep;
-        Ok(sweep.gain)
-    }
-}
-
-/// Where a vertex had best be.
-pub struct Choice {
-    pub community: u32,
-    /// Of its links to that.
-    pub weight: u64,
-    /// In modularity.
-    pub gain: f64,
-}
-
-/// The tallied community that adds most to the modularity; the vertex's own if
-/// none is better. If that turns on totals that have not been read, it asks for them instead.
-///
-/// A community's score is at most the weight to it, so the lighter ones seldom need a total.
-///
-/// Among those whose totals take less than the share `near_tie` off that, the larger is preferred. No gain below that share counts.
-pub fn choose(
-    scale: Scale,
-    degree: u64,
-    tally: &Tally,
-    near_tie: f64,
-    mut total_of: impl FnMut(u32) -> Option<i64>,
-) -> Option<Choice> {
-    let pull = scale.pull(degree);
-    let mut others = tally.sums();
-    let (own, own_weight) = others.next().expect("the vertex's own is counted first");
-    let heaviest = others.clone().map(|(_, weight)| weight).fold(own_weight, u64::max);
-
-    let Some(own_total) = total_of(own) else {
-        others.filter(|other| other.1 == heaviest).for_each(|(community, _)| _ = total_of(community));
-        return None;
-    };
-    let staying = own_weight as f64 - pull * (own_total - degree as i64) as f64;
-    let (mut best, mut best_rank, mut complete) = ((own, own_weight, staying), staying, true);
-    for weights in [heaviest..heaviest + 1, 0..heaviest] {
-        for (community, weight) in others.clone() {
-            let trifle = near_tie * weight as f64;
-            if weights.contains(&weight) && weight as f64 > best_rank.max(staying + trifle) {
-                let Some(total) = total_of(community) else {
-                    complete = false;
-                    continue;
-                };
-                let penalty = pull * total as f64;
-                let score = weight as f64 - penalty;
-                let rank = if penalty < trifle { weight as f64 - trifle + penalty } else { score };
-                if rank > best_rank && score > staying + trifle {
-                    (best, best_rank) = ((community, weight, score), rank);
-                }
-            }
-        }
-        if !complete {
-            return None;
-        }
-        if best_rank >= heaviest as f64 - 1.0 {
-            break;
-        }
-    }
-    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying) })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_near_tie_goes_to_the_larger_community_and_is_no_reason_to_leave() {
-        // A community's number is its total.
-        let chosen = |weights: &[(u32, u64)], near_tie| {
-            let mut tally = Tally::default();
-            tally.reset(weights.len());
-            weights.iter().for_each(|&(community, weight)| tally.add(community, weight));
-            let scale = Scale { graph_degree: 1e7, resolution: 1.0 };
-            choose(scale, 10, &tally, near_tie, |community| Some(community.into())).unwrap().community
-        };
-        let alone = [(10, 0), (20, 1), (1500, 1), (900, 1), (5000, 1)];
-        assert_eq!([0.0, NEAR_TIE].map(|near_tie| chosen(&alone, near_tie)), [20, 1500]);
-        let settled = [(900, 1), (20, 1), (1500, 1)];
-        assert_eq!([0.0, NEAR_TIE].map(|near_tie| chosen(&settled, near_tie)), [20, 900]);
-        assert_eq!(chosen(&[(900, 1), (1500, 1), (20, 2)], NEAR_TIE), 20);
+        Ok(sweep)
     }
 }

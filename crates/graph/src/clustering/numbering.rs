@@ -23,9 +23,9 @@ impl Numbering {
         self.count = 0;
     }
 
-    /// Whether a key is new cannot be predicted, so nothing here branches on it.
+    /// The key's cell, or the empty one that it would get.
     #[inline(always)]
-    pub fn number(&mut self, key: u32) -> usize {
+    fn cell(&mut self, key: u32) -> usize {
         let mixed = u64::from(key).wrapping_mul(0x9E37_79B9_7F4A_7C15);
         // One multiplication alone would heap up ids that come in regular strides.
         let mut cell = ((mixed ^ mixed >> 32).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> self.shift) as usize;
@@ -34,6 +34,19 @@ impl Numbering {
         while self.keys[self.cells[cell] as usize] != key {
             cell = (cell + 1) & (self.cells.len() - 1);
         }
+        cell
+    }
+
+    #[inline]
+    pub fn find(&mut self, key: u32) -> Option<usize> {
+        let cell = self.cell(key);
+        (self.cells[cell] as usize).checked_sub(1)
+    }
+
+    /// Whether a key is new cannot be predicted, so nothing here branches on it.
+    #[inline(always)]
+    pub fn number(&mut self, key: u32) -> usize {
+        let cell = self.cell(key);
         let found = self.cells[cell];
         self.keys[self.count as usize + 1] = key;
         self.count += u32::from(found == 0);

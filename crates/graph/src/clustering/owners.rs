@@ -102,15 +102,16 @@ impl Owners {
     pub fn ask<Note: Clone + Serialize + DeserializeOwned, Answer: FnMut(&(u32, Note)) -> u32>(
         &self,
         crew: &mut Crew,
-        notes: &[(u32, Note)],
+        notes: impl Iterator<Item = (u32, Note)>,
         consider: impl FnOnce(&mut Crew, &[Vec<(u32, Note)>]) -> Result<Answer>,
     ) -> Result<Vec<u32>> {
-        let received = self.tell(crew, notes.iter().cloned())?;
+        let mut asked = Vec::new();
+        let received = self.tell(crew, notes.inspect(|&(key, _)| asked.push(self.owner(key) as u32)))?;
         let mut answer = consider(crew, &received)?;
         let answers =
             received.into_iter().map(|notes| Vec::from_iter(notes.iter().map(&mut answer))).collect();
         let mut answers = Vec::from_iter(crew.exchange(answers)?.into_iter().map(Vec::into_iter));
-        Ok(notes.iter().filter_map(|(key, _)| answers[self.owner(*key)].next()).collect())
+        Ok(asked.into_iter().filter_map(|owner| answers[owner as usize].next()).collect())
     }
 
     /// Of each offer of a number for a pair of keys, the least that any worker has offered for that pair.
@@ -123,8 +124,8 @@ impl Owners {
             least
         }
         let mut own = least(offers.iter().copied());
-        let notes = Vec::from_iter(own.iter().map(|(&[key, second], &number)| (key, (second, number))));
-        let answers = self.ask(crew, &notes, |_, notes| {
+        let notes = own.iter().map(|(&[key, second], &number)| (key, (second, number)));
+        let answers = self.ask(crew, notes, |_, notes| {
             let all = least(notes.iter().flatten().map(|&(key, (second, number))| ([key, second], number)));
             Ok(move |&(key, (second, _)): &(u32, (u32, u32))| all[&[key, second]])
         })?;

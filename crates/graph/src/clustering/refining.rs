@@ -7,8 +7,9 @@
 use anyhow::Result;
 
 use super::block::{self, VisitState};
+use super::choosing;
 use super::level::{Entry, Fetch, Level};
-use super::moving::{self, Pace};
+use super::moving::Pace;
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
@@ -24,7 +25,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
         coarse: entry.label,
         total: share.degree(vertex) as i64,
     };
-    cells.write(crew, share, &Vec::from_iter(share.owners.vertices().zip(entries).map(alone)))?;
+    cells.write(crew, share, Fetch::ALL, &Vec::from_iter(share.owners.vertices().zip(entries).map(alone)))?;
     crew.barrier()?;
 
     let rounds = if pace.may_collide(share) { ROUNDS } else { 1 };
@@ -57,7 +58,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
                         tally.add(other.label, share.weight(link));
                     }
                 }
-                match moving::choose(share.scale, degree, &tally, 0.0, |cell| block.total(cell)) {
+                match choosing::choose(share.scale, degree, &tally, 0.0, |cell| block.total(cell)) {
                     None => return VisitState::Waiting,
                     Some(best) if best.community != vertex => {
                         block.commit_move(visit, degree, best.community)

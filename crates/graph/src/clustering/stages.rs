@@ -15,11 +15,9 @@ use crate::crew::Crew;
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
-/// Edges between unrelated communities stay on every level, and each level costs by its edges. So one that has gained less than
-/// this share of the modularity, times its share of the graph's edges, is Louvain's last.
+/// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
+/// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
 const LEVEL_YIELD_MIN: f64 = 0.03;
-/// A smaller graph has few near ties, and gains nothing by the rule for them.
-const LARGE_GRAPH_EDGES: u64 = 1 << 23;
 /// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
 const PASS_GAIN_MIN: f64 = 2e-3;
 const PASSES_MAX: u32 = 8;
@@ -94,7 +92,12 @@ impl Step<'_, '_> {
 
     fn pace(&self) -> Pace {
         let seed = fastrand::Rng::with_seed(self.seed ^ self.number << 32).u64(..);
-        Pace { seed, caution: self.state.caution, is_repeatable: self.is_repeatable }
+        Pace {
+            seed,
+            caution: self.state.caution,
+            is_repeatable: self.is_repeatable,
+            graph_edges: self.state.graph.edges,
+        }
     }
 
     fn say(&mut self, text: String) -> Result<()> {
@@ -142,7 +145,7 @@ impl Step<'_, '_> {
         let (level, pace, depth) = (self.level()?, self.pace(), self.depth());
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
-            (false, 0) if self.state.graph.edges >= LARGE_GRAPH_EDGES => Start::LargeGraph,
+            (false, 0) if pace.is_large_graph() => Start::LargeGraph,
             (false, _) => Start::Alone,
         };
         let Memory { ladder, mover: kept } = &mut *self.memory;
@@ -185,8 +188,11 @@ impl Step<'_, '_> {
         let may_have_collided = gain > 0.0 && pace.may_collide(self.memory.ladder.top());
         let is_worthwhile = gain >= GAIN_MIN;
         let cost = outline.edges as f64 / self.state.graph.edges as f64;
-        let due =
-            if self.depth() == 0 { 0.0 } else { LEVEL_YIELD_MIN * cost * self.state.summary.modularity };
+        let due = if self.depth() == 0 || !pace.is_large_graph() {
+            0.0
+        } else {
+            LEVEL_YIELD_MIN * cost * self.state.summary.modularity
+        };
         if self.method == Method::Louvain && gain < due.max(GAIN_MIN) {
             let (_, modularity) = self.measure(&level)?;
             if may_have_collided && modularity < outline.modularity - ROUNDING {
@@ -209,7 +215,7 @@ impl Step<'_, '_> {
         let has_cells = cells.is_some();
         let (vertices, numbers) = cells.map_or((communities, numbers), |it| (it.communities, it.numbers));
         entries.iter_mut().zip(numbers).for_each(|(entry, number)| entry.coarse = number);
-        level.write(self.crew, share, &entries)?;
+        level.write(self.crew, share, Fetch::COARSE, &entries)?;
         self.crew.barrier()?;
         let contracted = contracting::contract(self.crew, &level, share, &entries, has_cells, None)?;
         drop(entries);
