@@ -166,6 +166,7 @@ impl Plan {
         } = self.tuning;
         Settings {
             founders: self.nodes.len(),
+            large_inboxes: 256,
             recent_history_bytes,
             pinned_history_bytes,
             apply_step_records,

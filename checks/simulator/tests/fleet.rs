@@ -48,13 +48,9 @@ fn a_seed_gives_the_same_figures_each_time() {
 
 /// The kinds of traffic whose busiest machine's share grows faster than the members, with what they carry that does.
 /// journal/counting.md has a remedy for each. Take a kind out of this list when that is built.
-const KNOWN_TO_GROW: [&str; 8] = [
-    // The whole map, to every node or worker.
-    "etcd: a worker reads",
-    "etcd: a node reads",
-    "etcd: a lookout reads",
+const KNOWN_TO_GROW: [&str; 4] = [
+    // The first map, to every founder.
     "node: Open",
-    "worker: Command::Join",
     // A cut, which names every writer that has a batch in it, to every member.
     "node: Store",
     "node: Apply",
@@ -73,7 +69,8 @@ fn no_further_kind_of_traffic_grows_faster_than_the_members() {
     let phases = vec![Loading, Barrier, Moving, Crash, Rebuild, Silence];
     let setup = CensusSetup { workers: 8, budget: 100, patience: 5, phases, rough: false };
     let (small, large) = std::thread::scope(|scope| {
-        let small = scope.spawn(|| census(16, &setup));
+        // The fewest that stay a large cluster throughout, with a little to spare.
+        let small = scope.spawn(|| census(20, &setup));
         let large = census(64, &setup);
         (small.join().unwrap(), large)
     });

@@ -17,20 +17,26 @@ mod place;
 mod presence;
 mod scouting;
 mod secret;
+mod signpost;
 mod tls;
 
 pub use compression::as_in_etcd;
 pub use error::Error;
+pub use etcd::LARGE_VALUE_BYTES;
 pub use generation::Generation;
 pub use guarded::{Credentials, EtcdMember, EtcdRoster};
 pub use name::ClusterName;
 pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
 pub use secret::{SECRET_FILE_VARIABLE, write_private};
+pub use signpost::{Signpost, Visit, Visitors};
 pub use tls::TLS_VARIABLE;
 
 /// How the name of a secret or a store begins until it is whole. Nobody else would choose it, so leftovers can be removed.
 pub const DRAFT_PREFIX: &str = ".farline-draft-";
+
+/// How much of a value [`ConfigStore::read_heading`] returns.
+pub const HEADING_BYTES: usize = 96;
 
 /// Names one value that the configuration store has held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +64,24 @@ impl ConfigStore {
         match &mut self.0 {
             Backend::Directory(directory) => directory.read(),
             Backend::Etcd(etcd) => etcd.read(),
+        }
+    }
+
+    /// How the current value begins, which costs the same however large that is. An empty store gives no bytes.
+    pub fn read_heading(&mut self) -> Result<Vec<u8>, Error> {
+        if let Backend::Etcd(etcd) = &mut self.0
+            && let Some(heading) = etcd.glance()?.and_then(|glance| glance.heading)
+        {
+            return Ok(heading);
+        }
+        Ok(self.read()?.into_iter().flat_map(|(_, value)| value).take(HEADING_BYTES).collect())
+    }
+
+    /// For one of the many processes on which no failover waits. They spread over etcd's members, and the longer a request
+    /// goes unanswered, the more seldom they repeat it.
+    pub fn set_patient(&mut self, is_patient: bool) {
+        if let Backend::Etcd(etcd) = &mut self.0 {
+            etcd.members.set_patient(is_patient);
         }
     }
 

@@ -3,7 +3,8 @@
 //! A failover has five seconds in all, and the machines that failed may have held members. So nobody waits
 //! for a silent member: the next is asked as well, a moment later. The members are asked round after round,
 //! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
-//! A swap is costly to repeat, so `scouting` decides when it is.
+//! A swap is costly to repeat, so `scouting` decides when it is. Even a copy that has been given up costs etcd some time,
+//! so only the few on which a failover waits keep up that pace. The others are *patient*.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -41,6 +42,7 @@ pub(crate) struct Members {
     next: usize,
     /// The leader's term in the last response.
     term: u64,
+    is_patient: bool,
     /// The limit for the next request of each kind. A slow disk makes swaps slow, and leaves reads fast.
     timeouts: BTreeMap<&'static str, Duration>,
 }
@@ -89,7 +91,15 @@ impl Members {
             follower: Follower::of(cluster),
             next: 0,
             term: 0,
+            is_patient: false,
             timeouts: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn set_patient(&mut self, is_patient: bool) {
+        self.is_patient = is_patient;
+        if is_patient && self.timeouts.is_empty() {
+            self.next = getrandom::u32().unwrap_or_default() as usize % self.endpoints.len().max(1);
         }
     }
 
@@ -110,6 +120,8 @@ impl Members {
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
         let (began, timeout) = (Instant::now(), self.timeouts.get(call).copied().unwrap_or(TIMEOUT));
         let (mut scouting, mut next_turn) = (None::<Scouting>, began);
+        // A patient one that has lately waited long expects to do so again.
+        let least_pause = if self.is_patient && timeout > TIMEOUT { timeout / 4 } else { stagger };
         let send = |this: &Self, member: usize, path: &str, body: &Arc<Value>, scouted_at| {
             let service = if path.contains('/') { "" } else { "kv/" };
             let url = format!("{scheme}://{}/v3/{service}{path}", this.endpoints[member]);
@@ -129,7 +141,9 @@ impl Members {
                     send(self, self.next, call, &request, None)?;
                     (scouting, in_doubt) = (Some(Scouting::of_copy(self.next, now, self.term)), in_doubt + 1);
                 }
-                (self.next, next_turn) = ((self.next + 1) % self.endpoints.len(), now + stagger);
+                let pause = least_pause + if self.is_patient { now - began } else { Duration::ZERO };
+                (self.next, next_turn) =
+                    ((self.next + 1) % self.endpoints.len(), (now + pause).min(began + timeout));
             }
             let wake = next_copy.map_or(next_turn, |(_, due)| due.min(next_turn));
             let Ok(Reply { member, scouted_at, result }) =

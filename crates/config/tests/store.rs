@@ -547,3 +547,34 @@ fn a_large_value_is_compressed_and_one_that_only_looks_so_comes_back_as_it_was()
         assert!(config_store.read().unwrap() == Some((version.unwrap(), value)));
     }
 }
+
+#[test]
+fn a_large_value_is_fetched_only_when_it_has_changed_or_the_store_has_gone_back() {
+    let (mut etcd, passed) = (EtcdServer::start(), Arc::new(Mutex::new(0)));
+    let [first, second, third] = [1, 2, 3].map(|byte| vec![byte; farline_config::LARGE_VALUE_BYTES]);
+    let (mut writer, counted) = (etcd.cluster("test").config_store(), Arc::clone(&passed));
+    let mut reader = damaging_proxy(&etcd, move |bytes| *counted.lock().unwrap() += bytes.len());
+    let version = writer.swap(None, &first).unwrap().unwrap();
+    assert_eq!(reader.read_heading().unwrap(), first[..farline_config::HEADING_BYTES]);
+    assert!(*passed.lock().unwrap() < first.len());
+    (0..20).for_each(|_| assert!(reader.read().unwrap() == Some((version, first.clone()))));
+    // On a busy machine, each request may have been sent three times.
+    assert!(*passed.lock().unwrap() < 10 * first.len());
+    let snapshot = etcd.snapshot();
+    writer.swap(Some(version), &second).unwrap();
+    assert!(reader.read().unwrap().unwrap().1 == second);
+
+    // The writer has kept a value whose revision now comes round again.
+    etcd.restore(&snapshot);
+    let mut other = etcd.cluster("test").config_store();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while other.read().is_err() {
+        assert!(Instant::now() < deadline, "etcd has not come back");
+        thread::sleep(Duration::from_millis(10));
+    }
+    let version = other.swap(Some(version), &third).unwrap();
+    // Its connection has broken.
+    assert!(writer.read().or_else(|_| writer.read()).unwrap().unwrap().1 == third);
+    other.swap(version, b"small").unwrap();
+    assert_eq!(other.read_heading().unwrap(), b"small");
+}

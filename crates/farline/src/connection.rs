@@ -53,7 +53,7 @@ impl Connection {
         let (clock, mut interrupt) = (attendant.clock(), options.is_interrupted.take().map(Interrupt::new));
         let opening =
             Opening::wait(&name, lookup, &clock, &options, &mut interrupt).map_err(|reason| fail(&reason))?;
-        let (opening_took, first_addresses) = (opening.took, opening.addresses.clone());
+        let (opening_took, first_addresses) = (opening.took, opening.nodes.addresses.clone());
         let driver = Driver::new(name.clone(), secret, opening, &mut options, Arc::clone(&attendant));
         let shared = Shared::enrol(driver, attendant);
         Ok(Connection {

@@ -60,11 +60,12 @@ impl Driver {
         attendant: Arc<Attendant>,
     ) -> Driver {
         let mut engine = ClientEngine::new(random::draw())
-            .on_machine(opening.machine.clone())
+            .on_machine(opening.nodes.machine.clone())
             .backing_off_with(machine_back_off(&secret).counting_from(attendant.clock().origin()))
             .resending_after_pause(options.resend_after_pause);
         opening.cluster.into_iter().for_each(|cluster| engine.expect_cluster(cluster));
-        engine.introduce(opening.addresses);
+        engine.introduce(opening.nodes.addresses);
+        opening.nodes.own.into_iter().for_each(|address| engine.introduce_own_node(address));
         Driver {
             engine,
             ferry: Ferry::new(secret.clone()),
@@ -79,7 +80,7 @@ impl Driver {
             attendant,
             attendance: Attendance::default(),
             route: options.route,
-            machine: opening.machine,
+            machine: opening.nodes.machine,
             timeout_skips_stops: options.timeout_skips_stops,
             on_commit_step: options.on_commit_step.take(),
             lookup: opening.lookup,
@@ -142,20 +143,21 @@ impl Driver {
         let Some(found) = self.lookup.as_ref().and_then(|lookup| lookup.on_response(Duration::ZERO)) else {
             return;
         };
-        self.lookup = None;
         self.config_store_failure = match found {
-            Found::Members { cluster, addresses, .. } => {
+            Found::Hearsay(_) => return,
+            Found::Members(cluster, nodes) => {
                 if self.is_connecting && self.engine.description().is_some_and(|it| it.map.cluster != cluster)
                 {
                     self.engine.forget_cluster();
                 }
                 self.engine.expect_cluster(cluster);
-                self.engine.introduce(addresses);
+                self.engine.introduce(nodes.addresses);
                 None
             }
             Found::Founders(_) => None,
             Found::Garbage(reason) | Found::Unreadable(reason) => Some(reason),
         };
+        self.lookup = None;
     }
 
     /// Returns when the engine wants to be driven again.

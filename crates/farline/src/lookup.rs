@@ -1,18 +1,51 @@
 //! Asks the configuration store where the nodes are, on a thread of its own, so that a slow store holds nothing up.
+//! In a large cluster the node on this machine answers in its place.
 
 use crate::route::machine_name;
-use farline_config::{ClusterName, ConfigStore, Presence, host_name};
+use farline_config::{ClusterName, ConfigStore, Presence, Signpost, host_name};
 use farline_protocol::map::{COPIES, Configuration, Member};
+use farline_protocol::timing::SILENCE_LIMIT;
+use farline_protocol::wire::directions::{Confirmation, Directions};
+use farline_protocol::wire::message::decode;
+use farline_protocol::wire::version::PROTOCOL;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 const KNOCK_TIMEOUT: Duration = Duration::from_millis(200);
+/// The node may have to finish one look at a slow store, and to take another.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Where the members of a cluster are.
+#[derive(Clone)]
+pub(crate) struct Nodes {
+    pub addresses: Vec<SocketAddr>,
+    /// Their name for this machine.
+    pub machine: String,
+    /// The one on this machine, if a node has given directions.
+    pub own: Option<SocketAddr>,
+}
+
+impl Nodes {
+    /// As they were last remembered.
+    pub fn remembered(name: &ClusterName) -> Nodes {
+        Nodes { addresses: name.remembered_addresses(), machine: host_name(), own: None }
+    }
+
+    fn remember(name: &ClusterName, members: &[Member]) -> Nodes {
+        let addresses = Vec::from_iter(members.iter().map(|member| member.address));
+        name.remember_addresses(&addresses);
+        let machine = machine_name(members, host_name(), |member| Presence::is_shown(member.id.0));
+        Nodes { addresses, machine, own: None }
+    }
+}
 
 /// What the configuration store said.
 pub(crate) enum Found {
-    /// A map has opened, and these are its cluster's number, its members, and their name for this machine.
-    Members { cluster: u64, addresses: Vec<SocketAddr>, machine: String },
+    /// A map has opened, and these are its cluster's number and its members.
+    Members(u64, Nodes),
+    /// Nothing yet, but the node on this machine has named these. The store's word follows.
+    Hearsay(Nodes),
     /// None has, and so many nodes wait for the first.
     Founders(usize),
     /// It holds something else than a map of this version, as this explains.
@@ -33,7 +66,10 @@ impl Lookup {
         let name = name.clone();
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
             let mut config_store = name.config_store();
-            while response.send(find(&name, &mut config_store)).is_ok() && asked.recv().is_ok() {}
+            config_store.set_patient(true);
+            let mut look =
+                || ask_own_node(&name, &response).unwrap_or_else(|| find(&name, &mut config_store));
+            while response.send(look()).is_ok() && asked.recv().is_ok() {}
         })?;
         Ok(Lookup { requests, responses })
     }
@@ -49,15 +85,23 @@ impl Lookup {
     }
 }
 
+/// `None` if no node answers, or if its map is not the store's.
+fn ask_own_node(name: &ClusterName, response: &SyncSender<Found>) -> Option<Found> {
+    let mut visit = Signpost::of(name, PROTOCOL)?.visit().ok()?;
+    let Directions { cluster, members } = decode(&visit.hear(SILENCE_LIMIT).ok()?).ok()?;
+    let mut nodes = Nodes::remember(name, &members);
+    nodes.own = members.iter().find(|member| member.machine == nodes.machine).map(|member| member.address);
+    let _client_may_be_gone = response.send(Found::Hearsay(nodes.clone()));
+    match decode::<Confirmation>(&visit.hear(CONFIRMATION_TIMEOUT).ok()?).ok()? {
+        Ok(is_confirmed) => is_confirmed.then_some(Found::Members(cluster, nodes)),
+        Err(reason) => Some(Found::Unreadable(reason)),
+    }
+}
+
 fn find(name: &ClusterName, config_store: &mut ConfigStore) -> Found {
     match config_store.read().map(|held| held.map(|(_, bytes)| Configuration::from_stored(&bytes))) {
         Ok(Some(Ok(configuration))) => match configuration.map() {
-            Some(map) => {
-                name.remember_addresses(&configuration.addresses());
-                let machine =
-                    machine_name(&map.members, host_name(), |member| Presence::is_shown(member.id.0));
-                Found::Members { cluster: map.cluster, addresses: configuration.addresses(), machine }
-            }
+            Some(map) => Found::Members(map.cluster, Nodes::remember(name, &map.members)),
             None => without_map(name, &configuration.founders),
         },
         Ok(None) => without_map(name, &[]),

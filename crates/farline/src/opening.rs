@@ -4,23 +4,22 @@ use crate::Options;
 use crate::clock::Clock;
 use crate::driver::STOP_MIN;
 use crate::interrupt::Interrupt;
-use crate::lookup::{Found, Lookup};
-use farline_config::{ClusterName, host_name};
-use std::net::SocketAddr;
+use crate::lookup::{Found, Lookup, Nodes};
+use farline_config::ClusterName;
 use std::time::Duration;
 
 /// How long a new client that remembers the nodes waits for the configuration store, which knows better.
 const CONFIG_STORE_PATIENCE: Duration = Duration::from_millis(300);
 /// How often a new client asks the configuration store, while that names no cluster.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
+/// What each founder adds to that, since the more machines there are, the more clients wait with this one.
+const INTERVAL_PER_FOUNDER: Duration = Duration::from_millis(4);
 /// How often it looks at the time while the store has not answered.
 const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Where the nodes are said to be.
 pub(crate) struct Opening {
-    pub addresses: Vec<SocketAddr>,
-    /// The name by which they know this machine.
-    pub machine: String,
+    pub nodes: Nodes,
     /// The cluster's number, if the store has named it.
     pub cluster: Option<u64>,
     /// Why the nodes are looked for where they were last seen, if they are.
@@ -40,37 +39,45 @@ impl Opening {
         options: &Options,
         interrupt: &mut Option<Interrupt>,
     ) -> Result<Opening, String> {
-        let remembered = name.remembered_addresses();
+        let mut known = Nodes::remembered(name);
         let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
         let (mut took, mut last_turn) = (Duration::ZERO, asked);
-        let mut machine = host_name();
+        // Unless a request is under way.
+        let mut next_request = None;
         let turn_max = if options.timeout_skips_stops { STOP_MIN } else { Duration::MAX };
-        let (addresses, cluster, config_store_failure, lookup) = loop {
+        let (nodes, cluster, config_store_failure, lookup) = loop {
             let (found, now) = (lookup.on_response(LOOK_INTERVAL), clock.now());
             took += (now - std::mem::replace(&mut last_turn, now)).min(turn_max);
-            let is_answered = found.is_some();
+            // A store that is slow gets as much rest.
+            let rested = now + LOOKUP_INTERVAL + (now - asked).min(CONFIG_STORE_PATIENCE);
             match found {
-                Some(Found::Members { cluster, addresses, machine: named }) => {
-                    machine = named;
-                    break (addresses, Some(cluster), None, None);
+                Some(Found::Members(cluster, nodes)) => break (nodes, Some(cluster), None, None),
+                Some(Found::Hearsay(nodes)) => known = nodes,
+                Some(Found::Founders(0)) => {
+                    (reason, next_request) = ("none of its nodes has started".into(), Some(rested))
                 }
-                Some(Found::Founders(0)) => reason = "none of its nodes has started".into(),
-                Some(Found::Founders(count)) => reason = format!("only {count} of its nodes have started"),
+                Some(Found::Founders(count)) => {
+                    reason = format!("only {count} of its nodes have started");
+                    next_request = Some(rested + INTERVAL_PER_FOUNDER * count as u32);
+                }
                 Some(Found::Garbage(error)) => return Err(error),
-                Some(Found::Unreadable(error)) if remembered.is_empty() => reason = error,
-                Some(Found::Unreadable(error)) => break (remembered, None, Some(error), None),
-                None if remembered.is_empty() || clock.now() < asked + CONFIG_STORE_PATIENCE => {}
-                None => break (remembered, None, Some(reason), Some(lookup)),
+                Some(Found::Unreadable(error)) if known.addresses.is_empty() => {
+                    (reason, next_request) = (error, Some(rested))
+                }
+                Some(Found::Unreadable(error)) => break (known, None, Some(error), None),
+                None if known.addresses.is_empty()
+                    || next_request.is_some()
+                    || clock.now() < asked + CONFIG_STORE_PATIENCE => {}
+                None => break (known, None, Some(reason), Some(lookup)),
             }
             if took >= options.timeout || interrupt.as_mut().is_some_and(Interrupt::has_come) {
                 return Err(reason);
             }
-            if is_answered {
-                std::thread::sleep(LOOKUP_INTERVAL);
+            if next_request.take_if(|moment| now >= *moment).is_some() {
                 lookup.repeat();
                 asked = clock.now();
             }
         };
-        Ok(Opening { addresses, machine, cluster, config_store_failure, lookup, took })
+        Ok(Opening { nodes, cluster, config_store_failure, lookup, took })
     }
 }

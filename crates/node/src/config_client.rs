@@ -9,8 +9,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 /// The node asks one thing at a time, which bounds both channels.
 pub struct ConfigClient {
-    /// A value to swap in, if any, before reading.
-    requests: Sender<Option<Box<Configuration>>>,
+    /// A value to swap in, if any, before reading, and whether a failover may be waiting for that.
+    requests: Sender<(Option<Box<Configuration>>, bool)>,
     responses: Receiver<anyhow::Result<Result<Configuration, String>>>,
     /// Why the last read failed, and the last swap. A store that is full fails only the latter.
     failures: [Option<String>; 2],
@@ -19,16 +19,18 @@ pub struct ConfigClient {
 
 impl ConfigClient {
     pub fn start(cluster: Whereabouts, waker: Waker) -> std::io::Result<ConfigClient> {
-        let ((requests, asked), (response, responses)) = (channel::<Option<Box<Configuration>>>(), channel());
+        let ((requests, asked), (response, responses)) =
+            (channel::<(Option<Box<Configuration>>, bool)>(), channel());
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
-            let (mut version, mut has_found_a_value) = (None, false);
+            let (mut last, mut has_found_a_value) = (None, false);
             let mut config_store = cluster.name().config_store();
-            for value in asked {
+            for (value, is_urgent) in asked {
                 if let Whereabouts::Directory(_) = cluster {
                     config_store = cluster.name().config_store();
                 }
-                let result = exchange(&mut config_store, &mut version, value.as_deref());
-                has_found_a_value |= version.is_some();
+                config_store.set_patient(!is_urgent);
+                let result = exchange(&mut config_store, &mut last, value.as_deref());
+                has_found_a_value |= last.is_some();
                 let _node_may_be_gone = response.send(match result {
                     Ok(configuration) => Ok(Ok(configuration)),
                     // A node that has been in a cluster may hold records, and stays.
@@ -41,14 +43,14 @@ impl ConfigClient {
         Ok(ConfigClient { requests, responses, failures: [None, None], is_swapping: false })
     }
 
-    pub fn read(&mut self) {
+    pub fn read(&mut self, is_urgent: bool) {
         self.is_swapping = false;
-        self.requests.send(None).expect("the config client runs as long as the node");
+        self.requests.send((None, is_urgent)).expect("the config client runs as long as the node");
     }
 
     pub fn swap(&mut self, value: Box<Configuration>) {
         self.is_swapping = true;
-        self.requests.send(Some(value)).expect("the config client runs as long as the node");
+        self.requests.send((Some(value), true)).expect("the config client runs as long as the node");
     }
 
     /// A response is what the configuration store holds, or `None` if it could not be used. An error means that this
@@ -73,17 +75,17 @@ fn is_of_other_versions(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Unusable::OtherVersions(_)))
 }
 
-/// Returns what the configuration store holds afterwards. `version` is that of the value last returned.
+/// Returns what the configuration store holds afterwards. `last` is the value last returned.
 fn exchange(
     config_store: &mut ConfigStore,
-    version: &mut Option<Version>,
+    last: &mut Option<(Version, Configuration)>,
     value: Option<&Configuration>,
 ) -> anyhow::Result<Configuration> {
-    let mut doubt = None;
+    let (mut doubt, version) = (None, last.as_ref().map(|&(version, _)| version));
     if let Some(value) = value {
-        match config_store.swap(*version, &value.to_stored()) {
+        match config_store.swap(version, &value.to_stored()) {
             Ok(Some(new)) => {
-                *version = Some(new);
+                *last = Some((new, value.clone()));
                 return Ok(value.clone());
             }
             Ok(None) => {}
@@ -91,11 +93,15 @@ fn exchange(
         }
     }
     let found = config_store.read()?;
+    let is_unchanged = found.as_ref().map(|&(version, _)| version) == version;
     // A swap in doubt is over once the configuration store has moved on, and the node sees from the value whose it is.
-    if let Some(error) = doubt.filter(|_| found.as_ref().map(|(version, _)| *version) == *version) {
+    if let Some(error) = doubt.filter(|_| is_unchanged) {
         return Err(error.into());
     }
-    let configuration = found.as_ref().map(|(_, bytes)| Configuration::from_stored(bytes)).transpose()?;
-    *version = found.map(|(version, _)| version);
-    Ok(configuration.unwrap_or_default())
+    if !is_unchanged || version.is_some_and(|version| version.mark.is_none()) {
+        *last = found
+            .map(|(version, bytes)| Configuration::from_stored(&bytes).map(|it| (version, it)))
+            .transpose()?;
+    }
+    Ok(last.as_ref().map(|(_, configuration)| configuration.clone()).unwrap_or_default())
 }

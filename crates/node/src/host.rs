@@ -2,6 +2,7 @@
 
 use crate::checkpoint_store::{CheckpointStore, Scheduling};
 use crate::config_client::ConfigClient;
+use crate::directions::Guide;
 use crate::lookout::Lookout;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
@@ -156,6 +157,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         memory_bytes: me.memory_bytes,
         metrics,
         lookout: Lookout::start(cluster.clone(), waker.clone())?,
+        guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, waker)?,
         prefaulter: Prefaulter::start()?,
@@ -198,6 +200,7 @@ struct Host {
     controls: Controls,
     config_client: ConfigClient,
     lookout: Lookout,
+    guide: Guide,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
     metrics: Option<Metrics>,
@@ -238,6 +241,7 @@ impl Host {
             if let Some(map) = self.node.map()
                 && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))
             {
+                self.guide.follow(map);
                 self.agent.set_neighbours(map.neighbours_of(&self.machine));
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
@@ -284,7 +288,7 @@ impl Host {
                 let report = self.report();
                 self.respond(rpc, &message::encode(&Response::Reported(report)));
             }
-            Effect::ReadConfiguration => self.config_client.read(),
+            Effect::ReadConfiguration => self.config_client.read(!self.node.is_in_crowd()),
             Effect::SwapConfiguration(configuration) => self.config_client.swap(configuration),
             Effect::Prefault(region, range) => self.prefaulter.touch(&region, range),
             Effect::Release(region) => self.prefaulter.release(region),

@@ -5,6 +5,7 @@ pub mod machine;
 mod checkpoint_store;
 mod config_client;
 mod control_groups;
+mod directions;
 mod fail_stop;
 mod host;
 mod log_queue;

@@ -100,6 +100,7 @@ const FINGERPRINTS: &[&str] = &[
     "ac479735c1ae30e0",
     "6f977554cd44c2f0",
     "1e0a79e62ac1830d",
+    "e1c64bf29425fa8e",
 ];
 
 #[test]
@@ -150,6 +151,8 @@ fn shapes() -> String {
     trace::<Base>(tracer, "Base");
     trace::<StandIn>(tracer, "StandIn");
     trace::<schema::Type>(tracer, "Type");
+    trace::<crate::map::Members>(tracer, "Members");
+    trace::<crate::wire::passing::Call>(tracer, "Call");
     trace::<SocketAddr>(tracer, "SocketAddr");
     checks::ARE_SKIPPED.set(false);
     let registry = std::mem::replace(tracer, Tracer::new(TracerConfig::default())).registry();
@@ -189,7 +192,8 @@ fn layouts() -> Vec<String> {
     let regions =
         regions.into_iter().chain([layout::table_region(TableId(20))]).map(|region| region.0.into());
     let offsets = [
-        layout::INBOXES_BYTES,
+        layout::inboxes_bytes(crate::model::limits::WRITERS_MAX),
+        layout::cell_offset(writer_id, batch),
         layout::OUTCOMES_BYTES,
         layout::batch_offset(writer_id, batch),
         layout::large_batch_offset(writer_id, batch),

@@ -98,6 +98,8 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(100);
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(20);
 /// When an operation takes longer than this, the map may have changed.
 pub const VIEW_STALE_AFTER: Duration = Duration::from_millis(250);
+/// While the map of a large cluster changes, a node keeps a request for the view for up to so long.
+pub const DESCRIPTION_HOLD: Duration = Duration::from_millis(200);
 /// An order must be put in a cut within this time of its ticket, so that of a stopped client is in time too.
 pub const TICKET_LIFETIME: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
 /// The least time between two tries of a call.
@@ -180,6 +182,10 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub const FAREWELL: Duration = Duration::from_millis(300);
 /// What each founder of a large cluster adds to the longest time between two requests of another.
 pub const BOOTSTRAP_SPACING: Duration = Duration::from_millis(80);
+/// What each node of a large cluster adds to the time over which all but the witnesses spread their reads of the store.
+pub const POLL_SPACING: Duration = Duration::from_millis(2);
+/// And to the turn of each such node after it.
+pub const TURN_SPACING: Duration = Duration::from_millis(10);
 /// How often the witnesses of a healthy cluster look at the configuration store.
 pub const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
 /// By then they have put their map back in a store that has lost it, if they reach that.

@@ -1,7 +1,8 @@
 //! The configuration store as five members of etcd, which share the budgets of the first five machines.
 //!
 //! Askers behave as `Members::ask` does: they begin with the member that last answered, ask the next as well after a
-//! stagger, and give up at a limit that doubles. A member works on one copy at a time. One whose asker has hung up
+//! stagger, and give up at a limit that doubles. Patient ones begin anywhere, and double the stagger. One that has a large
+//! value glances at its version first. A member works on one copy at a time. One whose asker has hung up
 //! gets no answer, but still costs a call. The first member leads, and there are no elections.
 
 use super::site;
@@ -9,7 +10,7 @@ use crate::dice::{micros, millis};
 use crate::network::Network;
 use crate::network::meter::{Kind, Load};
 use crate::stage::{Machine, ProcessId, Stage};
-use farline_config::as_in_etcd;
+use farline_config::{LARGE_VALUE_BYTES, as_in_etcd};
 use farline_protocol::Time;
 use farline_protocol::map::Configuration;
 use foldhash::HashMap;
@@ -38,6 +39,8 @@ pub enum Asker {
     Lookout(ProcessId),
     /// It starts afresh each time.
     Worker(ProcessId),
+    /// A node's glance at the heading, for the workers on the machine with this number.
+    Guide(u16),
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +50,7 @@ struct Habit {
     timeouts: [Duration; 2],
     /// The version that it was last given.
     version: u64,
+    is_large: bool,
 }
 
 #[derive(Debug)]
@@ -57,6 +61,8 @@ struct Question {
     began: Time,
     timeout: Duration,
     is_swap: bool,
+    is_patient: bool,
+    is_glance: bool,
     /// What is to be swapped in, until a member has it.
     value: Option<Box<Configuration>>,
     copies_sent: usize,
@@ -72,6 +78,7 @@ struct Copy {
     hangs_up: Time,
     /// While a swap is in doubt, small reads go round in its place.
     is_scout: bool,
+    is_glance: bool,
 }
 
 #[derive(Debug)]
@@ -91,6 +98,7 @@ pub struct Etcd {
     version: u64,
     /// The size of what it holds.
     pub stored_bytes: usize,
+    is_large: bool,
     /// When each map was recorded.
     pub maps: Vec<Time>,
     habits: HashMap<Asker, Habit>,
@@ -153,21 +161,37 @@ impl Etcd {
         stage: &Stage,
         network: &mut Network,
         asker: Asker,
+        is_patient: bool,
         value: Option<Box<Configuration>>,
     ) {
         let is_swap = value.is_some();
-        let (process, name) = match asker {
-            Asker::Node(id) => (id, if is_swap { "a node swaps" } else { "a node reads" }),
-            Asker::Lookout(id) => (id, "a lookout reads"),
+        let (machine, name) = match asker {
+            Asker::Node(id) => (stage[id].machine, if is_swap { "a node swaps" } else { "a node reads" }),
+            Asker::Lookout(id) => (stage[id].machine, "a lookout reads"),
+            Asker::Guide(machine) => (Machine(machine), "a node glances for its workers"),
             Asker::Worker(id) => {
                 self.habits.remove(&asker);
-                (id, "a worker reads")
+                (stage[id].machine, "a worker reads")
             }
         };
-        let timeout = self.habits.entry(asker).or_default().timeouts[usize::from(is_swap)].max(TIMEOUT);
-        let (machine, kind, began) = (stage[process].machine, network.meter.named("etcd", name), stage.now);
+        let next_member = if is_patient { site::index_of(machine) % MEMBERS } else { 0 };
+        let habit = self.habits.entry(asker).or_insert(Habit { next_member, ..Habit::default() });
+        let timeout = habit.timeouts[usize::from(is_swap)].max(TIMEOUT);
+        let is_glance = matches!(asker, Asker::Guide(_)) || (habit.is_large && !is_swap);
+        let (kind, began) = (network.meter.named("etcd", name), stage.now);
         self.last_serial += 1;
-        let question = Question { asker, machine, kind, began, timeout, is_swap, value, copies_sent: 0 };
+        let question = Question {
+            asker,
+            machine,
+            kind,
+            began,
+            timeout,
+            is_swap,
+            is_patient,
+            is_glance,
+            value,
+            copies_sent: 0,
+        };
         self.questions.insert(self.last_serial, question);
         self.plan(stage.now, Step::Turn(self.last_serial));
     }
@@ -189,10 +213,16 @@ impl Etcd {
             }
             Step::Work(member) => self.work(stage, network, member),
             Step::Return(copy, version, value) => {
+                let is_patient = self.questions.get(&copy.question)?.is_patient;
                 let asker = self.end(stage, network, copy.question)?;
                 let habit = self.habits.entry(asker).or_default();
-                (habit.next_member, habit.version) = (copy.member, version);
-                return Some((asker, Some(value)));
+                habit.next_member = copy.member;
+                if !copy.is_glance || habit.version == version || matches!(asker, Asker::Guide(_)) {
+                    (habit.version, habit.is_large) = (version, self.is_large);
+                    return Some((asker, Some(value)));
+                }
+                habit.is_large = false;
+                self.ask(stage, network, asker, is_patient, None);
             }
         }
         None
@@ -221,17 +251,26 @@ impl Etcd {
         let member = habit.next_member;
         habit.next_member = (member + 1) % MEMBERS;
         let is_scout = question.is_swap && question.copies_sent > 0;
-        let Question { machine: asker, kind, timeout, .. } = *question;
+        let Question { machine: asker, kind, began, timeout, is_patient, is_glance, .. } = *question;
         if network.paths.reach(asker, site::machine(member)) {
             question.copies_sent += 1;
             // A swap has the value and its parity, and is about as large as the one before.
             let bytes = wire_bytes(if question.is_swap && !is_scout { 2 * self.stored_bytes } else { 0 });
             let arrival = carry(stage, network, kind, [asker, site::machine(member)], bytes);
-            let copy =
-                Copy { question: serial, asker, member, kind, hangs_up: stage.now + timeout, is_scout };
+            let copy = Copy {
+                question: serial,
+                asker,
+                member,
+                kind,
+                hangs_up: stage.now + timeout,
+                is_scout,
+                is_glance,
+            };
             self.plan(arrival, Step::Arrive(copy));
         }
-        self.plan(stage.now + STAGGER, Step::Turn(serial));
+        let least_pause = if is_patient && timeout > TIMEOUT { timeout / 4 } else { STAGGER };
+        let pause = least_pause + if is_patient { stage.now - began } else { Duration::ZERO };
+        self.plan((stage.now + pause).min(began + timeout), Step::Turn(serial));
         None
     }
 
@@ -240,7 +279,8 @@ impl Etcd {
             self.is_working[member] = false;
             return;
         };
-        let (machine, bytes) = (site::machine(member), if copy.is_scout { 0 } else { self.stored_bytes });
+        let (machine, bytes) =
+            (site::machine(member), if copy.is_scout || copy.is_glance { 0 } else { self.stored_bytes });
         if copy.hangs_up <= stage.now {
             return self.plan(stage.work(machine, self.processor_time(READING, 0)), Step::Work(member));
         }
@@ -261,7 +301,10 @@ impl Etcd {
         };
         if self.habits[&asker].version == self.version {
             self.maps.extend((value.map() != self.holds.map()).then_some(stage.now));
-            (self.stored_bytes, self.version) = (as_in_etcd(&value.to_stored()).len(), self.version + 1);
+            let stored = value.to_stored();
+            (self.stored_bytes, self.is_large) =
+                (as_in_etcd(&stored).len(), stored.len() >= LARGE_VALUE_BYTES);
+            self.version += 1;
             self.holds = *value;
         }
         let (bytes, leader) = (2 * self.stored_bytes, site::machine(0));

@@ -11,6 +11,7 @@ mod errand;
 mod etcd;
 pub mod findings;
 mod ledger;
+mod lookups;
 mod mover;
 pub mod moves;
 mod site;
@@ -79,6 +80,7 @@ struct Fleet {
     ledger: Option<Ledger>,
     tally: Tally,
     next_lookout: Time,
+    guides: lookups::Guides,
 }
 
 impl Fleet {
@@ -113,6 +115,7 @@ impl Fleet {
             ledger: None,
             tally,
             next_lookout: Time::ZERO,
+            guides: Default::default(),
         }
     }
 
@@ -130,6 +133,7 @@ impl Fleet {
         let scaled = |bytes: u64| bytes / u64::from(self.machines.scale);
         let settings = Settings {
             founders: self.machines.count,
+            large_inboxes: 0,
             recent_history_bytes: scaled(usual.recent_history_bytes),
             log_bytes: scaled(usual.log_bytes),
             ..usual
@@ -150,9 +154,8 @@ impl Fleet {
             let mut mover = Mover::new(&mut self.stage, id, &self.back_offs[number % self.machines.count]);
             mover.engine.introduce(self.etcd.holds.addresses());
             mover.engine.ask(UNHEEDED, Time::MAX, None, &Request::Command(Command::Describe));
-            mover.is_looking_up = true;
-            self.etcd.ask(&self.stage, &mut self.network, Asker::Worker(id), None);
             self.movers.insert(id, mover);
+            self.look_up(id);
         }
     }
 
@@ -253,12 +256,8 @@ impl Fleet {
     fn step_etcd(&mut self) {
         match self.etcd.step(&mut self.stage, &mut self.network) {
             Some((Asker::Node(id), found)) => self.stage.give(id, Input::ConfigStore(found)),
-            Some((Asker::Worker(id), found)) => {
-                self.movers.entry(id).and_modify(|mover| {
-                    mover.is_looking_up = false;
-                    found.inspect(|found| mover.engine.introduce(found.addresses()));
-                });
-            }
+            Some((Asker::Worker(id), found)) => self.end_lookup(id, found.as_deref()),
+            Some((Asker::Guide(machine), found)) => self.end_glance(Machine(machine), found.as_deref()),
             Some((Asker::Lookout(_), _)) | None => {}
         }
     }
@@ -270,7 +269,7 @@ impl Fleet {
             let is_witness =
                 |map: &Map| map.witnesses().iter().any(|it| map.members[it.index()].id == host.member.id);
             if host.node.map().is_some_and(is_witness) {
-                self.etcd.ask(&self.stage, &mut self.network, Asker::Lookout(host.id), None);
+                self.etcd.ask(&self.stage, &mut self.network, Asker::Lookout(host.id), false, None);
             }
         }
     }
@@ -286,7 +285,9 @@ impl Fleet {
             Event::Link(event) => self.network.handle(&mut self.stage, event),
             Event::ConfigStore(visit) => {
                 let Visit::Arriving(id, value) = *visit else { unreachable!("etcd gives the answers") };
-                self.etcd.ask(&self.stage, &mut self.network, Asker::Node(id), value);
+                let is_patient =
+                    value.is_none() && self.hosts.get(&id).is_some_and(|it| it.node.is_in_crowd());
+                self.etcd.ask(&self.stage, &mut self.network, Asker::Node(id), is_patient, value);
             }
             other => unreachable!("only a script leads to {other:?}"),
         }
@@ -299,13 +300,10 @@ impl Fleet {
             host.node.map().into_iter().for_each(|map| self.network.introduce(&self.stage, id, map));
             return Ok(());
         }
-        let mover = self.movers.get_mut(&id).expect("a process that runs is alive");
-        if mover.engine.needs_introduction() {
-            mover.engine.introduce(Vec::new());
-            if !std::mem::replace(&mut mover.is_looking_up, true) {
-                self.etcd.ask(&self.stage, &mut self.network, Asker::Worker(id), None);
-            }
+        if self.movers[&id].engine.needs_introduction() {
+            self.look_up(id);
         }
+        let mover = self.movers.get_mut(&id).expect("a process that runs is alive");
         let tally = if mover.is_timed { &mut self.tally } else { &mut Tally::default() };
         mover.run(&mut self.stage, self.ledger.as_mut(), tally)?;
         if let Some(known) = mover.engine.description() {

@@ -7,10 +7,12 @@ use crate::model::ids::MemberIndex;
 use crate::model::rescued::Rescued;
 use crate::model::stages::StageTimes;
 use crate::model::table::Place;
-use crate::wire::message::ClientMetadata;
+use crate::timing::VIEW_STALE_AFTER;
+use crate::wire::message::{self, ClientMetadata, Request};
+use crate::wire::passing::Call;
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
-use farline_verbs::Peer;
+use farline_verbs::{Outbox, PATH_CHANGE_MAX, Peer, Tag};
 use std::collections::VecDeque;
 
 /// What the tags of an engine's requests and RPCs say they are for.
@@ -42,6 +44,7 @@ pub struct View {
     /// first request came early would find an older state, and have to go back for it more often.
     pub local_node: Option<Peer>,
     pub local_member: Option<MemberIndex>,
+    pub is_large: bool,
     /// How many members may lag.
     pub lagging_max: usize,
     pub takes_updates: bool,
@@ -102,6 +105,10 @@ pub struct Shared {
     pub stage_times: StageTimes,
     /// Set by whoever has a reason to think that the view is out of date.
     pub is_view_stale: bool,
+    /// Until when it counts as stuck, since something has waited for longer than it takes to find a way round a link.
+    pub stuck_until: Time,
+    /// Whether its node has failed to pass a call on in this epoch.
+    pub calls_directly: bool,
     /// The last thing that went wrong, to explain a timeout.
     pub trouble: String,
     /// Why the cluster cannot go on, if a node has said that it cannot. It explains more.
@@ -111,6 +118,26 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Something has waited for members `since` then.
+    pub fn note_wait(&mut self, since: Time) {
+        self.is_view_stale |= self.now > since + VIEW_STALE_AFTER;
+        if self.now > since + PATH_CHANGE_MAX {
+            self.stuck_until = self.now + PATH_CHANGE_MAX;
+        }
+    }
+
+    /// Sends a call to a member. In a large cluster, the node on this machine passes it on.
+    pub fn call(&self, view: &View, outbox: &mut Outbox, to: MemberIndex, tag: Tag, call: Call) {
+        let map = (view.map().cluster, view.map().epoch);
+        match view
+            .local_node
+            .filter(|_| view.is_large && !self.calls_directly && view.local_member != Some(to))
+        {
+            Some(node) => outbox.rpc(node, tag, &message::encode(&Request::PassOn { map, to, call })),
+            None => outbox.rpc(view.peer(to), tag, &message::encode(&Request::from(call))),
+        }
+    }
+
     /// Whether `moment` has come. If not, the engine asks to be driven then.
     pub fn is_due(&mut self, moment: Time) -> bool {
         if moment > self.now {

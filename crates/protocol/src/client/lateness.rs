@@ -11,7 +11,8 @@ use crate::comparison::Comparison;
 use crate::model::ids::CutNumber;
 use crate::timing::{ASSURANCE_MAX, CLIENT_RETRY_INTERVAL, GAP_MIN, VIEW_STALE_AFTER};
 use crate::wire::layout::control;
-use crate::wire::message::{self, Request, Response};
+use crate::wire::message::Response;
+use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 
@@ -81,8 +82,8 @@ impl Lateness {
         shared.is_view_stale |= self.question.is_some_and(|(_, asked)| shared.now > asked + VIEW_STALE_AFTER);
         if self.question.is_none() && shared.now >= self.next_question {
             let serial = shared.serials.take(purpose::CLOCK);
-            let request = message::encode(&Request::Clock(view.map().cluster, view.map().epoch));
-            outbox.rpc(view.sequencer(), tags::tag(purpose::CLOCK, serial, 0), &request);
+            let call = Call::Clock(view.map().cluster, view.map().epoch);
+            shared.call(view, outbox, view.map().sequencer(), tags::tag(purpose::CLOCK, serial, 0), call);
             self.question = Some((serial, shared.now));
             let pause = if self.comparison.is_some() { VIEW_STALE_AFTER } else { CLIENT_RETRY_INTERVAL };
             self.next_question = shared.now + pause;

@@ -13,6 +13,7 @@ mod first_contact;
 mod lateness;
 mod names;
 mod operation;
+mod own_node;
 mod pauses;
 mod read;
 mod rpcs;
@@ -82,6 +83,8 @@ impl ClientEngine {
                 counters: Counters::default(),
                 stage_times: StageTimes::default(),
                 is_view_stale: false,
+                stuck_until: Time::ZERO,
+                calls_directly: false,
                 trouble: String::new(),
                 obstacle: None,
                 rescued: Default::default(),
@@ -131,6 +134,11 @@ impl ClientEngine {
     /// Tells the engine where nodes may be found.
     pub fn introduce(&mut self, addresses: Vec<SocketAddr>) {
         self.rpcs.introduce(addresses);
+    }
+
+    /// Tells an engine with no view yet that this one of those is on its machine, in a large cluster.
+    pub fn introduce_own_node(&mut self, address: SocketAddr) {
+        self.rpcs.own_address = Some(address);
     }
 
     /// Tells the engine which cluster the configuration store names. It takes its first view from no other.
@@ -298,6 +306,7 @@ impl ClientEngine {
         if label.purpose == purpose::COMPLAINT {
             return;
         }
+        let result = self.rpcs.note_result(&mut self.shared, label, result);
         if label.purpose == purpose::HIDDEN_PAUSE {
             self.writer.hidden_pauses.on_response(self.shared.now, label, result);
             self.rpcs.first_contact.has_read_a_clock |= self.writer.hidden_pauses.has_baseline();
@@ -456,6 +465,7 @@ impl ClientEngine {
         self.rpcs.first_contact.is_over = true;
         self.rpcs.crowd.iter_mut().for_each(|crowd| crowd.leave(old, self.shared.now));
         if old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
+            (self.shared.calls_directly, self.shared.stuck_until) = (false, Time::ZERO);
             self.rpcs.restart();
             self.reader.restart();
             self.writer.restart(metadata.map.epoch);
@@ -470,8 +480,10 @@ impl ClientEngine {
             map.active().find(|member| Some(&map.members[member.index()].machine) == self.machine.as_ref());
         let local_node = local_member.map(|member| outbox.direct_peer(map.members[member.index()].address));
         let (takes_updates, has_closed_shards) = (map.takes_updates(), map.has_closed_shards());
-        let lagging_max = map.lagging_max();
+        let (lagging_max, is_large) = (map.lagging_max(), map.is_large());
+        self.rpcs.own_address = local_member.filter(|_| is_large).map(|it| map.members[it.index()].address);
         let view = self.view.insert(View {
+            is_large,
             lagging_max,
             metadata,
             peers,

@@ -5,6 +5,7 @@ use super::crowd::Crowd;
 use super::first_contact::FirstContact;
 use super::names::NAMES_ARE_MISSING;
 use super::operation::{Done, Failure, Token};
+use super::own_node::{OwnNode, Source};
 use super::silences::Silences;
 use crate::Time;
 use crate::map::Map;
@@ -14,8 +15,9 @@ use crate::timing::{
     CHANGE_ALLOWANCE, CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retry_interval,
 };
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
+use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
-use farline_verbs::{Fault, Outbox};
+use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -64,6 +66,15 @@ impl PendingRpc {
         self.rpcs_in_doubt += 1;
     }
 
+    fn send(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox, peer: Peer, tag: Tag) {
+        if let (Request::Command(Command::Describe), None, Some(view)) = (&self.request, self.node, view) {
+            let held = self.held.insert(view.metadata.clone()).metadata_version();
+            return shared.call(view, outbox, view.map().sequencer(), tag, Call::Describe { held });
+        }
+        let rpc = if self.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
+        rpc(outbox, peer, tag, &self.encode(shared, view));
+    }
+
     /// The next copy of the request.
     fn encode(&mut self, shared: &mut Shared, view: Option<&View>) -> Vec<u64> {
         let (Request::Command(command), Some(view)) = (&self.request, view) else {
@@ -89,6 +100,11 @@ pub struct Rpcs {
     broken: BTreeSet<usize>,
     /// Which of them was last asked.
     last_asked: Option<usize>,
+    /// In a large cluster, the active member on this machine.
+    pub own_address: Option<SocketAddr>,
+    own_node: OwnNode,
+    /// The first and the last moment of the latest run of requests whose links broke.
+    breaks: (Time, Time),
     /// Whether a node has been found between two maps, since it last asked one.
     is_map_changing: bool,
     next_describe: Time,
@@ -229,6 +245,33 @@ impl Rpcs {
         self.learnt.take()
     }
 
+    /// Sees every result before the part that it is meant for. A call that was not passed on counts as one whose link broke.
+    #[inline]
+    pub fn note_result<'a>(
+        &mut self,
+        shared: &mut Shared,
+        label: Label,
+        mut result: Result<&'a [u64], Fault>,
+    ) -> Result<&'a [u64], Fault> {
+        match label.purpose {
+            purpose::JOIN | purpose::CLOCK | purpose::HIDDEN_PAUSE | purpose::ASK => {
+                if matches!(result, Ok(words @ [_]) if message::decode(words) == Ok(Response::NotPassedOn)) {
+                    result = Err(Fault::Broken("the node on this machine could not pass a call on".into()));
+                }
+                shared.calls_directly |= result.is_err();
+            }
+            purpose::DESCRIBE => {}
+            _ if matches!(result, Err(Fault::Broken(_))) => {
+                let (first, last) = self.breaks;
+                self.breaks =
+                    (if shared.now > last + SILENCE_LIMIT { shared.now } else { first }, shared.now);
+                shared.note_wait(self.breaks.0);
+            }
+            _ => {}
+        }
+        result
+    }
+
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
         let sharers =
             self.pending.iter().filter(|it| label.purpose == purpose::ASK && it.serial == Some(label.serial));
@@ -264,6 +307,11 @@ impl Rpcs {
                 self.asked_in_vain = ASKING_IN_VAIN_MAX;
                 Err("a node of another cluster answers at a member's address".into())
             };
+        }
+        let is_map_expected = label.purpose == purpose::DESCRIBE
+            && self.own_node.on_response(label.serial, response.as_ref().ok());
+        if is_map_expected {
+            (self.asked_in_vain, self.heard_nobody) = (Duration::ZERO, Duration::ZERO);
         }
         self.is_map_changing |= matches!(response, Ok(Response::NotNow(_)));
         let is_turned_away = matches!(response, Ok(Response::Busy(_) | Response::Ticket(_)));
@@ -377,9 +425,7 @@ impl Rpcs {
             if shared.is_due(pending.next_try.max(turn.as_deref().copied().unwrap_or_default())) {
                 turn.into_iter().for_each(|turn| *turn = shared.now + interval);
                 let serial = shared.serials.take(purpose::ASK);
-                let message = pending.encode(shared, view);
-                let rpc = if pending.request.is_for_recovery() { Outbox::priority_rpc } else { Outbox::rpc };
-                rpc(outbox, peer, tags::tag(purpose::ASK, serial, 0), &message);
+                pending.send(shared, view, outbox, peer, tags::tag(purpose::ASK, serial, 0));
                 pending.note_sent(shared.now, serial);
                 pins.extend(pending.pin().map(|pin| (pin, serial)));
             }
@@ -397,7 +443,8 @@ impl Rpcs {
     }
 
     /// Asks one node whether there is newer metadata. It begins at random, and goes round them all. But for as long as a change of
-    /// map should take, it waits for that at the node on its own machine, which needs no new link.
+    /// map should take, it waits for that at the node on its own machine, which needs no new link. In a large cluster
+    /// it [relies on that node](super::own_node).
     fn ask_for_view(&mut self, shared: &mut Shared, view: Option<&View>, outbox: &mut Outbox) {
         if shared.now > self.next_describe + VIEW_STALE_AFTER {
             self.silences.forget_failures();
@@ -405,6 +452,14 @@ impl Rpcs {
             self.untold_since.take_if(|_| self.awaited.is_empty());
         }
         shared.is_view_stale = false;
+        let own = self.addresses.iter().position(|&it| Some(it) == self.own_address);
+        let is_stuck = shared.now < shared.stuck_until;
+        let source =
+            own.map_or(Source::All, |_| self.own_node.source(shared.now, self.asking_since, is_stuck));
+        if source == Source::Nobody {
+            self.next_describe = shared.now + CLIENT_RETRY_INTERVAL;
+            return;
+        }
         // A member that this client cannot reach is found only by going round them all, which must not take long.
         let turn_max = SILENCE_LIMIT / 2 / self.addresses.len().max(1) as u32;
         let waited = view.map_or(Time::ZERO, |_| shared.now - self.asking_since);
@@ -417,18 +472,29 @@ impl Rpcs {
         let waits =
             std::mem::take(&mut self.is_map_changing) && shared.now < self.asking_since + CHANGE_ALLOWANCE;
         let local = self.addresses.iter().position(|&it| waits && !waited.is_zero() && Some(it) == local);
-        let next = self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + 1);
+        let local = own.map_or(local, |own| (source == Source::OwnNode).then_some(own));
+        let stays = |last: usize| {
+            source == Source::SecondOpinion && Some(last) != own && self.silences.has_answered(last)
+        };
+        let next =
+            self.last_asked.map_or_else(|| shared.random.usize(..), |last| last + usize::from(!stays(last)));
         let Some(index) = local.or(next.checked_rem(self.addresses.len())) else { return };
         self.last_asked = if local.is_some() { self.last_asked } else { Some(index) };
         view.inspect(|view| self.await_news(shared.now, view, index));
         // A member must not be complained of for a reset or two, only because its turn comes round so seldom.
         let mut asked = std::mem::take(&mut self.broken);
         asked.retain(|&index| view.is_some_and(|view| may_complain_of(view, self.addresses[index])));
+        asked.retain(|_| own.is_none() || is_stuck);
         asked.insert(index);
         for index in asked {
             let address = self.addresses[index];
             if view.is_some() || self.has_room_for_first_describe(address) {
-                let (peer, serial) = (outbox.peer(address), shared.serials.take(purpose::DESCRIBE));
+                let serial = shared.serials.take(purpose::DESCRIBE);
+                let is_own = Some(index) == own;
+                let peer = if is_own { outbox.direct_peer(address) } else { outbox.peer(address) };
+                if is_own && source == Source::OwnNode {
+                    self.own_node.on_asking(shared.now, serial);
+                }
                 self.first_describes.extend(view.is_none().then_some((serial, address)));
                 self.silences.on_asking(shared.now, index);
                 outbox.rpc(

@@ -50,6 +50,11 @@ impl Silences {
         }
     }
 
+    /// Whether a member owes no answer.
+    pub fn has_answered(&self, index: usize) -> bool {
+        self.members.get(index).is_some_and(Option::is_none)
+    }
+
     /// Those of `members` that are missed, once each of the others has answered since the first fell silent. They are asked
     /// in turn, so until then a client that reaches none of them would seem to miss only one.
     pub fn missed(&self, now: Time, members: impl Iterator<Item = usize>) -> Vec<usize> {

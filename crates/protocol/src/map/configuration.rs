@@ -13,6 +13,9 @@ use std::sync::Arc;
 const EVENT_BYTES_MAX: usize = 256 << 10;
 /// The most entries that all the endings have, besides the last cut of each.
 const TAILS_ENTRIES_MAX: usize = 16 << 10;
+/// Once they have about so many in all, a cut names no more writers than this.
+const ENDINGS_ENTRIES_MAX: usize = 64 << 10;
+const WRITERS_PER_CUT_MIN: usize = 2048;
 
 impl Cut {
     /// Whether the configuration store has room for its events. If not, the sequencer shows them to every active member
@@ -96,6 +99,12 @@ impl Opened {
         TAILS_ENTRIES_MAX.saturating_sub(kept.map(Cut::entries).sum()) / 2
     }
 
+    /// How many writers one cut of this epoch may name, since any may be its last.
+    pub(crate) fn room_for_a_cut(&self) -> usize {
+        let kept = self.endings.iter().flat_map(|ending| &ending.tail);
+        ENDINGS_ENTRIES_MAX.saturating_sub(kept.map(Cut::entries).sum()).max(WRITERS_PER_CUT_MIN)
+    }
+
     /// The epoch of the map before this one.
     pub(crate) fn previous_epoch(&self) -> Epoch {
         self.endings.last().map_or(Epoch(0), |ending| ending.epoch)
@@ -166,9 +175,13 @@ impl Configuration {
     /// The same with one more founder, who takes the place of any earlier process at its address.
     pub(crate) fn with_founder(&self, founder: &Member) -> Configuration {
         let mut configuration = self.clone();
-        configuration.founders.retain(|other| other.address != founder.address);
-        configuration.founders.push(founder.clone());
+        configuration.add_founder(founder);
         configuration
+    }
+
+    pub(crate) fn add_founder(&mut self, founder: &Member) {
+        self.founders.retain(|other| other.address != founder.address);
+        self.founders.push(founder.clone());
     }
 
     /// The same with no map, so that the nodes begin again.
@@ -214,7 +227,7 @@ impl Configuration {
     }
 }
 
-/// A cut names up to 2,047 writers, which in JSON would take eight times the room.
+/// A cut may name thousands of writers, which in JSON would take eight times the room.
 mod compact {
     use super::Cut;
     use base64::Engine;

@@ -31,8 +31,18 @@ pub struct Lineage {
     maps: Vec<(Epoch, u32)>,
 }
 
+pub(super) fn digest(value: &impl Serialize) -> u64 {
+    XxHash3_64::oneshot(&postcard::to_stdvec(value).expect("a map is plain data"))
+}
+
+impl Map {
+    pub(crate) fn digest(&self) -> u64 {
+        digest(self)
+    }
+}
+
 fn name(map: &Map) -> (Epoch, u32) {
-    (map.epoch, XxHash3_64::oneshot(&postcard::to_stdvec(map).expect("a map is plain data")) as u32)
+    (map.epoch, map.digest() as u32)
 }
 
 /// The `earlier` ones that there is room for, and the `last`.

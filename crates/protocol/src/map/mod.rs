@@ -3,11 +3,12 @@
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
 //! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
-//! back from one that has moved on.
+//! back from one that has moved on. The members are sent a `difference` from the last map.
 
 mod arrangement;
 mod bearing;
 mod configuration;
+mod difference;
 mod keepers;
 mod lineage;
 mod loss;
@@ -22,6 +23,7 @@ pub use arrangement::{
 };
 pub(crate) use bearing::{Bearing, LEAP};
 pub use configuration::{Configuration, Ending, Founding, Opened, StandIn};
+pub use difference::{Difference, Members};
 pub use lineage::{GivenUp, Lineage};
 pub use loss::{Loss, Position};
 pub use placement::Succession;

@@ -4,8 +4,8 @@
 //! Every node keeps all this, and a newcomer is sent it in one message, so an outcome takes about a byte.
 
 use crate::model::bounded::Ruling;
-use crate::model::ids::{BatchNumber, Incarnation, RequestId};
-use crate::model::limits::{FORWARDED_MAX, FORWARDED_STEPS_MAX, WRITERS_MAX};
+use crate::model::ids::{BatchNumber, Incarnation, RequestId, WriterId};
+use crate::model::limits::{FORWARDED_STEPS_MAX, WRITERS_MAX, forwarded_max};
 use crate::model::session_outcome::{Answer, RequestOutcome, SessionOutcome};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -17,9 +17,19 @@ const SESSION_BYTES: usize = 128;
 /// An outcome numbered below this fits in the first byte of its entry.
 const SHORT_OUTCOMES: u64 = 7;
 
-// Only an update with at least seven steps can have a long outcome, which takes a second byte.
-const FULLEST_BYTES: usize = SESSION_BYTES + FORWARDED_MAX + FORWARDED_STEPS_MAX / SHORT_OUTCOMES as usize;
-const _: () = assert!(WRITERS_MAX * FULLEST_BYTES + 40_000 * SESSION_BYTES <= BUDGET_BYTES);
+/// Only an update with at least seven steps can have a long outcome, which takes a second byte.
+const LONG_OUTCOMES_MAX: usize = FORWARDED_STEPS_MAX / SHORT_OUTCOMES as usize;
+const _: () = {
+    let (mut bytes, mut id) = (40_000 * SESSION_BYTES, 0);
+    while id < WRITERS_MAX {
+        let outcomes = forwarded_max(WriterId(id as u16));
+        bytes += SESSION_BYTES
+            + outcomes
+            + if outcomes < LONG_OUTCOMES_MAX { outcomes } else { LONG_OUTCOMES_MAX };
+        id += 1;
+    }
+    assert!(bytes <= BUDGET_BYTES);
+};
 const _: () = assert!(BUDGET_BYTES < 8 * farline_verbs::BODY_WORDS_MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

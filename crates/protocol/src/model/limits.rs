@@ -3,7 +3,8 @@
 use crate::model::ids::{TableId, WriterId};
 
 /// The most writers at one time, the combiner included. A client that only reads takes no writer id.
-pub const WRITERS_MAX: usize = 2048;
+/// That is eight on each of the most members, and some to spare.
+pub const WRITERS_MAX: usize = 8 * MEMBERS_MAX + 128;
 /// The most members of a map.
 pub const MEMBERS_MAX: usize = 1024;
 /// The writer id of the combiner.
@@ -14,6 +15,8 @@ pub const BATCHES_IN_FLIGHT: usize = 16;
 pub const LAGGING_CUTS_MAX: usize = 64;
 /// The most updates that one writer has with the combiner.
 pub const FORWARDED_MAX: usize = 8192;
+/// So many writer ids may have that many, and the others a sixteenth. Or their outcomes would not fit in one message.
+const FULLY_FORWARDING_IDS: u16 = 1024;
 /// A writer forwards no further update while those with the combiner have this many steps, of 24 bytes each.
 pub const FORWARDED_STEPS_MAX: usize = 1 << 14;
 /// Table ids start above the fixed regions.
@@ -22,6 +25,11 @@ pub const FIRST_TABLE: TableId = TableId(16);
 /// The most load that all writers together have under way, for each active member. It bounds a node's inboxes and
 /// the plan of a cut. [`load_bytes`](crate::model::update::load_bytes) says what counts.
 const LOAD_PER_MEMBER_BYTES: usize = 96 << 20;
+
+/// The most updates that the writer with this id has with the combiner.
+pub const fn forwarded_max(writer_id: WriterId) -> usize {
+    if writer_id.0 < FULLY_FORWARDING_IDS { FORWARDED_MAX } else { FORWARDED_MAX / 16 }
+}
 
 /// The load that a cluster with so many active members takes at a time.
 pub fn cluster_load_bytes(members: usize) -> usize {

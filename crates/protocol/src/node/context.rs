@@ -5,6 +5,7 @@ use crate::map::{Configuration, Map, Member, Placement};
 use crate::model::activity::Totals;
 use crate::model::ids::{JobId, MemberIndex, NodeId, ShardId};
 use crate::model::job::{Job, ScanCommand};
+use crate::model::limits::WRITERS_MAX;
 use crate::node::busiest::Busiest;
 use crate::node::delays::{Clock, Delays, Gauge, Part};
 use crate::node::scan::Scan;
@@ -36,6 +37,7 @@ pub mod purpose {
     pub const CONFIRMATION: u8 = 14;
     pub const CLOCK: u8 = 15;
     pub const LOOKUP: u8 = 20;
+    pub const BUNDLE: u8 = 24;
 }
 
 /// The host's name for a call that waits for its answer.
@@ -91,6 +93,9 @@ pub struct Settings {
     pub bounded_values: usize,
     /// Into how many lanes the applier divides the records.
     pub applier_lanes: usize,
+    /// How many writer ids have large places in its inboxes. Only a process that simulates many nodes gives fewer than
+    /// all, for want of addresses.
+    pub large_inboxes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
     pub thread_pool: Option<Arc<dyn ThreadPool>>,
 }
@@ -117,6 +122,7 @@ impl Default for Settings {
             apply_step_records: 1 << 13,
             bounded_values: 24 << 20,
             applier_lanes: 1,
+            large_inboxes: WRITERS_MAX,
             thread_pool: None,
         }
     }

@@ -3,10 +3,11 @@
 //! Its agent serves readers and writers without it. The node's own work is the commit loop (`replica`, with the
 //! `applier` and the tables in `store`), bringing copies up to date (`recovery`), and keeping the map true
 //! (`detector`, `reconfig`). One node also makes the cuts (`sequencer`) and runs the updates on hot records
-//! (`combiner`).
+//! (`combiner`). In a large cluster each node also speaks for the clients on its machine (`bundles`, `waiting_clients`).
 
 mod applier;
 mod arbiter;
+mod bundles;
 mod busiest;
 mod clocks;
 mod combiner;
@@ -21,6 +22,7 @@ mod scan;
 mod sequencer;
 mod store;
 mod strain;
+mod waiting_clients;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
 pub use scan::{Scan, Visited};
@@ -38,6 +40,7 @@ use crate::model::table::Place;
 use crate::wire::message::{
     self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response, SHARDS_ARE_CLOSED,
 };
+use crate::wire::passing::CALLS_PER_BUNDLE;
 use crate::wire::tags;
 use busiest::Busiest;
 use context::{Shared, purpose};
@@ -59,6 +62,9 @@ pub struct Node {
     ending: Ending,
     clocks: clocks::Clocks,
     requests: VecDeque<(RpcId, Request)>,
+    outgoing_bundles: bundles::Outgoing,
+    incoming_bundles: bundles::Incoming,
+    waiting_clients: waiting_clients::WaitingClients,
 }
 
 impl Node {
@@ -93,12 +99,16 @@ impl Node {
             ending: Ending::default(),
             clocks: Default::default(),
             requests: VecDeque::new(),
+            outgoing_bundles: Default::default(),
+            incoming_bundles: Default::default(),
+            waiting_clients: Default::default(),
         }
     }
 
     /// The next thing for the host to do.
     pub fn next_effect(&mut self) -> Option<Effect> {
-        self.shared.effects.pop_front()
+        std::iter::from_fn(|| self.shared.effects.pop_front())
+            .find_map(|it| self.incoming_bundles.collect(it))
     }
 
     /// Takes what the configuration store holds, or `None` if it could not be reached.
@@ -118,6 +128,15 @@ impl Node {
         let is_witness =
             |map: &Map| map.witnesses().iter().any(|it| map.members[it.index()].id == self.shared.me.id);
         self.replica.opened.as_ref().filter(|opened| is_witness(&opened.map))
+    }
+
+    /// Whether it is one of the many nodes of a large cluster on whose reads of the configuration store no failover waits.
+    pub fn is_in_crowd(&self) -> bool {
+        self.reconfig.is_in_crowd()
+    }
+
+    fn expects_map(&self) -> bool {
+        self.reconfig.expects_map(&self.replica, self.watched().is_some())
     }
 
     /// Says whether the host is still busy with an [`Effect::Prefault`].
@@ -231,6 +250,9 @@ impl Node {
     /// Takes a call from a client or another node. [`drive`](Self::drive) must follow.
     pub fn rpc(&mut self, rpc: RpcId, words: &[u64]) {
         match message::decode(words) {
+            Ok(Request::Bundle(calls)) if (1..=CALLS_PER_BUNDLE).contains(&calls.len()) => {
+                self.requests.extend(self.incoming_bundles.open(rpc, calls))
+            }
             Ok(request) => self.requests.push_back((rpc, request)),
             Err(reason) => self.shared.respond(rpc, &Response::Rejected(Rejection::Invalid(reason))),
         }
@@ -239,7 +261,7 @@ impl Node {
     /// Ends the waiting orders whose callers have gone. Each is still answered, so that the host lets go of it.
     pub fn drop_abandoned(&mut self, is_abandoned: impl Fn(RpcId) -> bool) {
         if let Some(sequencer) = self.replica.sequencer() {
-            sequencer.drop_abandoned(&mut self.shared, is_abandoned);
+            sequencer.drop_abandoned(&mut self.shared, |rpc| is_abandoned(self.incoming_bundles.whole(rpc)));
         }
     }
 
@@ -249,6 +271,7 @@ impl Node {
         let label = tags::label(tag);
         match label.purpose {
             purpose::ANNOUNCE => {}
+            purpose::BUNDLE => self.outgoing_bundles.on_response(&mut self.shared, label, result.ok()),
             purpose::CLOCK => self.clocks.on_response(now, label, result.ok()),
             purpose::PROBE | purpose::PROPOSAL | purpose::RESCUE => {
                 let response = result.map(|words| message::decode(words).ok());
@@ -271,6 +294,9 @@ impl Node {
         }
         self.reconfig.drive(&mut self.shared, &mut self.replica, outbox)?;
         self.replica.drive(&mut self.shared, outbox)?;
+        let expects_map = self.expects_map();
+        self.waiting_clients.drive(&mut self.shared, &self.replica, expects_map);
+        self.outgoing_bundles.drive(&mut self.shared, &self.replica, outbox);
         self.ending.drive(&mut self.shared, &self.replica, outbox);
         self.replica.map().inspect(|map| self.clocks.drive(&mut self.shared, map, outbox));
         Ok(self.shared.wake)
@@ -278,6 +304,12 @@ impl Node {
 
     /// `None` means that the response comes later.
     fn respond(&mut self, rpc: RpcId, request: Request, outbox: &mut Outbox) -> io::Result<Option<Response>> {
+        if let Request::Describe(known) = request
+            && self.expects_map()
+        {
+            self.waiting_clients.add(self.shared.now, rpc, known);
+            return Ok(None);
+        }
         let (shared, replica) = (&mut self.shared, &mut self.replica);
         Ok(Some(match request {
             // Its tables' ids mean nothing here.
@@ -358,7 +390,9 @@ impl Node {
                 self.reconfig.enlist(shared, applicant);
                 Response::Done
             }
-            Request::Seal { node, .. } | Request::Salvage { node, .. } if node != shared.me.id => {
+            Request::Seal { node, .. } | Request::Salvage { node, .. } | Request::Enrol { node, .. }
+                if node != shared.me.id =>
+            {
                 Response::NotNow("the node has restarted".into())
             }
             Request::Seal { cluster, base, epoch, known, .. } => {
@@ -369,6 +403,24 @@ impl Node {
             Request::Open(opened) => {
                 self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done
+            }
+            // If it is of no use, the next probe shows that this node needs the whole.
+            Request::OpenNext(difference) => {
+                let base = replica.opened.as_ref().filter(|base| base.map.epoch < difference.epoch);
+                if let Some(opened) = base.and_then(|base| difference.applied_to(base, replica.tail())) {
+                    self.reconfig.announced(shared, replica, outbox, Arc::new(opened))?;
+                }
+                Response::Done
+            }
+            Request::Enrol { entrant, proposed, .. } => {
+                self.reconfig.take_entrant(shared.now, entrant, proposed);
+                Response::Done
+            }
+            Request::PassOn { map, to, call } => {
+                return Ok(self.outgoing_bundles.take(shared, replica, rpc, (map, to), call));
+            }
+            Request::Bundle(_) => {
+                Response::Rejected(Rejection::Invalid("a bundle has too few or too many calls".into()))
             }
             Request::Salvage { epoch, given_up, .. } => {
                 self.reconfig.salvage(shared, replica, epoch, given_up)

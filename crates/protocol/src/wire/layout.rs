@@ -8,13 +8,39 @@ use std::ops::Range;
 
 /// How many places a writer has in each inbox. Only what is written costs memory.
 pub const PLACES: usize = 32;
-/// The room in each.
+/// Each has a *cell* for a batch's heading, and for the rest of it if that fits. Every node looks at the heading of every
+/// batch, so the cells lie close together.
+pub const CELL_BYTES: u64 = 128;
+/// The room in a place, for the rest of a batch that does not.
 pub const PLACE_BYTES: u64 = 384 << 10;
-/// A batch that needs more leaves only its heading there, and goes in one of so many large places.
+/// A batch that needs more goes in one of so many large places.
 pub const LARGE_PLACES: usize = 6;
 /// The room in each of those.
 pub const LARGE_PLACE_BYTES: u64 = 6 << 20;
-const INBOX_BYTES: u64 = PLACES as u64 * PLACE_BYTES + LARGE_PLACES as u64 * LARGE_PLACE_BYTES;
+
+/// One of the three parts of [`INBOXES`], in which each writer id has so many rooms of one size.
+#[derive(Clone, Copy)]
+struct Tier {
+    start: u64,
+    rooms: u64,
+    room_bytes: u64,
+}
+
+const CELLS: Tier = Tier { start: 0, rooms: PLACES as u64, room_bytes: CELL_BYTES };
+const SMALL: Tier =
+    Tier { start: CELLS.start_of(WRITERS_MAX), rooms: PLACES as u64, room_bytes: PLACE_BYTES };
+const LARGE: Tier =
+    Tier { start: SMALL.start_of(WRITERS_MAX), rooms: LARGE_PLACES as u64, room_bytes: LARGE_PLACE_BYTES };
+
+impl Tier {
+    const fn start_of(self, writer_id: usize) -> u64 {
+        self.start + writer_id as u64 * self.rooms * self.room_bytes
+    }
+
+    fn offset(self, writer_id: WriterId, batch: BatchNumber) -> u64 {
+        self.start_of(writer_id.index()) + batch.0 % self.rooms * self.room_bytes
+    }
+}
 
 /// Small words by which nodes and writers tell each other how far they have come. See [`control`].
 pub const CONTROL: RegionId = RegionId(0);
@@ -25,8 +51,11 @@ pub const HISTORY: RegionId = RegionId(2);
 /// On the sequencer: for each writer, a ring of the combiner's outcomes.
 pub const OUTCOMES: RegionId = RegionId(3);
 
-/// The size of [`INBOXES`].
-pub const INBOXES_BYTES: u64 = WRITERS_MAX as u64 * INBOX_BYTES;
+/// The size of [`INBOXES`], if so many writer ids have large places.
+pub fn inboxes_bytes(large_inboxes: usize) -> u64 {
+    LARGE.start_of(large_inboxes)
+}
+
 /// The size of [`OUTCOMES`].
 pub const OUTCOMES_BYTES: u64 = 8 * (WRITERS_MAX * FORWARDED_MAX) as u64;
 
@@ -36,20 +65,24 @@ pub fn table_region(table: TableId) -> RegionId {
     RegionId(table.0)
 }
 
-/// A batch's place in [`INBOXES`].
+/// A batch's cell in [`INBOXES`].
+pub fn cell_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
+    CELLS.offset(writer_id, batch)
+}
+
+/// Its place.
 pub fn batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
-    inbox_range(writer_id).start + (batch.index() % PLACES) as u64 * PLACE_BYTES
+    SMALL.offset(writer_id, batch)
 }
 
 /// Its large place.
 pub fn large_batch_offset(writer_id: WriterId, batch: BatchNumber) -> u64 {
-    inbox_range(writer_id).end - (LARGE_PLACES - batch.index() % LARGE_PLACES) as u64 * LARGE_PLACE_BYTES
+    LARGE.offset(writer_id, batch)
 }
 
-/// All of a writer id's places in [`INBOXES`].
-pub fn inbox_range(writer_id: WriterId) -> Range<u64> {
-    let start = writer_id.index() as u64 * INBOX_BYTES;
-    start..start + INBOX_BYTES
+/// All of a writer id's cells and places in [`INBOXES`].
+pub fn inbox_ranges(writer_id: WriterId) -> [Range<u64>; 3] {
+    [CELLS, SMALL, LARGE].map(|tier| tier.start_of(writer_id.index())..tier.start_of(writer_id.index() + 1))
 }
 
 /// Where a writer's outcome of a given number goes in [`OUTCOMES`].

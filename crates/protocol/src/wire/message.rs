@@ -1,8 +1,10 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{COPIES, Floors, Inventory, Losses, Map, Member, Opened, Position};
+use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position};
 use crate::model::activity::Activity;
-use crate::model::ids::{CutNumber, Epoch, Incarnation, JobId, NodeId, OrderId, ShardId, TableId, WriterId};
+use crate::model::ids::{
+    CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
+};
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
 use crate::model::rescued::{Edition, Page, Rescued, SlotId};
@@ -10,6 +12,7 @@ use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::log::{Image, LogRequest, LogResponse};
+use crate::wire::passing::Call;
 use crate::wire::remnants::Remnants;
 use crate::wire::snapshot::Snapshot;
 use serde::de::DeserializeOwned;
@@ -154,6 +157,41 @@ pub enum Request {
     Remnants(Position),
     /// The same: the tables that it knows of, whether or not it serves.
     Tables,
+    /// As `Open`, for a member that has the last map and the cuts with which its epoch ends.
+    OpenNext(Box<Difference>),
+    /// From a node that waits for the first map, to a founder: add it to the founders.
+    Enrol {
+        /// Whom it means, since another process may have that address by now.
+        node: NodeId,
+        /// The node itself.
+        entrant: Member,
+        /// The last epoch in the configuration store. It knows of no later one.
+        proposed: Epoch,
+    },
+    /// From a client on the node's machine: make this call, and respond with its answer.
+    PassOn {
+        /// The cluster and epoch of the client's map.
+        map: (u64, Epoch),
+        /// Whom to call.
+        to: MemberIndex,
+        /// The call.
+        call: Call,
+    },
+    /// From a node: the calls of its clients.
+    Bundle(Vec<Call>),
+}
+
+impl From<Call> for Request {
+    fn from(call: Call) -> Request {
+        match call {
+            Call::Join { held, previous, forget } => {
+                Request::CommandHolding(Command::Join { cluster: held.0, previous, forget }, held)
+            }
+            Call::Describe { held } => Request::CommandHolding(Command::Describe, held),
+            Call::Clock(cluster, epoch) => Request::Clock(cluster, epoch),
+            Call::ClockOf(node) => Request::ClockOf(node),
+        }
+    }
 }
 
 /// What keeps one copy of an order from happening late, or after another copy.
@@ -321,6 +359,10 @@ pub enum Response {
     Remnants(Remnants),
     /// The tables that there were after this cut.
     Tables(CutNumber, Vec<Arc<TableEntry>>),
+    /// The response to each call of a bundle, encoded.
+    Bundle(Vec<Vec<u64>>),
+    /// The node has no answer to a call, which may or may not have been made. The client should make its own.
+    NotPassedOn,
 }
 
 impl Response {

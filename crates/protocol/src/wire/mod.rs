@@ -1,10 +1,12 @@
 //! What passes between processes: messages, and the layouts of registered memory.
 
+pub mod directions;
 pub mod forwarding;
 pub mod layout;
 pub mod log;
 pub mod message;
 pub(crate) mod occupancy;
+pub mod passing;
 pub mod remnants;
 pub mod snapshot;
 pub mod version;

@@ -3,14 +3,14 @@
 //! Builds work together only if they agree on this version and on the fabric's. Every link's handshake
 //! compares both. `fingerprint.rs` fails when something has changed and the version has not.
 
-use crate::map::Configuration;
+use crate::map::{Configuration, Map};
 use crate::model::ids::Epoch;
 use crate::model::stop::Bequest;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The version of the messages, of the configuration store's value, and of the layouts in registered memory.
-pub const PROTOCOL: u32 = 66;
+pub const PROTOCOL: u32 = 67;
 
 /// This build's version, as in `0.2.0+14.63`. After the release come the versions of the fabric and of the protocol, so
 /// two builds work together exactly if they agree from the `+` on.
@@ -40,6 +40,9 @@ impl fmt::Display for Versions {
 struct Stored<T> {
     #[serde(flatten)]
     versions: Versions,
+    /// The digest of the map, so that the value's first bytes show which that is.
+    #[serde(default)]
+    map: Option<String>,
     configuration: T,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     vacancy: Option<Vacancy>,
@@ -51,6 +54,17 @@ struct Vacancy {
     #[serde(flatten)]
     bequest: Bequest,
     epoch: u32,
+}
+
+impl Map {
+    fn stored_name(&self) -> String {
+        format!("{:016x}", self.digest())
+    }
+
+    /// Whether a value of the configuration store that begins so has this map.
+    pub fn is_named_in(&self, heading: &[u8]) -> bool {
+        String::from_utf8_lossy(heading).contains(&format!("\"map\":\"{}\"", self.stored_name()))
+    }
 }
 
 /// Why the configuration store's value cannot be used.
@@ -72,7 +86,8 @@ impl Configuration {
     pub fn to_stored(&self) -> Vec<u8> {
         let bequest = self.stopped.clone().filter(|_| self.opened.is_none() && self.founders.is_empty());
         let vacancy = bequest.map(|bequest| Vacancy { bequest, epoch: self.proposed.0 });
-        serde_json::to_vec(&Stored { versions: OURS, configuration: self, vacancy })
+        let map = self.map().map(|map| map.stored_name());
+        serde_json::to_vec(&Stored { versions: OURS, map, configuration: self, vacancy })
             .expect("a map is plain data")
     }
 

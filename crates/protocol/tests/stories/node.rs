@@ -298,18 +298,19 @@ fn a_writers_inbox_is_given_back_when_it_is_evicted_or_its_epoch_ends() {
         let small = batches(PLACES).map(move |batch| (layout::batch_offset(writer_id, batch), PLACE_BYTES));
         let large = batches(LARGE_PLACES)
             .map(move |it| (layout::large_batch_offset(writer_id, it), LARGE_PLACE_BYTES));
-        small.chain(large).flat_map(|(start, bytes)| [start, start + bytes - 8])
+        let cells = batches(PLACES).map(move |it| (layout::cell_offset(writer_id, it), layout::CELL_BYTES));
+        cells.chain(small).chain(large).flat_map(|(start, bytes)| [start, start + bytes - 8])
     };
     sessions.into_iter().flat_map(ends).for_each(|offset| inboxes.store(offset, 1));
     let words_kept =
         || sessions.map(|writer_id| ends(writer_id).filter(|&offset| inboxes.load(offset) == 1).count());
 
     newcomer.apply_cut(BEGAN.next().next(), vec![Event::Evict(sessions[1])]);
-    assert_eq!(words_kept(), [2 * (PLACES + LARGE_PLACES), 0, 2 * (PLACES + LARGE_PLACES)]);
+    assert_eq!(words_kept(), [2 * (2 * PLACES + LARGE_PLACES), 0, 2 * (2 * PLACES + LARGE_PLACES)]);
     newcomer.seal(maps[2].epoch, &maps[1]);
     assert_eq!(
         words_kept(),
-        [2 * (PLACES + LARGE_PLACES), 0, 2 * (PLACES + LARGE_PLACES)],
+        [2 * (2 * PLACES + LARGE_PLACES), 0, 2 * (2 * PLACES + LARGE_PLACES)],
         "it may yet have to log them"
     );
     newcomer.open(&Arc::new(Map { began: BEGAN.next().next(), ..Map::clone(&maps[2]) }));

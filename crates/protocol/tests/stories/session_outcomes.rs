@@ -1,7 +1,7 @@
 //! What the metadata remembers of evicted writers when there are as many as there can be.
 
 use farline_protocol::model::ids::{Epoch, Incarnation, RequestId, WriterId};
-use farline_protocol::model::limits::{FORWARDED_MAX, WRITERS_MAX};
+use farline_protocol::model::limits::{WRITERS_MAX, forwarded_max};
 use farline_protocol::model::metadata::{Event, Metadata};
 use farline_protocol::model::session_outcome::RequestOutcome;
 use farline_protocol::model::update::Outcome;
@@ -21,9 +21,11 @@ fn come_and_go(metadata: &mut Metadata, count: usize) {
 }
 
 /// Out of order, across the wrap of the request ids, and with outcomes that do not repeat for long.
-fn most_outcomes(writer: Incarnation) -> Vec<RequestOutcome> {
+fn most_outcomes(writer_id: WriterId, writer: Incarnation) -> Vec<RequestOutcome> {
     let request_outcome = |index: usize| RequestOutcome {
-        request_id: RequestId(((index * 2731 % FORWARDED_MAX) as u32).wrapping_sub(writer.0 as u32)),
+        request_id: RequestId(
+            ((index * 2731 % forwarded_max(writer_id)) as u32).wrapping_sub(writer.0 as u32),
+        ),
         answer: match (index + writer.index()) % 16 {
             0 => Outcome::Refused { condition: 6 + index % 9 },
             odd if odd % 2 == 1 => Outcome::Refused { condition: index % 2 },
@@ -31,7 +33,7 @@ fn most_outcomes(writer: Incarnation) -> Vec<RequestOutcome> {
         }
         .into(),
     };
-    (0..FORWARDED_MAX).map(request_outcome).collect()
+    (0..forwarded_max(writer_id)).map(request_outcome).collect()
 }
 
 #[test]
@@ -42,8 +44,8 @@ fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
         .map(|writer_id| (WriterId(writer_id), join(&mut metadata, WriterId(writer_id))))
         .collect();
     for &(writer_id, writer) in &writers {
-        let mut outcomes = most_outcomes(writer);
-        let late = outcomes.split_off(FORWARDED_MAX - 100);
+        let mut outcomes = most_outcomes(writer_id, writer);
+        let late = outcomes.split_off(outcomes.len() - 100);
         metadata.record(&Event::Decided(writer_id, writer, outcomes));
         metadata.record(&Event::Evict(writer_id));
         metadata.record(&Event::Decided(writer_id, writer, late));
@@ -55,8 +57,8 @@ fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
     assert!(words.len() <= farline_verbs::BODY_WORDS_MAX, "no link would carry {} words", words.len());
     let Ok(Request::Settle { metadata: Some(received), .. }) = message::decode(&words) else { panic!() };
     assert!(*received == metadata);
-    for (_, writer) in writers {
-        let mut expected = most_outcomes(writer);
+    for (writer_id, writer) in writers {
+        let mut expected = most_outcomes(writer_id, writer);
         expected.sort_by_key(|request_outcome| request_outcome.request_id);
         assert!(received.departed.session_outcome(writer).expect("it was forgotten").outcomes == expected);
     }

@@ -13,7 +13,7 @@ impl Writer {
         let (now, passed) = (shared.now, shared.passed);
         let sent =
             self.batches.front().map(|batch| batch.started).into_iter().chain(self.locking.oldest_sent());
-        shared.is_view_stale |= sent.min().is_some_and(|sent| now > sent + VIEW_STALE_AFTER);
+        sent.min().into_iter().for_each(|sent| shared.note_wait(sent));
         shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
         let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
         shared.is_view_stale |= awaits_news && self.acknowledgements.is_stalled(now);

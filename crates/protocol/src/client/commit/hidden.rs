@@ -20,7 +20,8 @@ use crate::client::context::{Shared, View, purpose};
 use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::timing::{PAUSE_MIN, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
-use crate::wire::message::{self, Request, Response};
+use crate::wire::message::{self, Response};
+use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 use std::time::Duration;
@@ -244,8 +245,11 @@ impl HiddenPauses {
             clock.tellers = witnesses(view).chain(itself).chain(trailing).collect();
         }
         let clocks = &self.clocks;
-        self.questions.retain(|(_, question)| clocks.iter().any(|clock| clock.node == question.about));
         (self.inquired, self.unvouched_since, self.seeks_view_until) = (None, None, Time::ZERO);
+        // In a large cluster they may be with a node of this machine that has just been set aside.
+        let is_awaited =
+            |question: &Question| !view.is_large && clocks.iter().any(|it| it.node == question.about);
+        self.questions.retain(|(_, question)| is_awaited(question));
     }
 
     /// Reads the trusted clocks again. Each is asked itself, and others about it only if that may not do.
@@ -277,8 +281,8 @@ impl HiddenPauses {
     ) {
         if self.questions.iter().all(|(_, question)| (question.about, question.to) != (about, to)) {
             let serial = shared.serials.take(purpose::HIDDEN_PAUSE);
-            let request = message::encode(&Request::ClockOf(about));
-            outbox.rpc(view.peer(member), tags::tag(purpose::HIDDEN_PAUSE, serial, 0), &request);
+            let tag = tags::tag(purpose::HIDDEN_PAUSE, serial, 0);
+            shared.call(view, outbox, member, tag, Call::ClockOf(about));
             self.questions.push((serial, Question { about, to, asked: shared.now }));
         }
     }

@@ -34,6 +34,8 @@ pub struct Queues {
     pub forwarded: HashMap<RequestId, Boxed>,
     forwarded_steps: usize,
     forwarded_fetches: usize,
+    /// How many the session may have there, unless it is only one.
+    pub forwarded_max: usize,
     /// What has come of the values that those have fetched.
     pieces: HashMap<RequestId, Vec<Answer>>,
     pub hot: HotRecords,
@@ -129,7 +131,7 @@ impl Queues {
     #[inline]
     fn has_room_for(&self, pending: &Pending) -> bool {
         let fetches = self.forwarded_fetches + pending.form.bounded().fetches;
-        self.forwarded.len() + fetches * FETCH_WEIGHT < FORWARDED_MAX
+        (self.forwarded.len() + fetches * FETCH_WEIGHT < self.forwarded_max || self.forwarded.is_empty())
             && self.forwarded_steps < FORWARDED_STEPS_MAX
     }
 

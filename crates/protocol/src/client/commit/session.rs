@@ -6,10 +6,12 @@ use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Done, Failure};
 use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch};
+use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
 use crate::timing::{CLIENT_RETRY_INTERVAL, retry_interval};
 use crate::wire::inbox::Session;
-use crate::wire::message::{self, ClientMetadata, Command, Request, Response};
+use crate::wire::message::{ClientMetadata, Response};
+use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 
@@ -28,7 +30,7 @@ impl Writer {
         self.queues.unpark();
         if self.epoch < epoch {
             self.session = None;
-            self.joining = None;
+            (self.joining, self.next_join) = (None, Time::ZERO);
         }
     }
 
@@ -37,12 +39,8 @@ impl Writer {
             let [previous, forget] = self.incarnations;
             let serial = shared.serials.take(purpose::JOIN);
             self.joining = Some((serial, shared.now, view.metadata.clone()));
-            let command = Command::Join { cluster: view.map().cluster, previous, forget };
-            outbox.rpc(
-                view.sequencer(),
-                tags::tag(purpose::JOIN, serial, 0),
-                &message::encode(&Request::CommandHolding(command, view.metadata.metadata_version())),
-            );
+            let call = Call::Join { held: view.metadata.metadata_version(), previous, forget };
+            shared.call(view, outbox, view.map().sequencer(), tags::tag(purpose::JOIN, serial, 0), call);
             let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
             self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);
         }
@@ -82,6 +80,7 @@ impl Writer {
         self.session = Some(Session { writer_id, incarnation });
         (self.first_of_epoch, self.joined) = (first_of_epoch, shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
+        self.queues.forwarded_max = forwarded_max(writer_id);
         self.last_batch = BatchNumber(0);
         self.unsettled.clear();
         self.just_joined = true;

@@ -149,8 +149,7 @@ impl Reader {
 
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed, trouble) = (shared.now, shared.passed, shared.trouble.clone());
-        shared.is_view_stale |=
-            self.rounds.first().is_some_and(|round| now > round.state.started + VIEW_STALE_AFTER);
+        self.rounds.first().into_iter().for_each(|round| shared.note_wait(round.state.started));
         shared.is_view_stale |= self
             .pinning
             .iter()

@@ -22,7 +22,7 @@ use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
 use crate::wire::edits;
 use crate::wire::inbox::{Entry, Group, Posted, Session};
-use crate::wire::layout::{self, CONTROL, INBOXES, INBOXES_BYTES, control};
+use crate::wire::layout::{self, CONTROL, INBOXES, control};
 use crate::wire::log::Chunk;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Memory, Region};
@@ -82,7 +82,7 @@ impl Applier {
     /// An applier that has applied nothing.
     pub fn new(memory: &Memory, settings: &Settings, cluster: u64) -> io::Result<Applier> {
         let control = Arc::new(Region::new(control::BYTES)?);
-        let inboxes = Arc::new(Region::sparse(INBOXES_BYTES)?);
+        let inboxes = Arc::new(Region::sparse(layout::inboxes_bytes(settings.large_inboxes))?);
         memory.register_with_doorbell(CONTROL, Arc::clone(&control));
         memory.register(INBOXES, Arc::clone(&inboxes));
         let lane = |(index, history)| Lane::new(Plan::new(index, settings.applier_lanes), history);
@@ -364,7 +364,8 @@ impl Applier {
             Event::Evict(writer_id) => {
                 self.memory.revoke(role.map.writer_key(self.metadata.sessions[&writer_id].0));
                 // Its last batches are applied, and the next writer with this id has no key yet.
-                self.inboxes.discard(layout::inbox_range(writer_id));
+                let ranges = layout::inbox_ranges(writer_id).into_iter();
+                ranges.filter(|it| it.end <= self.inboxes.bytes()).for_each(|it| self.inboxes.discard(it));
             }
             _ => {}
         }
@@ -373,10 +374,7 @@ impl Applier {
     /// Forgets an epoch whose last cut has been applied. The stored cuts beyond that one are lost.
     pub fn end_epoch(&mut self) {
         assert!(!self.is_applying(), "a cut that is being applied is finished before its epoch ends");
-        self.metadata
-            .sessions
-            .keys()
-            .for_each(|&writer_id| self.inboxes.discard(layout::inbox_range(writer_id)));
+        self.inboxes.discard(0..self.inboxes.bytes());
         self.has_lost_a_batch = false;
         for lost in std::mem::take(&mut self.tail).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");

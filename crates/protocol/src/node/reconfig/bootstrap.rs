@@ -1,25 +1,31 @@
 //! Each node adds itself to the configuration store, and the last one draws the first map.
 //!
-//! Only one swap can succeed at a time. So in a large cluster the founders spread their tries out, poll
-//! seldom, and are told of the first map by the node that draws it. A founder stays in the store when its process
+//! Only one swap can succeed at a time. So in a large cluster a node first asks the last founder to add it, with all the
+//! others that ask. Failing that, the founders spread their tries out. They poll seldom, and are told of the first map by
+//! the node that draws it.
+//!
+//! A founder stays in the store when its process
 //! ends, so the first map may turn out to be of no use. The nodes then begin again. So that they can tell that from a
 //! power cut, a cluster serves only once the store records that it is in use.
 
 use super::custody;
-use super::store::ConfigStore;
+use super::store::{ConfigStore, crowd};
 use crate::Time;
-use crate::map::Configuration;
+use crate::map::{Configuration, Member};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex};
-use crate::node::context::{Settings, Shared};
+use crate::node::context::{Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::node::sequencer::Sequencer;
 use crate::timing::{BOOTSTRAP_SPACING, POLL_INTERVAL, PROBE_INTERVAL};
+use crate::wire::message::{self, Request};
+use crate::wire::tags;
+use farline_verbs::Outbox;
 use std::io;
 use std::time::Duration;
 
-/// So many nodes can all ask the store as often as they like. 256 kept etcd from responding to any of them.
-const UNPACED_MAX: usize = 32;
+/// The longest that a founder keeps those who have asked it out of the store, while they are too few for a map.
+const GATHERING_MAX: Duration = Duration::from_secs(3);
 
 /// A wait that spreads the requests of so many nodes out.
 fn stagger(shared: &mut Shared, nodes: usize) -> Duration {
@@ -83,45 +89,98 @@ pub struct Bootstrap {
     may_have_forerunner: bool,
     /// Whether the store's next response is to this node's attempt to become a founder.
     is_enrolling: bool,
+    /// The last epoch that had been proposed when it asked a founder to add it.
+    has_asked: Option<Epoch>,
+    /// Those who have asked this one, and since when the first has waited.
+    entrants: Vec<Member>,
+    gathering_since: Time,
     next_answer: Time,
 }
 
 impl Bootstrap {
     pub fn new(&Settings { founders, may_have_forerunner, .. }: &Settings) -> Bootstrap {
-        Bootstrap { founders, may_have_forerunner, is_enrolling: false, next_answer: Time::ZERO }
+        Bootstrap {
+            founders,
+            may_have_forerunner,
+            is_enrolling: false,
+            has_asked: None,
+            entrants: Vec::new(),
+            gathering_since: Time::ZERO,
+            next_answer: Time::ZERO,
+        }
     }
 
-    /// How many founders there are beyond those that need no pacing.
     fn crowd(&self) -> usize {
-        self.founders.saturating_sub(UNPACED_MAX)
+        crowd(self.founders)
     }
 
     pub fn await_first_map(&self, shared: &mut Shared, store: &mut ConfigStore) {
-        let interval = PROBE_INTERVAL + stagger(shared, self.crowd());
+        store.crowd = if self.entrants.is_empty() { self.crowd() } else { 0 };
+        let interval = PROBE_INTERVAL + stagger(shared, store.crowd);
         store.poll(shared, interval);
     }
 
+    /// Takes the request of a node that has found no map in the store, and no epoch after `proposed` there or anywhere.
+    pub fn take_entrant(&mut self, now: Time, store: &mut ConfigStore, entrant: Member, proposed: Epoch) {
+        if store.known.map().is_none()
+            && store.known.proposed == proposed
+            && self.entrants.len() < self.founders
+        {
+            if self.entrants.is_empty() {
+                (self.gathering_since, store.next_poll) = (now, now);
+            }
+            self.entrants.push(entrant);
+        }
+    }
+
+    /// Returns whether it has asked a founder to add this node, which it tries once.
+    fn ask_a_founder(&mut self, shared: &mut Shared, store: &mut ConfigStore, outbox: &mut Outbox) -> bool {
+        let proposed = store.known.proposed;
+        let may_ask = self.crowd() > 0 && self.has_asked != Some(proposed);
+        let Some(founder) = store.known.founders.last().filter(|_| may_ask) else { return false };
+        let request = Request::Enrol { node: founder.id, entrant: shared.me.clone(), proposed };
+        let peer = outbox.peer(founder.address);
+        outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), &message::encode(&request));
+        self.has_asked = Some(proposed);
+        store.next_poll = shared.now + GATHERING_MAX + POLL_INTERVAL + stagger(shared, self.crowd());
+        true
+    }
+
     /// The store holds no map. The first must have an epoch above `used`.
-    pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore, used: Epoch) {
+    pub fn enrol(&mut self, shared: &mut Shared, store: &mut ConfigStore, outbox: &mut Outbox, used: Epoch) {
         let has_just_tried = std::mem::take(&mut self.is_enrolling);
         // A restore does not count on a node that is about to leave, so that must take no founder's place.
-        let is_unwanted = shared.me.draining && store.known.founding.is_some();
-        if is_unwanted || store.known.founders.iter().any(|founder| founder.id == shared.me.id) {
+        let is_done_with = |node: &Member| {
+            (node.draining && store.known.founding.is_some())
+                || store.known.founders.iter().any(|it| it.id == node.id)
+        };
+        self.entrants.retain(|entrant| !is_done_with(entrant));
+        let is_enrolled = is_done_with(&shared.me);
+        if self.entrants.is_empty()
+            && (is_enrolled || (used <= store.known.proposed && self.ask_a_founder(shared, store, outbox)))
+        {
             return;
         }
         let rivals = self.crowd().saturating_sub(store.known.founders.len());
-        if has_just_tried && rivals > 0 {
+        if has_just_tried && rivals > 0 && self.entrants.is_empty() {
             store.next_poll = shared.now + stagger(shared, rivals);
             return;
         }
-        let mut configuration = store.known.with_founder(&shared.me);
+        let mut configuration =
+            if is_enrolled { store.known.clone() } else { store.known.with_founder(&shared.me) };
         configuration.proposed = configuration.proposed.max(used);
-        if configuration.founders.len() >= self.founders.max(configuration.planned_founders()) {
+        let needed = self.founders.max(configuration.planned_founders());
+        for entrant in self.entrants.iter().take(needed.saturating_sub(configuration.founders.len()).max(1)) {
+            configuration.add_founder(entrant);
+        }
+        if configuration.founders.len() >= needed {
             // C10: under a cluster that is running, the store may have been emptied, or gone back to when it was cleared.
             if self.may_have_forerunner && !store.has_settled() {
                 return;
             }
             configuration.open_first_map(shared.random.u64(..));
+        } else if is_enrolled && shared.now < self.gathering_since + GATHERING_MAX {
+            return;
         }
         self.is_enrolling = true;
         store.swap(shared, configuration);
@@ -143,6 +202,7 @@ impl Bootstrap {
 
     /// The store holds a map. Returns whether this node may be the one that drew it.
     pub fn end(&mut self) -> bool {
+        self.entrants.clear();
         std::mem::take(&mut self.is_enrolling)
     }
 }

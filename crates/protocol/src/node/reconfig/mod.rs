@@ -125,6 +125,22 @@ impl Reconfiguration {
         self.obstacle.is_some() || self.stall.is_found() || now < self.probes_until
     }
 
+    /// Whether a large cluster is changing its map, and this node can count on being told of the next.
+    pub fn expects_map(&self, replica: &Replica, is_witness: bool) -> bool {
+        replica.is_sealed()
+            && (is_witness || !self.is_monitor || self.proposal.is_some())
+            && self.obstacle.is_none()
+            && replica.map().is_some_and(|map| map.is_large())
+    }
+
+    pub fn is_in_crowd(&self) -> bool {
+        self.store.crowd > 0 && self.proposal.is_none()
+    }
+
+    pub fn take_entrant(&mut self, now: Time, entrant: Member, proposed: Epoch) {
+        self.bootstrap.take_entrant(now, &mut self.store, entrant, proposed);
+    }
+
     pub fn shut_to(&self) -> &[SocketAddr] {
         self.detector.as_ref().map_or(&[], |detector| &detector.shut_to)
     }
@@ -138,7 +154,7 @@ impl Reconfiguration {
     }
 
     pub fn read_config_store(&mut self, shared: &mut Shared, replica: &Replica) {
-        self.store.poll(shared, POLL_INTERVAL);
+        self.store.poll_promptly(shared, POLL_INTERVAL);
         self.custody.note_request(&self.store, replica);
     }
 

@@ -1,16 +1,18 @@
 //! Acting on a new map, whether the configuration store shows it or another node sends it.
 
-use super::participant::announce;
+use super::participant::{announce, tell};
 use super::proposal::Proposal;
+use super::store::crowd;
 use super::{Reconfiguration, has_left};
 use crate::Time;
-use crate::map::{Configuration, Map, Opened};
+use crate::map::{Configuration, Difference, Map, Opened};
 use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::node::strain::Strain;
 use crate::timing::{FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
+use crate::wire::message::Request;
 use farline_verbs::Outbox;
 use std::io;
 use std::net::SocketAddr;
@@ -66,7 +68,7 @@ impl Reconfiguration {
             self.end_proposal();
             self.detector = None;
             self.obstacle = None;
-            self.bootstrap.enrol(shared, &mut self.store, used);
+            self.bootstrap.enrol(shared, &mut self.store, outbox, used);
             return Ok(());
         };
         let (map, old) = (&opened.map, replica.map().cloned());
@@ -74,7 +76,22 @@ impl Reconfiguration {
         let witnesses = map.witnesses().iter().map(|witness| &map.members[witness.index()]);
         if is_own {
             let left_out = old.iter().flat_map(|old| &old.members).filter(|it| map.index_of(it.id).is_none());
-            announce(outbox, &opened, map.members.iter().chain(left_out).map(|member| member.address));
+            let difference =
+                old.as_ref().filter(|old| old.is_large()).and_then(|old| Difference::between(old, &opened));
+            let proposal = self.proposal.as_ref().filter(|_| difference.is_some());
+            let (abreast, others): (Vec<_>, Vec<_>) = map
+                .members
+                .iter()
+                .chain(left_out)
+                .partition(|it| proposal.is_some_and(|proposal| proposal.has_tail(it.id)));
+            if let Some(difference) = difference {
+                tell(
+                    outbox,
+                    &Request::OpenNext(Box::new(difference)),
+                    abreast.iter().map(|member| member.address),
+                );
+            }
+            announce(outbox, &opened, others.iter().map(|member| member.address));
         } else if old.is_some_and(|old| old.epoch < map.epoch && old.index_of(shared.me.id).is_some()) {
             // Its coordinator may have died before telling anybody. The witnesses pass the news on as they probe.
             announce(outbox, &opened, witnesses.map(|member| member.address));
@@ -113,6 +130,8 @@ impl Reconfiguration {
         self.forgotten =
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
+        let is_witness = map.witnesses().iter().any(|it| map.members[it.index()].id == shared.me.id);
+        self.store.crowd = if is_witness { 0 } else { crowd(map.members.len()) };
         log_opening(shared, old.as_deref(), &map);
         // A drain is only a wish until a map shows it, and those of others may have come first.
         shared.me.draining &= map.refuses_drain(shared.me.id).is_none();

@@ -14,9 +14,13 @@ use std::sync::Arc;
 
 /// Tells `nodes` of a map that the configuration store has recorded. Nobody waits for their responses.
 pub fn announce(outbox: &mut Outbox, opened: &Arc<Opened>, nodes: impl IntoIterator<Item = SocketAddr>) {
+    tell(outbox, &Request::Open(Arc::clone(opened)), nodes);
+}
+
+pub fn tell(outbox: &mut Outbox, request: &Request, nodes: impl IntoIterator<Item = SocketAddr>) {
     let mut message = None;
     for address in nodes {
-        let message = message.get_or_insert_with(|| message::encode(&Request::Open(Arc::clone(opened))));
+        let message = message.get_or_insert_with(|| message::encode(request));
         let peer = outbox.peer(address);
         outbox.priority_rpc(peer, tags::tag(purpose::ANNOUNCE, 0, 0), message);
     }

@@ -69,6 +69,18 @@ impl Proposal {
         !self.given_up.is_empty()
     }
 
+    /// Whether a member of the last map is known to hold the very cuts with which its epoch ends.
+    pub fn has_tail(&self, node: NodeId) -> bool {
+        let Some((Participant { sealed: Some(report), is_settled, .. }, last)) =
+            self.participants.get(&node).zip(self.last.as_ref())
+        else {
+            return false;
+        };
+        let was_active = self.base.map.index_of(node).is_some_and(|it| self.base.map.is_active(it));
+        let end = last.tail.last().map(|cut| cut.number);
+        report.last == end || (report.last < end && *is_settled && was_active && report.status.has_metadata)
+    }
+
     /// Why this salvage cannot keep the records that the spares have.
     pub fn shortage(&self) -> Option<String> {
         self.rescue.as_ref()?.shortage.clone()
@@ -186,6 +198,11 @@ impl Pass<'_> {
     fn request_to_seal(&self, node: usize) -> (usize, Request) {
         let (cluster, base, epoch) = (self.base.map.cluster, self.base.map.epoch, self.epoch);
         let known = self.replica.tail().last().map_or(self.base.map.began, |cut| cut.number);
+        // The witnesses have every cut that anybody has applied (C2). So the others first say only how far they are.
+        let is_brief = self.base.map.is_large()
+            && !self.is_sealed(node)
+            && self.base.map.witnesses().iter().all(|witness| witness.index() != node);
+        let known = if is_brief { CutNumber::END } else { known };
         (node, Request::Seal { node: self.view.detector.nodes[node].member.id, cluster, base, epoch, known })
     }
 
@@ -215,7 +232,7 @@ impl Pass<'_> {
             requests.extend(unsealed_active().map(|node| self.request_to_seal(node)));
         }
         // Only active members report a cut. So the others can be sent the metadata right behind their seals.
-        if is_hurried && unsealed_active().all(|node| !self.chosen[node]) {
+        if is_hurried && unsealed_active().all(|node| !self.chosen[node]) && self.member_ahead().is_none() {
             *last = last.take().or_else(|| self.last_reported());
             for &node in &outsiders {
                 if let (Some(last), Participant { sealing: Some(_), serial: None, .. }) =
@@ -225,7 +242,24 @@ impl Pass<'_> {
                 }
             }
         }
-        are_all_sealed
+        let ahead = self.member_ahead().filter(|_| are_all_sealed && last.is_none());
+        requests.extend(ahead.map(|node| self.request_to_seal(node)));
+        are_all_sealed && ahead.is_none()
+    }
+
+    /// The chosen member that has come furthest, if it has yet to send the cuts which nobody else has.
+    fn member_ahead(&self) -> Option<usize> {
+        let lasts =
+            self.chosen().filter_map(|node| Some((self.participants[node].sealed.as_ref()?.last?, node)));
+        lasts
+            .max()
+            .filter(|&(last, _)| self.cuts_in_hand().all(|cut| cut.number < last))
+            .map(|(_, node)| node)
+    }
+
+    fn cuts_in_hand(&self) -> impl Iterator<Item = &Cut> {
+        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cuts);
+        self.replica.tail().chain(reported)
     }
 
     fn request_to_take(&self, metadata: &Metadata) -> Request {
@@ -233,8 +267,7 @@ impl Pass<'_> {
     }
 
     fn last_reported(&self) -> Option<Last> {
-        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cuts);
-        let tail = find_tail(self.base.map.began, self.replica.tail().chain(reported));
+        let tail = find_tail(self.base.map.began, self.cuts_in_hand());
         self.replica.metadata_after(&tail).map(|metadata| Last { tail, metadata, leaps: false })
     }
 

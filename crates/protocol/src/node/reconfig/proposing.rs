@@ -112,7 +112,7 @@ impl Reconfiguration {
             if self.custody.trouble.is_none() {
                 self.store.next_poll = Time::ZERO;
             }
-            return self.store.poll(shared, POLL_INTERVAL);
+            return self.store.poll_promptly(shared, POLL_INTERVAL);
         }
         if !self.may_rely_on_store(shared, replica) {
             return self.store.poll(shared, POLL_INTERVAL);

@@ -1,13 +1,22 @@
 //! A node's dealings with the configuration store, of which one is under way at a time.
 //!
 //! The pause between two reads counts from the response. So however slow the store is, reads leave room for a swap.
+//! What gives one node a reason to read usually gives all one. So in a large cluster most first wait for a random time.
 
 use crate::Time;
 use crate::map::{Configuration, Map};
 use crate::node::context::{Effect, Shared};
-use crate::timing::{POLL_INTERVAL, PUTTING_BACK_TIME, TURN};
+use crate::timing::{POLL_INTERVAL, POLL_SPACING, PUTTING_BACK_TIME, SILENCE_LIMIT, TURN};
 use std::sync::Arc;
 use std::time::Duration;
+
+/// So many nodes can all ask the store as often as they like. 256 kept etcd from responding to any of them.
+const UNPACED_MAX: usize = 32;
+
+/// How many of so many nodes are beyond those that need no pacing.
+pub fn crowd(nodes: usize) -> usize {
+    nodes.saturating_sub(UNPACED_MAX)
+}
 
 #[derive(Debug, Default)]
 pub struct ConfigStore {
@@ -24,6 +33,10 @@ pub struct ConfigStore {
     /// Whether what is under way is a swap.
     pub is_swapping: bool,
     pub next_poll: Time,
+    /// The [`crowd`] in which this node is, unless the others wait for it.
+    pub crowd: usize,
+    /// Whether `next_poll` has that random time in it.
+    has_drawn_wait: bool,
     next_swap: Time,
     /// If the last request was a read: how often the sequencer had asked for one by then.
     read_for: Option<u64>,
@@ -71,6 +84,17 @@ impl ConfigStore {
 
     /// Reads it, unless that was done less than the last `interval` ago.
     pub fn poll(&mut self, shared: &mut Shared, interval: Duration) {
+        // A wait that was drawn for an earlier reason spreads nothing out.
+        self.has_drawn_wait &= shared.now < self.next_poll + SILENCE_LIMIT;
+        if self.crowd > 0 && !self.is_asked() && shared.now >= self.next_poll && !self.has_drawn_wait {
+            self.next_poll = shared.now + POLL_SPACING * shared.random.u32(..self.crowd as u32);
+            self.has_drawn_wait = true;
+        }
+        self.poll_promptly(shared, interval);
+    }
+
+    /// The same, even in a crowd.
+    pub fn poll_promptly(&mut self, shared: &mut Shared, interval: Duration) {
         if self.asked_at.is_none() && shared.now >= self.next_poll {
             self.read(shared, interval);
         }
@@ -84,7 +108,7 @@ impl ConfigStore {
     }
 
     fn read(&mut self, shared: &mut Shared, interval: Duration) {
-        self.asked_at = Some(shared.now);
+        (self.asked_at, self.has_drawn_wait) = (Some(shared.now), false);
         self.read_for = Some(shared.vouchers.asked);
         self.next_poll = shared.now + interval;
         shared.effects.push_back(Effect::ReadConfiguration);

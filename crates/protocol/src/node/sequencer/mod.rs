@@ -80,7 +80,7 @@ impl Sequencer {
             control: Arc::clone(&applier.control),
             combiner: Combiner::new(role.map.epoch),
             arbiter: Arbiter::new(settings.bounded_values),
-            sessions: Sessions::new(shared.now, role, applier),
+            sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),
             acknowledgements,
             spreading: Spreading::new(role, opened),

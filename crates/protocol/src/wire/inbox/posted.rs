@@ -4,7 +4,7 @@ use super::entries::{Entry, Group, groups};
 use crate::model::bounded::{BOUNDED_STEPS_MAX, RULING_BYTES_MAX, Ruling};
 use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::update::STEPS_MAX;
-use crate::wire::layout::{self, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
+use crate::wire::layout::{self, CELL_BYTES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
 use zerocopy::IntoBytes;
 
@@ -27,6 +27,11 @@ const _: () =
     assert!(2 * RULING_BYTES_MAX + STEPS_MAX * 26 + BOUNDED_STEPS_MAX * 30 <= LARGE_PLACE_BYTES as usize);
 const _: () = assert!(2 * RULING_BYTES_MAX <= KEPT_OF_A_PLACE_BYTES_MIN as usize);
 
+/// Whether a post of so many words lies wholly in its cell. The room for a ruling is always in the small place.
+pub(super) fn fits_in_cell(words: u64, ruling_words: u64) -> bool {
+    words <= CELL_BYTES / 8 && ruling_words == 0
+}
+
 /// A writer's place in the cluster, from joining to eviction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Session {
@@ -48,14 +53,15 @@ pub struct Posted {
 impl Posted {
     /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
-        let place = layout::batch_offset(writer.writer_id, batch);
-        let [incarnation, number, first, second, ..] = inboxes.read_line(place);
+        let cell = layout::cell_offset(writer.writer_id, batch);
+        let [incarnation, number, first, second, ..] = inboxes.read_line(cell);
         let [(entry_bytes, ruling_words), (forwarding_words, petition_words)] =
             [first, second].map(|halves| (halves & u64::from(u32::MAX), halves >> 32));
         let words =
             HEADING_WORDS as u64 + ruling_words + entry_bytes.div_ceil(8) + forwarding_words + petition_words;
         let is_large = words > PLACE_BYTES / 8;
-        let offset = if is_large { layout::large_batch_offset(writer.writer_id, batch) } else { place };
+        let place = if is_large { layout::large_batch_offset } else { layout::batch_offset };
+        let offset = if fits_in_cell(words, ruling_words) { cell } else { place(writer.writer_id, batch) };
         let is_found = [incarnation, number] == [writer.incarnation.0, batch.0];
         (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
             entries_offset: offset + HEADING_BYTES as u64 + 8 * ruling_words,
@@ -69,7 +75,7 @@ impl Posted {
 
     /// Whether a later batch of the same writer has taken this one's place, which D5 forbids until this one has settled.
     pub fn is_overwritten(inboxes: &Region, writer: Session, batch: BatchNumber) -> bool {
-        let [incarnation, number, ..] = inboxes.read_line(layout::batch_offset(writer.writer_id, batch));
+        let [incarnation, number, ..] = inboxes.read_line(layout::cell_offset(writer.writer_id, batch));
         incarnation == writer.incarnation.0
             && number > batch.0
             && (number - batch.0).is_multiple_of(PLACES as u64)

@@ -3,7 +3,7 @@
 use super::changes::Changes;
 use super::entries::GroupHeading;
 use super::grouping::Grouping;
-use super::posted::HEADING_BYTES;
+use super::posted::{HEADING_BYTES, fits_in_cell};
 use crate::map::Map;
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES};
@@ -145,11 +145,17 @@ impl Posts {
     ) {
         let mut bytes = self.bytes(member);
         assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
-        if bytes.len() as u64 > PLACE_BYTES {
-            request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch), bytes);
-            // With the word in which a ruling will have its length, since that stays in the small place.
-            bytes = &bytes[..HEADING_BYTES + 8];
+        let ruling_words = u64::from_le_bytes(bytes.as_chunks().0[2]) >> 32;
+        if !fits_in_cell(bytes.len() as u64 / 8, ruling_words) {
+            let (mut rest, skipped) = (&bytes[HEADING_BYTES..], HEADING_BYTES as u64);
+            if bytes.len() as u64 > PLACE_BYTES {
+                request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch) + skipped, rest);
+                // The word in which a ruling will have its length stays in the small place.
+                rest = &rest[..8];
+            }
+            request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch) + skipped, rest);
+            bytes = &bytes[..HEADING_BYTES];
         }
-        request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
+        request.write_bytes(INBOXES, layout::cell_offset(writer_id, batch), bytes).flush(CONTROL);
     }
 }

@@ -38,10 +38,13 @@ fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place
 }
 
 fn find(post: &[u64]) -> (Vec<u64>, std::ops::Range<usize>) {
-    let (inboxes, mut words) = (Region::sparse(layout::INBOXES_BYTES).unwrap(), Vec::new());
+    let (inboxes, mut words) = (Region::sparse(layout::inboxes_bytes(2)).unwrap(), Vec::new());
     let writer = Session { writer_id: WriterId(1), incarnation: Incarnation(1) };
-    inboxes.write(layout::batch_offset(writer.writer_id, BatchNumber(1)), post);
-    inboxes.write(layout::large_batch_offset(writer.writer_id, BatchNumber(1)), post);
+    let cell_words = post.len().min(layout::CELL_BYTES as usize / 8);
+    inboxes.write(layout::cell_offset(writer.writer_id, BatchNumber(1)), &post[..cell_words]);
+    for place in [layout::batch_offset, layout::large_batch_offset] {
+        inboxes.write(place(writer.writer_id, BatchNumber(1)), &post[super::posted::HEADING_BYTES / 8..]);
+    }
     let range = Posted::find(&inboxes, writer, BatchNumber(1)).unwrap().copy_entries(&inboxes, &mut words);
     (words, range)
 }

@@ -1,10 +1,13 @@
 //! What the sequencer is spared where there are many machines, or many writers.
 
+use super::rig::CLIENT;
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
+use farline_protocol::model::ids::CutNumber;
 use farline_protocol::wire::layout::CONTROL;
 use farline_protocol::wire::message::Command;
+use farline_protocol::wire::passing::Call;
 use farline_verbs::outbox;
 use std::collections::BTreeSet;
 
@@ -42,33 +45,146 @@ fn the_witnesses_of_a_large_cluster_lead_no_other_shard_and_are_asked_for_no_rec
     assert_eq!(Vec::from_iter(rig.wire.iter().filter(|it| fetches_records(it)).map(|it| it.to)), [late]);
 }
 
-#[test]
-fn a_writer_gets_a_new_map_from_its_own_machine_and_joins_once() {
+/// The client has made one update, on the machine of node 9.
+fn with_a_client_beside_a_node() -> (Rig, Shape) {
     let mut rig = Rig::new(MACHINES);
     rig.client = ClientEngine::new(1).on_machine(member(9).machine);
     rig.client.introduce(rig.configuration.addresses());
     let table = rig.create(4);
     rig.add(table);
-    rig.store_lag_ms = 200;
+    (rig, table)
+}
+
+fn begin_a_slow_change_of_map(rig: &mut Rig, store_lag_ms: u64) {
+    rig.store_lag_ms = store_lag_ms;
     rig.start(MACHINES + 1);
-    rig.run_until(FAILOVER_MS, |rig| !rig.hosts[&1].memory.registry().admits(rig.map().reader_key()));
-    rig.delivered.clear();
+    rig.run_until(20_000, |rig| !rig.hosts[&1].memory.registry().admits(rig.map().reader_key()));
+}
+
+fn is_join(message: &Message) -> bool {
+    match message.request() {
+        Some(Request::Bundle(calls)) => calls.iter().any(|call| matches!(call, Call::Join { .. })),
+        request => matches!(request, Some(Request::CommandHolding(Command::Join { .. }, _))),
+    }
+}
+
+fn asked_for_the_view(rig: &Rig) -> impl Iterator<Item = u16> {
+    rig.wire.iter().filter(|it| matches!(it.request(), Some(Request::Describe(_)))).map(|it| it.to)
+}
+
+#[test]
+fn a_writer_gets_a_new_map_from_its_own_machine_and_joins_once() {
+    let (mut rig, table) = with_a_client_beside_a_node();
+    // Its request to join leaves before its node is sealed, and is still on its way when it learns of the map.
+    rig.hold(|it| is_join(it) || (it.to == 9 && matches!(it.request(), Some(Request::Seal { .. }))));
+    begin_a_slow_change_of_map(&mut rig, 200);
     rig.begin_adding(table, 0..4);
-    // Its request to join is still on its way when it learns of the map.
-    let is_join =
-        |it: &Message| matches!(it.request(), Some(Request::CommandHolding(Command::Join { .. }, _)));
-    rig.hold(is_join);
     let mut asked = BTreeSet::new();
-    rig.run_until(FAILOVER_MS, |rig| {
-        asked.extend(
-            rig.wire.iter().filter(|it| matches!(it.request(), Some(Request::Describe(_)))).map(|it| it.to),
-        );
-        rig.wire.iter().filter(|it| is_join(it)).count() == 2
-    });
-    assert!(asked.contains(&9) && asked.len() <= 2, "it has asked {asked:?}");
+    for joins in [1, 2] {
+        rig.run_until(FAILOVER_MS, |rig| {
+            asked.extend(asked_for_the_view(rig));
+            rig.wire.iter().filter(|it| is_join(it)).count() == joins
+        });
+        rig.hold(is_join);
+    }
+    assert_eq!(asked, BTreeSet::from([9]));
     rig.release();
     rig.await_commit();
     assert_eq!(rig.activity(1).writers, Some(1));
+}
+
+#[test]
+fn a_writer_leaves_the_sequencer_and_the_store_alone_however_long_the_map_takes() {
+    let (mut rig, table) = with_a_client_beside_a_node();
+    begin_a_slow_change_of_map(&mut rig, 2800);
+    rig.delivered.clear();
+    rig.begin_adding(table, 0..4);
+    let mut asked = BTreeSet::new();
+    let waited_ms = rig.run_until(20_000, |rig| {
+        asked.extend(asked_for_the_view(rig));
+        assert!(!rig.client.needs_introduction() && !rig.wire.iter().any(is_join));
+        rig.maps.len() == 2
+    });
+    assert!(waited_ms > 2500 && asked.len() <= 2, "it has asked {asked:?} in {waited_ms} ms");
+    rig.await_commit();
+    let mut calls = rig.delivered.iter().filter(|(from, _)| *from == CLIENT);
+    assert!(calls.all(|(_, it)| matches!(it, Request::Describe(_) | Request::PassOn { .. })));
+}
+
+#[test]
+fn a_client_goes_on_in_time_whatever_befalls_its_node_as_it_joins() {
+    let faults: [fn(&mut Rig); 4] = [
+        |rig| rig.freeze(9),
+        |rig| rig.crash(9),
+        |rig| rig.hold(|it| it.from != CLIENT && it.to != CLIENT && (it.from == 9) != (it.to == 9)),
+        |rig| {
+            rig.cut_off_from_store.push(9);
+            rig.hold(|it| it.from != CLIENT && it.to != CLIENT && (it.from == 9) != (it.to == 9));
+        },
+    ];
+    for (fault, is_sealed) in faults.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+        let (mut rig, table) = with_a_client_beside_a_node();
+        if is_sealed {
+            begin_a_slow_change_of_map(&mut rig, 100);
+        }
+        rig.client.settle_unknown_updates();
+        rig.begin_adding(table, 0..4);
+        rig.run(2);
+        let struck_ms = rig.now_ms;
+        fault(&mut rig);
+        rig.await_commit();
+        rig.assert_reads(table, 2);
+        assert!(rig.now_ms < struck_ms + 2000, "it took {} ms", rig.now_ms - struck_ms);
+    }
+}
+
+#[test]
+fn a_client_makes_its_own_calls_if_those_of_its_node_fail() {
+    let (mut rig, table) = with_a_client_beside_a_node();
+    let is_bundle = |it: &Message| matches!(it.request(), Some(Request::Bundle(_)));
+    rig.hold(is_bundle);
+    rig.client.settle_unknown_updates();
+    rig.begin_adding(table, 0..4);
+    rig.run_until(100, |rig| rig.is_holding());
+    rig.reset(is_bundle);
+    rig.await_commit();
+    rig.assert_reads(table, 2);
+    assert_eq!(rig.maps.len(), 1);
+}
+
+#[test]
+fn the_joins_of_one_machine_travel_together() {
+    let (mut rig, _) = with_a_client_beside_a_node();
+    let (map, held) = (rig.map().clone(), rig.describe().metadata_version());
+    let call = Call::Join { held, previous: None, forget: None };
+    rig.delivered.clear();
+    (0..8).for_each(|_| {
+        rig.send_stray(9, Request::PassOn { map: (map.cluster, map.epoch), to: map.sequencer(), call })
+    });
+    rig.run(30);
+    assert_eq!(rig.activity(1).writers, Some(9));
+    assert_eq!(rig.delivered.iter().filter(|(_, it)| matches!(it, Request::Bundle(_))).count(), 1);
+}
+
+#[test]
+fn only_a_newcomer_is_sent_a_whole_map_and_only_witnesses_are_asked_for_their_cuts() {
+    let mut rig = Rig::with_many_shards(MACHINES + 1);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.hold(|it| it.to <= MACHINES && matches!(it.request(), Some(Request::Open(_))));
+    rig.cut_off_from_store = (1..=MACHINES).filter(|number| !rig.witnesses().contains(number)).collect();
+    rig.delivered.clear();
+    let victim = rig.cut_off_from_store[0];
+    rig.crash(victim);
+    rig.add(table);
+    let asks_for_cuts =
+        |it: &&(u16, Request)| matches!(it.1, Request::Seal { known, .. } if known != CutNumber::END);
+    assert_eq!(rig.delivered.iter().filter(asks_for_cuts).count(), 3 * (rig.maps.len() - 1));
+    rig.start(MACHINES + 2);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(MACHINES + 2));
+    rig.run_until_calm();
+    rig.assert_reads(table, 2);
+    assert_eq!(rig.ever_trailed(), [victim]);
 }
 
 #[test]

@@ -161,7 +161,7 @@ impl Rig {
             delivered: Vec::new(),
             is_held: Box::new(|_| false),
             client_outbox: Outbox::default(),
-            settings: settings.with_history(32 << 20),
+            settings: Settings { large_inboxes: 256, ..settings.with_history(32 << 20) },
         };
         for founder in map.members.iter().filter(|founder| is_alive(founder.address.port())) {
             rig.start_as(founder.address.port(), |member| member.memory_bytes = founder.memory_bytes);

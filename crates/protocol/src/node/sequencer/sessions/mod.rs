@@ -11,6 +11,7 @@ mod watched;
 
 use super::draft::Draft;
 use crate::Time;
+use crate::map::Opened;
 use crate::model::activity::Eviction;
 use crate::model::ids::{CutNumber, Incarnation, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
@@ -35,6 +36,8 @@ pub struct Sessions {
     control: Arc<Region>,
     inboxes: Arc<Region>,
     writers: BTreeMap<WriterId, Watched>,
+    /// The ids that have been given back. All others up to the highest in use are taken.
+    free_ids: BTreeSet<WriterId>,
     room: Room,
     settling: Settling,
     evictions: Evictions,
@@ -53,12 +56,13 @@ pub struct Sessions {
 }
 
 impl Sessions {
-    pub fn new(now: Time, role: &Role, applier: &Applier) -> Sessions {
+    pub fn new(now: Time, role: &Role, opened: &Opened, applier: &Applier) -> Sessions {
         Sessions {
             control: Arc::clone(&applier.control),
             inboxes: Arc::clone(&applier.inboxes),
             writers: BTreeMap::new(),
-            room: Room::new(role.map.active().count()),
+            free_ids: BTreeSet::new(),
+            room: Room::new(role.map.active().count(), opened.room_for_a_cut()),
             settling: Settling::default(),
             evictions: Evictions::default(),
             standing: BTreeSet::new(),
@@ -208,8 +212,10 @@ impl Sessions {
         previous: Option<Incarnation>,
         forget: Option<Incarnation>,
     ) -> Result<Session, String> {
-        let free = (0..WRITERS_MAX as u16).map(WriterId).find(|id| !draft.metadata.sessions.contains_key(id));
-        let writer_id = free.ok_or_else(|| format!("the cluster has {} writers already", WRITERS_MAX - 1))?;
+        let writer_id = self.free_ids.first().copied().unwrap_or(WriterId(self.writers.len() as u16 + 1));
+        if writer_id.index() == WRITERS_MAX {
+            return Err(format!("the cluster has {} writers already", WRITERS_MAX - 1));
+        }
         let incarnation = draft.metadata.next_incarnation;
         if incarnation.next().is_combiner() {
             return Err(
@@ -219,12 +225,14 @@ impl Sessions {
         forget.into_iter().for_each(|known| draft.record(Event::Forget(known)));
         draft.record(Event::Join(writer_id, incarnation));
         self.standing.insert(incarnation);
+        self.free_ids.remove(&writer_id);
         self.writers.insert(writer_id, Watched::new(now, self.running, incarnation, previous));
         Ok(Session { writer_id, incarnation })
     }
 
     pub fn evict(&mut self, shared: &mut Shared, draft: &mut Draft, writer_id: WriterId, reason: Eviction) {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&writer_id) {
+            self.free_ids.insert(writer_id);
             self.evictions.note(shared, incarnation, draft.cut.number, reason);
             draft.combiner.abandon(incarnation);
             draft.record(Event::Evict(writer_id));

@@ -54,6 +54,10 @@ impl Sessions {
             if !(is_news || (watched.is_put_off && !is_old)) {
                 continue;
             }
+            if !self.room.may_name(writer_id) {
+                watched.is_put_off = true;
+                continue;
+            }
             // It knows its new incarnation only from the answer that brought the account of the last.
             learnt.extend(watched.previous.take());
             let (writer, session_outcome) = (

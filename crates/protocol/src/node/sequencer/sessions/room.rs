@@ -5,9 +5,11 @@
 //!
 //! Overloaded machines would need most of a second for a full cut, and a commit takes several. So while cuts take
 //! long the shares are made smaller, and the backlog waits in the clients.
+//!
+//! While the configuration store is short of room for a cut that names all the writers, those take turns by their ids.
 
 use crate::model::ids::WriterId;
-use crate::model::limits::{cluster_load_bytes, share_bytes};
+use crate::model::limits::{WRITERS_MAX, cluster_load_bytes, share_bytes};
 use std::time::Duration;
 
 /// A longer cut halves the shares, and one of half this length doubles them again.
@@ -49,6 +51,10 @@ impl Turns {
 #[derive(Debug)]
 pub struct Room {
     members: usize,
+    writers_per_cut: usize,
+    /// Only the ids that leave this remainder by this divisor go in this cut.
+    remainder: usize,
+    divisor: usize,
     halvings: u32,
     /// A load is large beyond this.
     small_bytes: usize,
@@ -58,9 +64,12 @@ pub struct Room {
 
 impl Room {
     /// For a map with so many active members.
-    pub fn new(members: usize) -> Room {
+    pub fn new(members: usize, writers_per_cut: usize) -> Room {
         Room {
             members,
+            writers_per_cut,
+            remainder: 0,
+            divisor: 1,
             halvings: 0,
             small_bytes: 0,
             large_loads: Turns::default(),
@@ -86,6 +95,14 @@ impl Room {
         self.small_bytes = share_bytes(self.members, writers) / 4 * 5;
         self.large_loads.begin_cut(cluster_load_bytes(self.members));
         self.rulings.begin_cut(RULINGS_BYTES);
+        self.divisor =
+            if writers > self.writers_per_cut { WRITERS_MAX.div_ceil(self.writers_per_cut) } else { 1 };
+        self.remainder = (self.remainder + 1) % self.divisor;
+    }
+
+    /// Whether this cut may name a writer at all.
+    pub fn may_name(&self, writer_id: WriterId) -> bool {
+        writer_id.index() % self.divisor == self.remainder
     }
 
     /// Takes room for a writer's ready batches, if they may go in this cut. Writers must come in rising order.
@@ -100,7 +117,7 @@ mod tests {
 
     #[test]
     fn shares_shrink_while_cuts_are_long_but_only_so_far() {
-        let mut room = Room::new(3);
+        let mut room = Room::new(3, WRITERS_MAX);
         let sharers = [5, 300, 150, 300, 300, 300, 300, 50, 50, 50, 50, 50].map(|took_ms| {
             room.note_cut(Duration::from_millis(took_ms));
             room.sharers(1)
@@ -109,8 +126,20 @@ mod tests {
     }
 
     #[test]
+    fn writers_that_are_too_many_for_one_cut_each_get_into_one_of_the_next_few() {
+        let (mut room, mut named) = (Room::new(3, 2048), Vec::new());
+        for cuts in 1..=5 {
+            room.begin_cut(WRITERS_MAX);
+            named.extend((0..WRITERS_MAX as u16).filter(|&id| room.may_name(WriterId(id))));
+            assert!(named.len() <= cuts * 2048);
+        }
+        named.sort();
+        assert!(named.into_iter().eq(0..WRITERS_MAX as u16));
+    }
+
+    #[test]
     fn large_loads_take_turns_and_hold_up_no_small_one() {
-        let (mut room, large) = (Room::new(3), cluster_load_bytes(3) / 2);
+        let (mut room, large) = (Room::new(3, WRITERS_MAX), cluster_load_bytes(3) / 2);
         let mut cut = || {
             room.begin_cut(6);
             Vec::from_iter((1..=6).filter(|&id| room.take(WriterId(id), if id == 2 { 100 } else { large })))
