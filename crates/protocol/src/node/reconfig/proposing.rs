@@ -12,14 +12,15 @@ use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::Shared;
 use crate::node::detector::Verdict;
 use crate::node::replica::Replica;
-use crate::timing::{POLL_INTERVAL, TURN};
+use crate::timing::{POLL_INTERVAL, TAKEOVER_TRIP_MAX, TURN};
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 /// Each proposal that opens nothing doubles the time for which the next is left alone, so many times at most.
 const DOUBLINGS_MAX: u32 = 3;
+/// A coordinator seals those who come back, seals the others, and settles. Each step waits for the slowest member.
+const STEPS: u32 = 3;
 
 impl Reconfiguration {
     /// Proposes the next epoch, if the map should change and it is this monitor's turn.
@@ -87,10 +88,16 @@ impl Reconfiguration {
         let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
             (node.member.id == coordinator && (stays || node.verdict == Verdict::Prompt)).then_some(node)
         });
+        // A rival that has overtaken another may be alive though it is not heard. Two such would undo each other's work
+        // for as long as each is left less time than its steps take.
+        let unheard = || {
+            let trips =
+                view.detector.nodes.iter().zip(chosen).filter(|&(_, &stays)| stays && failed % LEAP > 0);
+            STEPS * trips.map(|(node, _)| node.response_time.min(TAKEOVER_TRIP_MAX)).max().unwrap_or_default()
+        };
         // To hear that it is proposing takes the probe that is under way, and one more. Its map may also have to wait
         // for a read of the store.
-        let hearing =
-            rival.map_or(Duration::ZERO, |rival| 2 * rival.response_time + self.store.response_time);
+        let hearing = rival.map_or_else(unheard, |rival| 2 * rival.response_time + self.store.response_time);
         rival.and_then(|rival| rival.status.as_ref()).is_some_and(|status| status.is_proposing)
             || shared.now
                 < self.store.proposal_seen_at + hearing + TURN * (1 << (failed % LEAP).min(DOUBLINGS_MAX))
