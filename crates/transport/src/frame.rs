@@ -34,6 +34,7 @@ pub const BRIDGE: u16 = 13;
 /// To an agent or a relay, which sends it back as it is. Unlike a ping, it shows that a way carries data.
 pub const ECHO: u16 = 14;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
+/// The key says whether a new [glossary](crate::glossary) begins with them.
 pub const PACKED: u16 = 16;
 /// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
 /// the answer their number.

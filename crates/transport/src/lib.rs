@@ -16,6 +16,7 @@ mod ferry;
 #[cfg(test)]
 mod fingerprint;
 mod frame;
+mod glossary;
 mod handshake;
 mod idle_sockets;
 mod link;

@@ -1,6 +1,7 @@
 //! The buffer in which frames arrive, and are checked and unpacked.
 
 use crate::checksum::{self, HEADING_WORDS, Place};
+use crate::glossary::Glossary;
 use crate::socket::read_some;
 use crate::{frame, packing};
 use farline_verbs::outbox::{HEADER_WORDS, Header};
@@ -28,6 +29,7 @@ pub struct Inbound {
     /// The frames that came in the last packed one, and which of its words are still to be taken.
     unpacked: Vec<u64>,
     untaken: Range<usize>,
+    glossary: Option<Box<Glossary>>,
     /// What was damaged, once either end has found something that is.
     pub damage: Option<String>,
 }
@@ -90,6 +92,8 @@ impl Inbound {
             self.unpacked.resize(words.max(self.unpacked.len()), 0);
             packing::unpack(&self.words[body], &mut self.unpacked[..words])
                 .ok_or_else(|| self.invalid("is packed wrongly"))?;
+            self.glossary.take_if(|_| header.key != 0);
+            self.glossary.get_or_insert_default().expand(&mut self.unpacked[..words]);
             self.untaken = 0..words;
         }
         let frame = self.first_frame(&self.unpacked[self.untaken.clone()], HEADING_WORDS)?;

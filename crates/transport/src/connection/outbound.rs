@@ -1,6 +1,7 @@
 //! The buffer in which frames are built, and are packed and given their checksums before they leave.
 
 use crate::checksum::{self, HEADING_WORDS, Place};
+use crate::glossary::Glossary;
 use crate::{frame, packing};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault};
@@ -23,6 +24,9 @@ pub struct Outbound {
     /// That of the first of them.
     pub(super) place: Place,
     packed: Vec<u64>,
+    glossary: Option<Box<Glossary>>,
+    /// What that has replaced in the frames that are being packed.
+    originals: Vec<(usize, u64)>,
 }
 
 impl Outbound {
@@ -90,20 +94,32 @@ impl Outbound {
 
     /// Gives the frames that were queued since the last send their checksums. If it `may_pack`, it first replaces
     /// them by one packed frame, if that is shorter.
-    pub(super) fn finish(&mut self, may_pack: bool) {
-        let fresh = self.fresh_words..self.end_words;
-        if may_pack && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&fresh.len()) {
-            let mut packed = std::mem::take(&mut self.packed);
-            packed.resize(packing::room_words(fresh.len()).max(packed.len()), 0);
-            let words = packing::pack(&self.words[fresh.clone()], &mut packed);
-            if HEADING_WORDS + words < fresh.len() {
-                self.end_words = fresh.start;
-                self.push(frame::header(frame::PACKED, 0, fresh.len() as u64), &packed[..words]);
-            }
-            self.packed = packed;
+    pub(crate) fn finish(&mut self, may_pack: bool) {
+        if may_pack && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&(self.end_words - self.fresh_words)) {
+            self.pack();
         }
         checksum::stamp(&mut self.words[self.fresh_words..self.end_words], &mut self.place);
         self.fresh_words = self.end_words;
+    }
+
+    fn pack(&mut self) {
+        let (frames, is_new) = (&mut self.words[self.fresh_words..self.end_words], self.glossary.is_none());
+        self.originals.clear();
+        self.glossary.get_or_insert_default().abbreviate(frames, &mut self.originals);
+        let mut packed = std::mem::take(&mut self.packed);
+        packed.resize(packing::room_words(frames.len()).max(packed.len()), 0);
+        let words = packing::pack(frames, &mut packed);
+        if HEADING_WORDS + words < frames.len() {
+            let header =
+                Header { key: is_new.into(), ..frame::header(frame::PACKED, 0, frames.len() as u64) };
+            self.end_words = self.fresh_words;
+            self.push(header, &packed[..words]);
+        } else {
+            // The other end learns nothing from these, so both begin again.
+            self.originals.iter().for_each(|&(position, word)| frames[position] = word);
+            self.glossary = None;
+        }
+        self.packed = packed;
     }
 
     pub fn unsent(&self) -> &[u8] {

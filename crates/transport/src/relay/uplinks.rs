@@ -40,7 +40,7 @@ pub struct Uplink {
     link: Link,
     /// Who asked each outstanding request and under which tag, by its number on the uplink.
     askers: HashMap<u64, (Token, Tag)>,
-    requests_forwarded: u64,
+    last_number: u64,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
     cadence: Cadence,
@@ -136,7 +136,7 @@ impl Uplink {
         Uplink {
             link,
             askers: HashMap::default(),
-            requests_forwarded: 0,
+            last_number: 0,
             queue: None,
             cadence: Cadence::new(Instant::now()),
         }
@@ -146,9 +146,10 @@ impl Uplink {
         if self.queue.replace(queue) != Some(queue) {
             self.link.outbound().push(queue.header(header.peer), &[]);
         }
-        self.requests_forwarded += 1;
-        self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
-        self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
+        // Low numbers pack best.
+        self.last_number = if self.askers.is_empty() { 0 } else { self.last_number + 1 };
+        self.link.outbound().push(Header { tag: self.last_number, ..header }, body);
+        self.askers.insert(self.last_number, (asker, Tag(header.tag)));
         self.cadence.is_pressing |= header.tag & Tag::PRESSING != 0;
     }
 
