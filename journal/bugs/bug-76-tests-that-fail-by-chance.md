@@ -32,4 +32,26 @@ The requirement has moved to `a_coordinator_that_a_rival_has_sealed_gives_its_pr
 twelve with it had 411 to 1,321, and one with a slower election had none. The first guess was that R13 alone had stopped the far side's readers, but there were none without R13 either.
 A client that reaches both sides becomes a ferry after about 1.9 s, and the far side is then sealed like the rest. The run now lacks both R13 and such a client, and a second run with C3 requires that nothing is stale.
 
-One of those runs had a wait of 4.3 s after the cut had healed. The returning member of etcd, which has no `--pre-vote` there, left it without a leader for 3 s just as all had sealed. That was left alone.
+One of those runs had a wait of 4.3 s after the cut had healed. The returning member of etcd, which had no `--pre-vote` there, left it without a leader for 3 s just as all had sealed.
+
+## A search for races
+
+The timed tests were run four or five at once on four cores, since a race that needs an unlucky moment shows sooner there. Those added since b1e808a7 were also read for races.
+
+| Race | How it was found | What was done |
+|---|---|---|
+| `SIGSTOP` returns before the process stands still. A Python test stopped a node and took the next commit for proof that it trailed. | It failed on crowded cores. There a stop took 1 ms as a rule and up to 24 ms, and the update 6 ms. | It waits until every thread has stopped, and so do two Rust tests that assumed the same. |
+| A port that a test had found free was let go, and nodes that ask for any port started meanwhile. | Reading. It was not seen to fail. | The test keeps the port bound without listening. The tests' etcd is no longer started again after a clash. |
+| A test of Ctrl-C waited for ever where `SIGINT` is ignored, as in the background of a script. | It hung. | It sets the handler, as the others do. |
+| A timer woke the nodes 0.2 s after a test had begun to check that a call still waited for them. | Reading. | They are woken after the check. |
+| The tests' etcd lacked `--pre-vote`, without which the documents promise no 5 s. | The wait of 4.3 s above. | Every etcd of several members has it. |
+
+**The run without C6 still rests on chance.** An update is lost only if a cut changes a shard in the moment when its copy ends. Six runs needed 26 additions, drains and restarts in all, and 60 s have about 30, so one run in 2,500 or so should miss.
+All of 26 runs caught it, the slowest after 21 s. A grosser planted fault would ask less of the checker, and a longer run is a retry by another name, so neither was taken. The simulator shows the need for C6 from fixed seeds.
+
+**Two replaced checks, judged by a developer who wrote neither.**
+
+- The split without C3 now lacks R13 too, but its twin lacks R13 alone, so the two differ by C3 only. The twin was checked only for stale reads, and must now pass whole.
+  No run on real processes shows any more that the scene of the real system's run would catch the lack of C3. The simulator takes C3 out alone.
+- The simulator excused the loss of any record that an inbox named before a salvage by D7. It now counts only active members' inboxes, and no change that its member goes on to apply.
+  With a salvage that was changed to doubt the batches of known cuts too, the old check passed all of 960 runs, and the new one failed 6 of the first 600. Three of those are now in the suite.
