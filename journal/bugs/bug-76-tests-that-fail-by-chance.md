@@ -55,3 +55,6 @@ All of 26 runs caught it, the slowest after 21 s. A grosser planted fault would 
   No run on real processes shows any more that the scene of the real system's run would catch the lack of C3. The simulator takes C3 out alone.
 - The simulator excused the loss of any record that an inbox named before a salvage by D7. It now counts only active members' inboxes, and no change that its member goes on to apply.
   With a salvage that was changed to doubt the batches of known cuts too, the old check passed all of 960 runs, and the new one failed 6 of the first 600. Three of those are now in the suite.
+
+**A wait that was none.** Seed 8041830504, one of 1,000 that need a salvage, failed for a stall. The update had ended as `Unknown`, which D7 allows for good, and the simulator went on timing the wait for its outcome.
+The end of a run already excused it, so this showed only where a run went on for 5 s more. Both now leave out the same updates.

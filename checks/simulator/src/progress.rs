@@ -165,7 +165,7 @@ impl World {
             self.watch.outside_envelope = self.stage.now + PATROL_INTERVAL;
         }
         for (&id, worker) in self.workers.iter().filter(|&(&id, _)| self.stage[id].thread_runs()) {
-            worker.open.values().try_for_each(|open| self.watch.time(&self.stage, id, open))?;
+            worker.awaited().try_for_each(|open| self.watch.time(&self.stage, id, open))?;
         }
         Ok(())
     }

@@ -201,8 +201,12 @@ impl Worker {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.open.values().all(|open| open.deadline.is_none() && self.is_forgotten(open))
-            && self.queued.is_empty()
+        self.awaited().next().is_none() && self.queued.is_empty()
+    }
+
+    /// The open operations, but for the updates that have ended as unknown and must stay so.
+    pub fn awaited(&self) -> impl Iterator<Item = &Open> {
+        self.open.values().filter(|open| open.deadline.is_some() || !self.is_forgotten(open))
     }
 
     /// D7: after a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.

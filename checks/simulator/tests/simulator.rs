@@ -521,3 +521,14 @@ fn a_member_that_trails_can_rule_a_pause_out() {
         run(&script, Detail::Quiet)
     });
 }
+
+/// These runs go on for over 5 s after a salvage has left the outcomes of some updates unknown.
+#[test]
+fn an_update_whose_outcome_a_salvage_has_lost_keeps_nothing_else_waiting() {
+    let script: Script = include_str!("unknown-for-good.ron").parse().unwrap();
+    require_runs_pass(0..24, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
