@@ -10,6 +10,7 @@ mod settling;
 mod watched;
 
 use super::draft::Draft;
+use super::imaging::Imaging;
 use crate::Time;
 use crate::map::Opened;
 use crate::model::activity::Eviction;
@@ -38,6 +39,7 @@ pub struct Sessions {
     writers: BTreeMap<WriterId, Watched>,
     /// The ids that have been given back. All others up to the highest in use are taken.
     free_ids: BTreeSet<WriterId>,
+    pub imaging: Imaging,
     room: Room,
     settling: Settling,
     evictions: Evictions,
@@ -62,6 +64,7 @@ impl Sessions {
             inboxes: Arc::clone(&applier.inboxes),
             writers: BTreeMap::new(),
             free_ids: BTreeSet::new(),
+            imaging: Imaging::new(role),
             room: Room::new(role.map.active().count(), opened.room_for_a_cut()),
             settling: Settling::default(),
             evictions: Evictions::default(),
@@ -200,7 +203,9 @@ impl Sessions {
     }
 
     pub fn cut_settled(&mut self, now: Time) {
-        self.running += (now - self.last_settled_at).min(CUT_TIME_MAX);
+        // No writer is to blame for its locks while a spare holds its batches up.
+        let until = self.imaging.awaited_since().map_or(now, |since| now.min(since + CUT_TIME_MAX));
+        self.running += until.saturating_sub(self.last_settled_at).min(CUT_TIME_MAX);
         self.last_settled_at = now;
     }
 
@@ -234,6 +239,7 @@ impl Sessions {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&writer_id) {
             self.free_ids.insert(writer_id);
             self.evictions.note(shared, incarnation, draft.cut.number, reason);
+            self.imaging.forget(writer_id);
             draft.combiner.abandon(incarnation);
             draft.record(Event::Evict(writer_id));
             self.leaving.push_back((draft.cut.number, incarnation));
