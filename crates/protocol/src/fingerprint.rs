@@ -101,6 +101,7 @@ const FINGERPRINTS: &[&str] = &[
     "6f977554cd44c2f0",
     "1e0a79e62ac1830d",
     "e1c64bf29425fa8e",
+    "71ef5e6281316e84",
 ];
 
 #[test]
