@@ -19,8 +19,8 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How far a cluster has come, for one of its nodes.
 pub enum Stage {
-    /// It waits for its founders, of whom it has so many.
-    Founding(usize),
+    /// It waits for its founders, of whom it has so many. The second number is how many were stopped, if they were.
+    Founding(usize, Option<usize>),
     /// The node has yet to make itself known, or the cluster to take it in.
     Joining,
     /// It does not serve, and this is what its nodes say.
@@ -54,7 +54,11 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
             bootstrap::await_founders(&mut config_store, enough, configuration.is_for_restore, &mut false)?;
         }
         let waits = enough.is_none() && founders.iter().any(|founder| founder.address == node);
-        return Ok(if waits { Stage::Founding(founders.len()) } else { Stage::Joining });
+        return Ok(if waits {
+            Stage::Founding(founders.len(), stopped.map(|it| it.nodes.max(COPIES)))
+        } else {
+            Stage::Joining
+        });
     }
     let (name, options) =
         (cluster.to_string(), || Options { timeout: SERVICE_TIMEOUT, ..Options::default() });

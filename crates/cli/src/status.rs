@@ -115,9 +115,9 @@ fn print_table(Report { status, runs }: &Report, cluster: &str, is_empty: bool) 
             node.cpu_seconds,
             ByteSize(node.wire_bytes),
             node.metrics.map_or("-".into(), |address| format!("http://{address}/metrics")),
-            if index == 0 { "  sequencer" } else { "" },
+            if index == 0 && node.state != "restarted" { "  sequencer" } else { "" },
             if node.draining { "  draining" } else { "" },
-            if node.answering { "" } else { "  not answering" },
+            if node.answering || node.state == "restarted" { "" } else { "  not answering" },
         );
     }
 }

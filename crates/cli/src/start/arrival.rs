@@ -21,17 +21,22 @@ const IDLE_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long any stage may take that needs no further machine.
 const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the nodes that run may take to make themselves known, since etcd may only just have got its quorum back.
+const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
+const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
 const RESUMING_ATTEMPTS: usize = 3;
 
 pub fn follow(machine: &Machine) {
     let (plan, cluster) = (&machine.plan, machine.plan.cluster());
     let (mut moved, mut attempts, mut heard) = (Instant::now(), 0, Instant::now());
+    let mut lacked = (None, Instant::now());
     loop {
         let is_seated = machine.is_seated.load(Relaxed);
         let stage = farline_admin::stage(&cluster, plan.endpoint(0));
         if stage.is_ok() || cluster.config_store().read().is_ok() {
             heard = Instant::now();
         }
+        let mut lack = None;
         match stage {
             Ok(Stage::Due(_)) if attempts == RESUMING_ATTEMPTS => return arrive(machine, &unfinished(plan)),
             Ok(Stage::Due(checkpoint)) => {
@@ -45,27 +50,18 @@ pub fn follow(machine: &Machine) {
             Ok(Stage::Serving { status, is_empty }) if is_seated => {
                 return arrive(machine, &serving(plan, &status, is_empty));
             }
-            Ok(Stage::Founding(count)) if is_seated && count < plan.founders() => {
-                arrive(
-                    machine,
-                    &format!(
-                        "{count} of {} nodes have started, and the cluster serves when all have",
-                        plan.founders()
-                    ),
-                );
+            Ok(Stage::Founding(count, None)) if is_seated && count < plan.founders() => {
+                arrive(machine, &founding(count, plan.founders()));
             }
-            Ok(Stage::Incomplete(count)) if is_seated => {
-                arrive(
-                    machine,
-                    &format!(
-                        "the records come back once {count} more nodes have started, or by `farline restore`"
-                    ),
-                );
+            Ok(Stage::Founding(count, Some(stopped))) => lack = Some(founding(count, stopped)),
+            Ok(Stage::Incomplete(count)) => {
+                lack = Some(format!("the records come back once {count} more nodes have started"));
             }
             Ok(Stage::Stalled(Status { outage: Some(outage), checkpoint, .. }))
                 if is_seated && farline_admin::has_served(&cluster.to_string()) =>
             {
-                arrive(machine, &safety::explain(&outage, &checkpoint, &cluster.in_full().to_string()));
+                let news = safety::explain(&outage, &checkpoint, &cluster.in_full().to_string());
+                arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
             }
             Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
                 arrive(
@@ -79,12 +75,21 @@ pub fn follow(machine: &Machine) {
             _ if moved.elapsed() > STAGE_TIMEOUT => arrive(machine, &unfinished(plan)),
             _ => {}
         }
+        if lack != lacked.0 {
+            lacked = (lack, Instant::now());
+        } else if let Some(lack) = lack.filter(|_| is_seated && lacked.1.elapsed() > ENROLLING_TIMEOUT) {
+            arrive(machine, &lack);
+        }
         std::thread::sleep(if machine.has_arrived.load(Relaxed) {
             IDLE_LOOK_INTERVAL
         } else {
             LOOK_INTERVAL
         });
     }
+}
+
+fn founding(count: usize, all: usize) -> String {
+    format!("{count} of {all} nodes have started, and the cluster serves when all have")
 }
 
 fn serving(plan: &Plan, status: &Status, is_empty: bool) -> String {
