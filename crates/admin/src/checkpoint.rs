@@ -151,9 +151,10 @@ fn save(
             // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
             match scan(client, true, listing.latest(), observe) {
                 Err(error) if lacks_room(&error) => {
+                    let listing = uncounted::list(client)?;
                     let oldest = room::retire(client, &listing, kind, keep, Shortage::Met, observe)?;
                     retired = Some(oldest.ok_or_else(|| {
-                        Error::Failed(format!("{error}; no older checkpoint can be spared, which `farline checkpoint list` shows"))
+                        Error::Failed(format!("{error}; no older checkpoint can be spared, or not enough of them: see `farline checkpoint list`"))
                     })?);
                 }
                 other => return other.map(|saved| (saved, listing)),

@@ -2,7 +2,8 @@
 //!
 //! One goes only if a later one can stand in for it: the present state has come of both, and the later one has been read
 //! back whole. So the newest confirmed one never goes, nor one that a damaged newer one relies on. One that is on more
-//! machines than any later one goes last, and only when nothing could be saved otherwise.
+//! machines than any later one goes last, and only when nothing could be saved otherwise. None goes if all that may
+//! would not be enough.
 
 use crate::checkpoint::Kind;
 use crate::jobs::{self, Progress};
@@ -37,6 +38,9 @@ pub(crate) fn retire(
     let ancestors = listing.ancestors();
     let kinds = Vec::from_iter(ancestors.iter().map(|&state| (state, listing.kind(state))));
     let candidates = candidates(&kinds, &schedule::last_with_a_table(client, listing)?, kind, keep);
+    if !listing.might_have_room_without(&candidates) {
+        return Ok(None);
+    }
     let mut known = BTreeMap::new();
     let mut copies = |state| match known.entry(state) {
         Entry::Occupied(entry) => Ok(*entry.get()),

@@ -14,7 +14,9 @@ use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, ShardId};
-use farline_protocol::model::job::{ALREADY_SCANNING, Folder, Job, JobResult, Part, Present, Room, StateId};
+use farline_protocol::model::job::{
+    ALREADY_SCANNING, Disk, Folder, Job, JobResult, Part, Present, Room, StateId,
+};
 use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -35,6 +37,7 @@ pub(crate) struct Listing {
     /// The latest state that any of them knows of.
     pub present: Option<Present>,
     pub rooms: Vec<(SocketAddr, Room)>,
+    disks: BTreeMap<SocketAddr, Disk>,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -49,13 +52,15 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
         saving: Vec::new(),
         present: None,
         rooms: Vec::new(),
+        disks: BTreeMap::new(),
         is_complete: listed.len() == map.members.len(),
     };
     for (address, result) in listed {
-        let JobResult::Listed { saving, folders, present, room, .. } = result else {
+        let JobResult::Listed { saving, folders, present, room, disk, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         listing.present = listing.present.into_iter().chain(present).max_by_key(|it| it.state.cut);
+        listing.disks.extend(disk.map(|disk| (address, disk)));
         listing.rooms.push((address, room));
         listing.saving.extend(saving.map(|(job, state)| (address, job, state)));
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
@@ -101,6 +106,22 @@ impl Listing {
 
     pub fn is_short_of_room(&self) -> bool {
         self.rooms.iter().any(|&(_, room)| room == Room::Short)
+    }
+
+    /// Whether every disk might have room for the next checkpoint without these. Of nodes that share a disk, often
+    /// only one has found out what it needs.
+    pub fn might_have_room_without(&self, states: &[StateId]) -> bool {
+        self.disks.values().all(|disk| {
+            let sharers =
+                Vec::from_iter(self.disks.iter().filter(|(_, it)| it.id == disk.id).map(|(&node, _)| node));
+            let going = self
+                .folders
+                .iter()
+                .filter(|(it, folder)| sharers.contains(&it.address) && states.contains(&folder.state));
+            let room = disk.free_bytes.saturating_add_unsigned(going.map(|(_, folder)| folder.bytes).sum());
+            // The others may hold somewhat less.
+            room >= (disk.needed_bytes + (sharers.len() as u64 - 1) * (disk.needed_bytes / 4 * 3)) as i64
+        })
     }
 
     /// The newest comes first.

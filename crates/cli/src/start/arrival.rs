@@ -17,6 +17,8 @@ use crate::safety;
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// Once nobody is waiting.
 const IDLE_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// Each machine's look asks every node.
+const LOOK_INTERVAL_PER_NODE: Duration = Duration::from_millis(10);
 /// How long the members of etcd take to elect a leader, once enough of them run.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long any stage may take that needs no further machine.
@@ -61,7 +63,7 @@ pub fn follow(machine: &Machine) {
                 if is_seated && farline_admin::has_served(&cluster.to_string()) =>
             {
                 let news = safety::explain(&outage, &checkpoint, &cluster.in_full().to_string());
-                arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
+                return arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
             }
             Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
                 arrive(
@@ -80,11 +82,8 @@ pub fn follow(machine: &Machine) {
         } else if let Some(lack) = lack.filter(|_| is_seated && lacked.1.elapsed() > ENROLLING_TIMEOUT) {
             arrive(machine, &lack);
         }
-        std::thread::sleep(if machine.has_arrived.load(Relaxed) {
-            IDLE_LOOK_INTERVAL
-        } else {
-            LOOK_INTERVAL
-        });
+        let interval = if machine.has_arrived.load(Relaxed) { IDLE_LOOK_INTERVAL } else { LOOK_INTERVAL };
+        std::thread::sleep(interval.max(LOOK_INTERVAL_PER_NODE.saturating_mul(plan.founders() as u32)));
     }
 }
 

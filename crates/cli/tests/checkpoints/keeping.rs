@@ -211,3 +211,22 @@ fn nor_does_the_one_that_the_cluster_went_back_to() {
         assert_disks_have(lab, &[&good, &given_up]);
     });
 }
+
+fn none_goes_in_vain(lab: &Lab) {
+    let (older, newer, mut client) = (take(lab, ""), take(lab, ""), lab.client());
+    let schema = farline::Schema::new().plain("filling", farline::Type::Bytes(1024));
+    let table = client.create_table("more", &schema, 40_000).unwrap();
+    client.load(&table, 0, &vec![1; 40_000 << 10]).unwrap();
+    fail(&mut lab.farline("checkpoint"), "its disk has no room");
+    assert_disks_have(lab, &[&older, &newer]);
+}
+
+#[test]
+fn none_goes_if_the_tables_have_outgrown_the_disks() {
+    with_room_for(3.5, false, none_goes_in_vain);
+}
+
+#[test]
+fn none_goes_if_they_have_outgrown_one_that_the_nodes_share() {
+    with_room_for(2.5, true, none_goes_in_vain);
+}

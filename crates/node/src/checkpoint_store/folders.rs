@@ -12,12 +12,14 @@ use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{Folder, JobResult, Present, Retention, Room, StateId};
+use farline_protocol::model::job::{Disk, Folder, JobResult, Present, Retention, Room, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const PREFIX: &str = "checkpoint-";
@@ -31,6 +33,8 @@ pub struct DataDirectory {
     handle: Mutex<File>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<StateId>>,
+    /// The size of the last save, if that found no room, or else zero.
+    pub lacked_bytes: AtomicU64,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -54,7 +58,12 @@ impl DataDirectory {
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
             let newest = Mutex::new(confirmed_checkpoints(path).ok().and_then(Iterator::max));
-            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle), newest })
+            anyhow::Ok(DataDirectory {
+                place: Place::of(path, cluster)?,
+                handle: Mutex::new(handle),
+                newest,
+                lacked_bytes: AtomicU64::new(0),
+            })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
@@ -73,6 +82,7 @@ impl DataDirectory {
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
+        self.lacked_bytes.store(0, Relaxed);
         // No restore could be told of it otherwise.
         real_path(&self.place.path())?;
         self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
@@ -156,12 +166,17 @@ impl DataDirectory {
         })
     }
 
-    /// Goes by the size of the last checkpoint, so that a disk is not filled to the brim just to find out.
-    fn room(&self) -> Result<Room> {
-        let Some(last) = confirmed_checkpoints(&self.place.path())?.max() else { return Ok(Room::Enough) };
-        let bytes = |name| fs::metadata(self.folder(last).join(name)).map_or(0, |file| file.len());
-        let fits = has_room(&self.place.path(), bytes(RECORDS) + bytes(MANIFEST));
-        Ok(if fits { Room::Enough } else { Room::Short })
+    /// Goes by the size of the last checkpoint, so that a disk is not filled just to find out.
+    fn room(&self) -> Result<(Room, Option<Disk>)> {
+        let path = self.place.path();
+        let last_bytes = confirmed_checkpoints(&path)?.max().map_or(0, |last| bytes_of(&self.folder(last)));
+        let Some(free_bytes) = free_bytes(&path) else { return Ok((Room::Enough, None)) };
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, path.metadata()?.dev()));
+        let needed_bytes =
+            Some(self.lacked_bytes.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(last_bytes);
+        let room = if free_bytes < last_bytes as i64 { Room::Short } else { Room::Enough };
+        Ok((room, Some(Disk { id, free_bytes, needed_bytes })))
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
@@ -180,12 +195,15 @@ impl DataDirectory {
     }
 }
 
-/// Whether a disk would keep its reserve after so many more bytes. In doubt it would, and the writing tells.
-pub fn has_room(path: &Path, bytes: u64) -> bool {
-    rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0).is_none_or(|disk| {
-        let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
-        free >= bytes + RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR)
-    })
+/// What a disk has beyond its reserve, if it says.
+pub fn free_bytes(path: &Path) -> Option<i64> {
+    let disk = rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0)?;
+    let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+    free.checked_signed_diff(RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR))
+}
+
+fn bytes_of(folder: &Path) -> u64 {
+    [RECORDS, MANIFEST].iter().flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
 }
 
 /// In doubt it has, since only what lacks a file is removed lightly.
@@ -267,7 +285,7 @@ pub fn list(
     saving: Option<(JobId, StateId)>,
     present: Option<Present>,
 ) -> Result<JobResult> {
-    let room = own.map_or(Ok(Room::Nowhere), DataDirectory::room)?;
+    let (room, disk) = own.map_or(Ok((Room::Nowhere, None)), DataDirectory::room)?;
     let others = directories_among(others)?;
     let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
@@ -289,6 +307,7 @@ pub fn list(
             }
             let Mark { copies, is_scheduled, uncounted, earlier_origins } = Mark::read(&path);
             found.push(Folder {
+                bytes: bytes_of(&path),
                 confirmed: is_confirmed(&path),
                 copies,
                 uncounted,
@@ -301,5 +320,5 @@ pub fn list(
             });
         }
     }
-    Ok(JobResult::Listed { saving, folders: found, directories: others, present, room })
+    Ok(JobResult::Listed { saving, folders: found, directories: others, present, room, disk })
 }

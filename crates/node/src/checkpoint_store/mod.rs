@@ -9,6 +9,7 @@ mod format_1;
 mod format_2;
 mod load;
 mod mark;
+mod pace;
 mod save;
 mod schedule;
 

@@ -3,6 +3,7 @@
 use super::Tracker;
 use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
+use super::pace::Pace;
 use anyhow::{Context, Result};
 use farline_protocol::model::job::{Contents, NO_ROOM};
 use farline_protocol::node::{Scan, Visited};
@@ -32,7 +33,8 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
 /// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
 pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
     let folder = data.begin(scan.state).map_err(name_lack_of_room)?;
-    let result = fill(scan, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
+    let result =
+        fill(scan, data, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
     if result.is_err() {
         // If this fails too, the next checkpoint tries again.
         let _ = data.discard(scan.state);
@@ -40,11 +42,12 @@ pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<
     result.map_err(name_lack_of_room)
 }
 
+fn is_lack_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 fn name_lack_of_room(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref().map(io::Error::kind) {
-        Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => error.context(NO_ROOM),
-        _ => error,
-    }
+    if error.downcast_ref().is_some_and(is_lack_of_room) { error.context(NO_ROOM) } else { error }
 }
 
 struct Writer<'a> {
@@ -53,22 +56,34 @@ struct Writer<'a> {
     manifest: Manifest,
     written_bytes: u64,
     synced_bytes: u64,
+    /// Once there is no room, it only counts. That tells whether the removal of older checkpoints would help.
+    lack: Option<io::Error>,
 }
 
 impl Writer<'_> {
     /// Writes and empties the block that was being filled for the table and shard at `index`.
     fn write(&mut self, index: usize, block: &mut Vec<u8>) -> io::Result<()> {
+        self.written_bytes += block.len() as u64;
+        if self.lack.is_none() {
+            match self.append(index, block) {
+                Err(error) if is_lack_of_room(&error) => self.lack = Some(error),
+                other => other?,
+            }
+        }
+        block.clear();
+        Ok(())
+    }
+
+    fn append(&mut self, index: usize, block: &[u8]) -> io::Result<()> {
         let shards = &self.manifest.contents.shards;
         let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
         let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
         self.manifest.blocks.push(Block { table, shard, bytes, hash });
-        if !folders::has_room(self.folder, bytes.into()) {
+        if folders::free_bytes(self.folder).is_some_and(|free| free < bytes.into()) {
             let reason = "No space left on device, but for a reserve that checkpoints leave to others";
             return Err(io::Error::new(ErrorKind::StorageFull, reason));
         }
         self.file.write_all(block)?;
-        self.written_bytes += u64::from(bytes);
-        block.clear();
         if self.written_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
     }
 
@@ -81,7 +96,7 @@ impl Writer<'_> {
     }
 }
 
-fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
+fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker) -> Result<u64> {
     let contents = Contents {
         tables: scan.tables.iter().map(|entry| entry.spec.clone()).collect(),
         shard_count: scan.tables.first().map_or(1, |entry| 1 << entry.shape.shard_bits),
@@ -92,12 +107,13 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
         Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
     let create = |name| folders::private().create_new(true).open(folder.join(name));
     let file = create(RECORDS)?;
-    let mut writer = Writer { folder, file, manifest, written_bytes: 0, synced_bytes: 0 };
+    let mut writer = Writer { folder, file, manifest, written_bytes: 0, synced_bytes: 0, lack: None };
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
     let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
-    let mut more = true;
+    let (mut more, mut pace) = (true, Pace::new());
     while more {
+        pace.rest(|| scan.has_seen_changes());
         let (finished, mut written) = (scan.finished(), Ok(()));
         more = step(scan, tracker, |Visited { table, shard, id, record }| {
             if written.is_err() || record.iter().all(|&word| word == 0) {
@@ -123,6 +139,10 @@ fn fill(scan: &mut Scan, folder: &Path, tracker: &Tracker) -> Result<u64> {
                 writer.write(finished, &mut last)?;
             }
         }
+    }
+    if let Some(lack) = writer.lack.take() {
+        data.lacked_bytes.store(writer.written_bytes, Relaxed);
+        return Err(lack).context(format!("it takes {} MiB", writer.written_bytes.div_ceil(1 << 20)));
     }
     writer.sync()?;
 

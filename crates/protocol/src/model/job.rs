@@ -162,6 +162,17 @@ pub enum Room {
     Enough,
 }
 
+/// The disk that a node saves to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    /// It is the same for the nodes of one machine that share the disk.
+    pub id: u64,
+    /// What checkpoints may yet take. It is below zero if others have used the reserve.
+    pub free_bytes: i64,
+    /// What the node's last save took, or would have taken if there had been room.
+    pub needed_bytes: u64,
+}
+
 /// How a node stands with its checkpoints.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Saving {
@@ -351,6 +362,8 @@ pub enum JobResult {
         present: Option<Present>,
         /// What its own directory has left.
         room: Room,
+        /// The same in figures, if the system gives any.
+        disk: Option<Disk>,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),
@@ -380,6 +393,8 @@ pub struct Folder {
     pub path: PathBuf,
     /// The checkpoint.
     pub state: StateId,
+    /// What its records and its manifest take.
+    pub bytes: u64,
     /// Whether it has the mark that every shard had been synced.
     pub confirmed: bool,
     /// Whether the mark says that nobody asked for the checkpoint.

@@ -11,6 +11,7 @@ use crate::model::slot::{self, STAMP_WORD};
 use crate::model::table::{Shape, TableEntry};
 use farline_verbs::Region;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// The most old versions that wait for the scan. It holds as much again while it works through them.
@@ -28,6 +29,7 @@ pub struct Handover {
     shards: Vec<ShardId>,
     words_max: usize,
     pile: Mutex<Pile>,
+    has_seen_changes: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -56,6 +58,9 @@ impl Handover {
     /// Takes a slot that is about to be overwritten, if the scan still needs it. The result must be held
     /// until the slot has been written, or the scan could take this version and then scan it as well.
     pub fn offer(&self, table: TableId, offset: u64, slot: &[u64]) -> Option<MutexGuard<'_, Pile>> {
+        if !self.has_seen_changes.load(Relaxed) {
+            self.has_seen_changes.store(true, Relaxed);
+        }
         if slot[STAMP_WORD] > self.cut.0 {
             return None;
         }
@@ -148,6 +153,7 @@ impl Scan {
                 shards: shards.clone(),
                 words_max,
                 pile: Mutex::new(pile),
+                has_seen_changes: AtomicBool::new(false),
             }),
             state,
             restored_from: None,
@@ -169,6 +175,11 @@ impl Scan {
     pub fn progress_bytes(&self) -> (u64, u64) {
         let shard_bytes: u64 = self.tables.iter().map(|entry| entry.shape.shard_bytes()).sum();
         (self.scanned_bytes, shard_bytes * self.shards.len() as u64)
+    }
+
+    /// Whether the applier has changed any record since the last call.
+    pub fn has_seen_changes(&self) -> bool {
+        self.handover.has_seen_changes.swap(false, Relaxed)
     }
 
     /// How many of the digests are final. No more records come for their tables and shards.
