@@ -102,6 +102,7 @@ const FINGERPRINTS: &[&str] = &[
     "1e0a79e62ac1830d",
     "e1c64bf29425fa8e",
     "71ef5e6281316e84",
+    "78d9d681fa7363e7",
 ];
 
 #[test]
