@@ -72,6 +72,9 @@ pub struct Plan {
     /// Whether a worker beside a node goes through that node's relay, as a real one does unless told not to.
     #[serde(default)]
     pub uses_relays: bool,
+    /// Whether the relays form a grid, however few they are.
+    #[serde(default)]
+    pub has_grid: bool,
     /// The machine of each founder.
     pub nodes: Vec<Machine>,
     /// Bounds the nodes, and the numbers of their machines.
@@ -208,6 +211,7 @@ impl Plan {
             weather,
             costs,
             uses_relays,
+            has_grid: false,
             nodes,
             nodes_max: 10,
             tuning,

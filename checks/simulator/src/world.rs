@@ -78,7 +78,7 @@ impl World {
             seed: script.seed,
             missed: BTreeSet::new(),
             numbered_nodes: Vec::new(),
-            network: Network::default(),
+            network: Network::new(script.plan.has_grid),
             config_store: ConfigStore::default(),
             hosts: BTreeMap::new(),
             workers: BTreeMap::new(),

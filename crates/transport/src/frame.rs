@@ -37,7 +37,7 @@ pub const ECHO: u16 = 14;
 /// The key says whether a new [glossary](crate::glossary) begins with them.
 pub const PACKED: u16 = 16;
 /// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
-/// the answer their number.
+/// the answer their number. A gateway does not answer it, and only learns that its caller is a relay.
 pub const CALLERS: u16 = 17;
 
 /// More than any reason that farline gives.
@@ -50,7 +50,7 @@ const BROKEN: u64 = 4;
 const BUSY: u64 = 5;
 
 /// One life of the queue from an endpoint to an agent. Its successor has a higher generation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct QueueName {
     pub id: u64,
     pub generation: u64,

@@ -139,7 +139,7 @@ pub fn random_words<const COUNT: usize>() -> [u64; COUNT] {
 }
 
 /// What an endpoint wants of the agent at the other end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Purpose {
     /// To carry out requests and take RPCs.
     Serve = 1,

@@ -40,6 +40,10 @@ struct Arguments {
     /// Make most counters bounded, and have a few small communities trade members.
     #[arg(long)]
     bounded: bool,
+    // It is off so that a seed keeps its run. Turn it on after any change to the relay (journal/steady-traffic.md).
+    /// Put each worker beside a node, and have the relays form a grid as those of a very large cluster do.
+    #[arg(long)]
+    grid: bool,
     /// How much of the run to print, when replaying one seed.
     #[arg(long, value_enum, default_value_t, conflicts_with = "count")]
     show: Detail,
@@ -50,12 +54,13 @@ fn read_script(path: &str) -> Result<Script, Box<dyn std::error::Error + Send + 
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, script, print, count, threads, violations_max, strict, bounded, show } =
+    let Arguments { seed, script, print, count, threads, violations_max, strict, bounded, grid, show } =
         Arguments::parse();
     let first = seed.or(script.as_ref().map(|script| script.seed)).expect("one of the two is required");
     let script_of = |seed| {
         let mut script = script.clone().unwrap_or_else(|| Script::draw(seed));
         script.seed = seed;
+        let script = if grid { script.in_a_grid() } else { script };
         if bounded { script.bounded() } else { script }
     };
     if print {

@@ -52,6 +52,16 @@ impl Script {
         self
     }
 
+    /// The same, with each worker beside a node, and the relays in a grid.
+    #[must_use]
+    pub fn in_a_grid(mut self) -> Script {
+        (self.plan.uses_relays, self.plan.has_grid) = (true, true);
+        for (habits, &machine) in self.plan.workers.iter_mut().zip(self.plan.nodes.iter().cycle()) {
+            habits.machine = machine;
+        }
+        self
+    }
+
     /// The same, with bounded counters.
     #[must_use]
     pub fn bounded(mut self) -> Script {

@@ -15,8 +15,8 @@ use std::net::SocketAddr;
 /// What a worker, or a node's relay, knows of the ways to the others.
 #[derive(Debug, Default)]
 pub struct Ways {
-    epoch: Option<Epoch>,
-    neighbours: Neighbours,
+    pub epoch: Option<Epoch>,
+    pub neighbours: Neighbours,
     /// The bridge for its next link to each of these addresses.
     found: Vec<(SocketAddr, SocketAddr)>,
     /// The neighbours take turns as bridges.

@@ -134,6 +134,10 @@ impl Network {
             Homeward::Response(queue, outcome) if purpose == Purpose::Uplink => {
                 self.pass_back(stage, id, queue, outcome)
             }
+            Homeward::QueueBroken(queue) if purpose == Purpose::Uplink => {
+                let node = link.caller;
+                self.lose_queue(stage, node, queue)
+            }
             Homeward::Response(queue, _) | Homeward::QueueBroken(queue) if self.queues[queue].is_broken => {}
             Homeward::Response(queue, outcome) => {
                 self.queues[queue].take_response(stage, &mut self.links, outcome);

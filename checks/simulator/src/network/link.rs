@@ -130,9 +130,12 @@ pub struct Link {
     pub callee: Option<ProcessId>,
     /// Those that it has carried.
     pub queues: Vec<QueueId>,
-    /// How many answers those owe their endpoint, and for how many a relay waits.
+    /// How many answers those owe their endpoint. For how many a relay waits that has sent on it, and one that has taken from it.
     pub owed: usize,
     pub forwarded: usize,
+    pub taken: usize,
+    /// Whether it is an uplink to a relay, and not to an agent.
+    pub is_to_gateway: bool,
     pub outward: Frames<Outward>,
     pub homeward: Frames<Homeward>,
     /// On a site: the frames that wait for its handshake, and how many trips of that are over.
@@ -176,6 +179,8 @@ impl Link {
             queues: Vec::new(),
             owed: 0,
             forwarded: 0,
+            taken: 0,
+            is_to_gateway: false,
             outward: Frames::new(),
             homeward: Frames::new(),
             held: Vec::new(),

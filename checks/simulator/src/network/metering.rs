@@ -11,6 +11,8 @@ use farline_verbs::outbox::{self, Action};
 /// A new link connects, and then shakes hands. Each trip of that is a ping here.
 const HANDSHAKE_TRIPS: u32 = 2;
 
+const FIRST_HOP: &str = "to a gateway";
+
 /// The words of a post that any batch has: its offset and its heading. And those of an answer that say how far its node is.
 const POST_HEADING_WORDS: usize = 5;
 const PROGRESS_WORDS: usize = 3;
@@ -121,6 +123,7 @@ impl Network {
             _ => "node",
         };
         let kind = match frame {
+            Outward::Request(_) if link.is_to_gateway => self.meter.named(sender, FIRST_HOP),
             Outward::Request(request) => {
                 let kind = self.meter.kind_of_verbs(sender, &request.body);
                 self.queues[request.queue].metered.push_back((kind, stage.now));
@@ -141,6 +144,9 @@ impl Network {
     pub(super) fn meter_answer(&mut self, stage: &Stage, id: LinkId, frame: &Homeward, begins_message: bool) {
         let Some(ends) = self.metered_ends(stage, id) else { return };
         let request = match frame {
+            Homeward::Response(..) if self.links[id].is_to_gateway => {
+                Some((self.meter.named("relayed", FIRST_HOP), stage.now))
+            }
             Homeward::Response(queue, _) => self.queues[*queue].metered.pop_front(),
             Homeward::RpcResponse(rpc, _) => self.metered_rpcs.remove(rpc),
             _ => None,

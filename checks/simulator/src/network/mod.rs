@@ -1,13 +1,14 @@
 //! The simulated fabric. It carries out outboxes as endpoints, relays and agents would.
 //!
 //! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
-//! through a `relay`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
+//! through a `relay` and its `gateways`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
 //! faults do, `stalls` is how they are noticed, and `bridges` go round them. `metering` charges each frame to
 //! its machines, and shows it to the `meter`.
 
 mod bridges;
 mod damage;
 mod endpoint;
+mod gateways;
 mod link;
 pub mod meter;
 mod metering;
@@ -61,6 +62,8 @@ pub struct Network {
     pub meter: Meter,
     /// The kind of each call that it has yet to see answered, and when that was made.
     metered_rpcs: HashMap<RpcId, (Kind, Time)>,
+    /// Whether the relays form a grid, however few they are.
+    has_grid: bool,
     /// How many faults keep resetting links.
     pub flapping: usize,
     /// How many faults reset the workers' links in bursts.
@@ -89,6 +92,10 @@ pub struct Network {
 }
 
 impl Network {
+    pub fn new(has_grid: bool) -> Network {
+        Network { has_grid, ..Network::default() }
+    }
+
     pub fn listen(&mut self, address: SocketAddr, node: ProcessId) {
         self.listeners.insert(address, node);
     }
@@ -181,8 +188,8 @@ impl Network {
             match frame {
                 Outward::Rpc(rpc, message) => stage.give(callee, Input::Rpc(rpc, message)),
                 Outward::Ping => self.reply(stage, id, Homeward::Pong),
-                Outward::Request(request) if purpose == Purpose::ToRelay => {
-                    self.forward(stage, callee, request)
+                Outward::Request(request) if purpose == Purpose::ToRelay || self.links[id].is_to_gateway => {
+                    self.forward(stage, callee, id, request)
                 }
                 Outward::Request(request) => {
                     accepted.extend((!accepted.contains(&request.queue)).then_some(request.queue));

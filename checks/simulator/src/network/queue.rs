@@ -19,12 +19,17 @@ pub struct Queue {
     /// The link on which it leaves its endpoint, and the one on which a relay has sent it on.
     pub link: LinkId,
     pub uplink: Option<LinkId>,
+    /// If that leads to a gateway, the gateway's own.
+    pub onward: Option<LinkId>,
     /// Each request's tag, and whether it ends in a WRITE. The endpoint's own flush has no tag.
     pub owed: VecDeque<(Option<Tag>, bool)>,
     /// Requests that wait for this generation to drain, since they are to take another route.
     pub parked: Vec<(Header, Vec<u64>)>,
-    /// How many answers its relay waits for.
-    pub forwarded: usize,
+    /// When its relay took each request whose answer it waits for, and the same for a gateway.
+    pub forwarded: VecDeque<Time>,
+    pub passed_on: VecDeque<Time>,
+    /// Whether its relay has broken it.
+    pub is_abandoned: bool,
     /// Whether the endpoint has given it up.
     pub is_broken: bool,
     /// Whether the agent may be holding a WRITE that it has answered, and nobody knows of a break.
@@ -48,7 +53,10 @@ impl Queue {
             uplink: None,
             owed: VecDeque::new(),
             parked: Vec::new(),
-            forwarded: 0,
+            onward: None,
+            forwarded: VecDeque::new(),
+            passed_on: VecDeque::new(),
+            is_abandoned: false,
             is_broken: false,
             unflushed: false,
             predecessors,
@@ -61,7 +69,7 @@ impl Queue {
 
     /// The link that takes it to the agent, once it has come that far.
     pub fn last_link(&self) -> LinkId {
-        self.uplink.unwrap_or(self.link)
+        self.onward.or(self.uplink).unwrap_or(self.link)
     }
 
     /// Whether a successor could start now without losing or overtaking anything.
@@ -80,11 +88,22 @@ impl Queue {
         }
     }
 
-    pub fn set_forwarded(&mut self, links: &mut Links, forwarded: usize) {
-        for link in self.uplink.into_iter().chain([self.link]) {
-            links[link].forwarded = links[link].forwarded + forwarded - self.forwarded;
-        }
-        self.forwarded = forwarded;
+    /// Changes what the relay with this `uplink` waits for, and returns the link by which that has the queue.
+    pub fn change_awaited(
+        &mut self,
+        links: &mut Links,
+        uplink: LinkId,
+        change: impl FnOnce(&mut VecDeque<Time>),
+    ) -> LinkId {
+        let (client, made) = match self.uplink {
+            Some(first) if first != uplink => (first, &mut self.passed_on),
+            _ => (self.link, &mut self.forwarded),
+        };
+        let before = made.len();
+        change(made);
+        links[uplink].forwarded = links[uplink].forwarded + made.len() - before;
+        links[client].taken = links[client].taken + made.len() - before;
+        client
     }
 
     /// Gives it up, and fails all that it owes.
@@ -102,7 +121,9 @@ impl Queue {
 
     /// Nothing that it carries will touch memory from now on.
     pub fn revoke(&mut self, links: &mut Links) {
-        self.set_forwarded(links, 0);
+        for uplink in self.uplink.into_iter().chain(self.onward) {
+            self.change_awaited(links, uplink, VecDeque::clear);
+        }
         (self.is_revoked, self.service) = (true, Service::default());
     }
 }

@@ -1,21 +1,29 @@
 //! A node's relay. It gathers its machine's requests on one uplink to each agent, and writes them when the
 //! shipped [`Pacer`] says so. It stops when its process does.
 
-use super::link::{Homeward, Link, LinkId, Outward, Purpose, Request};
+use super::link::{Homeward, LinkId, Outward, Purpose, Request};
 use super::queue::QueueId;
 use super::{LinkEvent, Network};
 use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
+use farline_protocol::model::ids::Epoch;
 use farline_transport::ALIVE_INTERVAL;
 use farline_transport::cadence::Cadence;
+use farline_transport::grid::{Grid, NODES_MIN};
 use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use farline_verbs::Fault;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+/// Where an uplink leads, and whether that is a gateway.
+type End = (SocketAddr, bool);
+
 #[derive(Debug)]
 pub struct Relay {
-    uplinks: BTreeMap<SocketAddr, Uplink>,
+    pub grid: Grid,
+    /// The map for which that was planned.
+    epoch: Option<Epoch>,
+    uplinks: BTreeMap<End, Uplink>,
     clients: BTreeMap<LinkId, Client>,
     uplink_pacer: Pacer,
     response_pacer: Pacer,
@@ -39,14 +47,31 @@ struct Client {
     last_told: Time,
 }
 
+impl Relay {
+    pub fn uplink(&self, end: End) -> Option<LinkId> {
+        self.uplinks.get(&end).map(|uplink| uplink.link)
+    }
+
+    pub fn uplinks(&self) -> impl Iterator<Item = LinkId> {
+        self.uplinks.values().map(|uplink| uplink.link)
+    }
+
+    pub fn close(&mut self, end: End) {
+        self.uplinks.remove(&end);
+        self.uplinks_due = Time::ZERO;
+    }
+}
+
 impl Network {
-    fn relay(&mut self, node: ProcessId) -> &mut Relay {
+    pub(super) fn relay(&mut self, node: ProcessId) -> &mut Relay {
         self.relays.get_mut(&node).expect("a relay starts with its first request")
     }
 
-    /// Takes a request from an endpoint.
-    pub(super) fn forward(&mut self, stage: &mut Stage, node: ProcessId, request: Request) {
+    /// Takes a request that has come on this `client` link, from an endpoint or another relay.
+    pub(super) fn forward(&mut self, stage: &mut Stage, node: ProcessId, client: LinkId, request: Request) {
         let relay = self.relays.entry(node).or_insert_with(|| Relay {
+            grid: Grid::default(),
+            epoch: None,
             uplinks: BTreeMap::new(),
             clients: BTreeMap::new(),
             uplink_pacer: Pacer::new(UPLINK_WRITES_PER_SECOND, stage.instant()),
@@ -54,17 +79,32 @@ impl Network {
             due: Time::MAX,
             uplinks_due: Time::MAX,
         });
+        if let Some(ways) = self.ways.get(&node).filter(|ways| ways.epoch != relay.epoch) {
+            relay.epoch = ways.epoch;
+            relay.grid.plan(
+                self.links[client].address,
+                &ways.neighbours,
+                if self.has_grid { 0 } else { NODES_MIN },
+            );
+        }
         let (id, queue) = (request.queue, &self.queues[request.queue]);
+        let has_come_far = client != queue.link;
+        let is_broken = if has_come_far {
+            queue.onward.is_some_and(|it| self.links[it].is_broken)
+        } else {
+            queue.is_abandoned
+        };
         // Its endpoint fails the request itself, when it hears that the uplink has broken.
-        if queue.is_revoked || queue.uplink.is_some_and(|uplink| self.links[uplink].is_broken) {
+        if queue.is_revoked || is_broken {
             return;
         }
-        relay.clients.entry(queue.link).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
+        relay.clients.entry(client).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
         relay.uplinks_due = Time::ZERO;
-        let address = queue.address;
-        let link = relay.uplinks.get(&address).map(|uplink| uplink.link);
-        let link = link.unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
-        let uplink = self.relay(node).uplinks.entry(address).or_insert_with(|| Uplink {
+        let gateway = if has_come_far { None } else { relay.grid.gateway(queue.address) };
+        let end @ (address, is_to_gateway) = (gateway.unwrap_or(queue.address), gateway.is_some());
+        let link = relay.uplink(end).unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
+        self.links[link].is_to_gateway = is_to_gateway;
+        let uplink = self.relay(node).uplinks.entry(end).or_insert_with(|| Uplink {
             link,
             unsent: Vec::new(),
             unsent_words: 0,
@@ -75,13 +115,14 @@ impl Network {
         uplink.unsent_words += frame.words();
         uplink.unsent.push(frame);
         self.watch(stage, link);
-        if self.queues[id].uplink.replace(link).is_none() {
+        let queue = &mut self.queues[id];
+        let hop = if has_come_far { &mut queue.onward } else { &mut queue.uplink };
+        if hop.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);
             stage.diary.add("relay: queues share an uplink", is_shared.into());
             self.links[link].queues.push(id);
         }
-        let queue = &mut self.queues[id];
-        queue.set_forwarded(&mut self.links, queue.forwarded + 1);
+        self.queues[id].change_awaited(&mut self.links, link, |made| made.push_back(stage.now));
         stage.diary.count("relay: request forwarded");
         self.wake_relay(stage, node, stage.now);
     }
@@ -96,29 +137,14 @@ impl Network {
     ) {
         let node = self.links[uplink].caller;
         let queue = &mut self.queues[id];
-        if !queue.is_revoked {
-            queue.set_forwarded(&mut self.links, queue.forwarded - 1);
+        if !(queue.is_revoked || (queue.is_abandoned && queue.uplink == Some(uplink))) {
+            let client = queue.change_awaited(&mut self.links, uplink, |made| _ = made.pop_front());
             self.relay(node).uplink_pacer.count_responses(1, stage.instant());
-            self.tell_client(stage, node, id, Homeward::Response(id, outcome));
+            self.tell_client(stage, node, client, Homeward::Response(id, outcome));
         }
     }
 
-    /// When an uplink breaks, so does every queue on it.
-    pub(super) fn lose_uplink(&mut self, stage: &mut Stage, id: LinkId) {
-        let Link { caller: node, address, .. } = self.links[id];
-        if self.relay(node).uplinks.get(&address).is_some_and(|uplink| uplink.link == id) {
-            stage.diary.count("relay: an uplink breaks");
-            self.relay(node).uplinks.remove(&address);
-            self.relay(node).uplinks_due = Time::ZERO;
-            for queue in self.links[id].queues.clone() {
-                self.queues[queue].set_forwarded(&mut self.links, 0);
-                self.tell_client(stage, node, queue, Homeward::QueueBroken(queue));
-            }
-        }
-    }
-
-    fn tell_client(&mut self, stage: &mut Stage, node: ProcessId, queue: QueueId, frame: Homeward) {
-        let link = self.queues[queue].link;
+    pub(super) fn tell_client(&mut self, stage: &mut Stage, node: ProcessId, link: LinkId, frame: Homeward) {
         if let Some(client) = self.relay(node).clients.get_mut(&link) {
             client.unsent.push(frame);
             let turn = stage.now + stage.relay_drag(node);
@@ -141,6 +167,7 @@ impl Network {
             stage.diary.count("relay: stopped with its process");
             return false;
         }
+        self.review_ways(stage, node);
         self.relay(node).due = Time::MAX;
         let next = self.write_uplinks(stage, node).min(self.write_clients(stage, node));
         let next = next.max(stage.now + stage.relay_drag(node));
@@ -157,12 +184,18 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         let instant = stage.instant();
-        for (&address, uplink) in relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty()) {
-            let due = uplink.cadence.due(instant + (sweep - now), relay.uplink_pacer.round_trip());
+        for (&(address, is_to_gateway), uplink) in
+            relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty())
+        {
+            let due = uplink.cadence.due(
+                instant + (sweep - now),
+                relay.uplink_pacer.round_trip(),
+                relay.grid.is_formed(),
+            );
             let due = now + due.saturating_duration_since(instant);
             if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
                 uplink.unsent_words = 0;
-                if uplink.cadence.write(instant, sweep == now) {
+                if uplink.cadence.write(instant, sweep == now) && !is_to_gateway {
                     // A real relay hears this a round trip later, with the responses.
                     uplink.cadence.callers =
                         self.callers.entry(address).or_default().count(node.0 as u64, instant);
@@ -196,7 +229,7 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + self.relay(node).response_pacer.delay(stage.instant()));
         let (mut next, mut writes) = (Time::MAX, 0);
         for (&link, client) in &mut clients {
-            let is_waiting = self.links[link].forwarded > 0;
+            let is_waiting = self.links[link].taken > 0;
             if is_waiting {
                 if now >= client.last_told + ALIVE_INTERVAL {
                     client.unsent.push(Homeward::Alive);

@@ -16,6 +16,9 @@ const CALLER_MEMORY: Duration = COUNT_INTERVAL.saturating_add(GAP_MAX);
 const UNPACED_CALLERS_MAX: usize = 16;
 /// Each further one lengthens the gap between two writes of all, so that about 8,000 a second reach the agent.
 const GAP_PER_CALLER: Duration = Duration::from_micros(125);
+/// In a grid only the relays of its row call an agent, and each counts so many times. A witness of so large a cluster has
+/// less to spare, and the gap is short all the same.
+const GRID_WEIGHT: usize = 3;
 /// On a fast network messages are cheap, so it takes so many callers to add a round trip.
 const CALLERS_PER_ROUND_TRIP: u32 = 16;
 /// A heartbeat that has waited for this long still comes back before it would be sent another way.
@@ -65,10 +68,11 @@ impl Cadence {
     }
 
     /// When to write what waits, given when the next `sweep` may be, and the relay's usual `round_trip`.
-    pub fn due(&self, sweep: Instant, round_trip: Option<Duration>) -> Instant {
+    pub fn due(&self, sweep: Instant, round_trip: Option<Duration>, is_in_grid: bool) -> Instant {
         let per_caller =
             round_trip.map_or(GAP_PER_CALLER, |it| GAP_PER_CALLER.min(it / CALLERS_PER_ROUND_TRIP));
-        let further_callers = self.callers.min(CALLERS_MAX).saturating_sub(UNPACED_CALLERS_MAX);
+        let weight = if is_in_grid { GRID_WEIGHT } else { 1 };
+        let further_callers = (weight * self.callers.min(CALLERS_MAX)).saturating_sub(UNPACED_CALLERS_MAX);
         let gap = (per_caller * further_callers as u32).min(GAP_MAX);
         // A write between two sweeps must not cost it the second, since every read in that waits for the witnesses.
         let sweep = sweep.max(self.swept + gap);
@@ -98,7 +102,7 @@ mod tests {
             let now = start + Duration::from_millis(millisecond);
             for (name, uplink) in (0..).zip(&mut uplinks) {
                 uplink.is_pressing |= millisecond % 10 == 0;
-                if uplink.due(now, Some(round_trip)) <= now {
+                if uplink.due(now, Some(round_trip), false) <= now {
                     writes += usize::from(millisecond >= 1000);
                     if uplink.write(now, true) {
                         uplink.callers = callers.count(name, now);

@@ -2,7 +2,8 @@
 
 use super::bridge::Bridges;
 use super::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND};
-use super::uplinks::{Askers, Uplinks};
+use super::uplink::{Asked, Askers};
+use super::uplinks::Uplinks;
 use super::{UNSENT_BYTES_MAX, goes_on};
 use crate::AgentCounters;
 use crate::connection::Connection;
@@ -30,11 +31,12 @@ pub struct Clients {
     pacer: Pacer,
 }
 
-/// A local endpoint.
+/// A local endpoint, or a relay whose gateway this one is.
 struct Client {
     connection: Connection,
     /// Its unbroken queues, by its own numbers for their peers.
     queues: HashMap<u16, (QueueName, SocketAddr)>,
+    is_relay: bool,
     outstanding: usize,
     last_heard: Instant,
     last_told: Instant,
@@ -50,8 +52,15 @@ impl Clients {
 
     pub fn adopt(&mut self, connection: Connection, poller: &mut Poller) {
         let (token, queues, now) = (poller.watch(&connection), HashMap::default(), Instant::now());
-        let client =
-            Client { connection, queues, outstanding: 0, last_heard: now, last_told: now, onward: None };
+        let client = Client {
+            connection,
+            queues,
+            is_relay: false,
+            outstanding: 0,
+            last_heard: now,
+            last_told: now,
+            onward: None,
+        };
         self.busy.insert(token, client);
     }
 
@@ -164,8 +173,12 @@ impl Client {
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
             match (header.kind, self.queues.get(&header.peer)) {
                 (Header::REQUEST, Some(&(name, address))) => {
-                    if let Some(uplink) = uplinks.to(address) {
-                        uplink.forward(id, name, header, body);
+                    if let Some(uplink) = uplinks.to(address, self.is_relay) {
+                        uplink.forward(
+                            name,
+                            Asked { asker: id, header, agent: address, made: self.last_heard },
+                            body,
+                        );
                         self.outstanding += 1;
                         counters.relayed_requests += 1;
                     }
@@ -180,6 +193,7 @@ impl Client {
                     self.onward = Some(bridges.open_onward(header, body)?);
                     break;
                 }
+                (frame::CALLERS, _) => self.is_relay = true,
                 (frame::PING, _) => self.connection.outbound.push_pong(),
                 (frame::ECHO, _) => self.connection.outbound.push(header, body),
                 _ => return Err(frame::unexpected(header)),

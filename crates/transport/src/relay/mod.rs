@@ -6,13 +6,17 @@
 //! When an uplink breaks, so does every queue on it: their
 //! endpoints are told, and whatever they sent before they heard is dropped.
 //!
+//! In a very large cluster most requests pass a second relay, as the [`grid`] says.
+//!
 //! Its thread also runs the [bridges](bridge) that other machines have asked for, and [knocks] where those lead.
 
 pub mod bridge;
 pub mod cadence;
 mod clients;
+pub mod grid;
 pub mod knocks;
 pub mod pacing;
+mod uplink;
 mod uplinks;
 
 pub use clients::ALIVE_INTERVAL;
@@ -77,7 +81,7 @@ impl Relay {
             let looked = Instant::now();
             self.wait(timeout, looked);
             if let Some(neighbours) = lock(neighbours).take() {
-                self.uplinks.finder.table.neighbours = neighbours;
+                self.uplinks.set_neighbours(neighbours);
             }
             if self.poller.was_woken() {
                 let Some(connections) = mailbox.take() else { return };
@@ -105,6 +109,7 @@ impl Relay {
         knocks.turn(poller, looked, &uplinks.finder);
         uplinks.turn(poller, looked, clients);
         uplinks.replace_failed(clients);
+        uplinks.review_ways(looked, clients);
         clients.turn(poller, uplinks, bridges, counters);
         uplinks.replace_failed(clients);
         for (caller, onward) in clients.take_bridged() {

@@ -1,55 +1,47 @@
-//! The relay's side towards the agents: one uplink to each, and the sweeps in which they are written.
+//! The relay's side towards the agents: its uplinks, and the sweeps in which they are written.
 
-use super::UNSENT_BYTES_MAX;
-use super::cadence::Cadence;
+use super::grid::{Grid, NODES_MIN};
 use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
-use crate::AgentCounters;
-use crate::frame::{self, QueueName};
+use super::uplink::{Askers, Uplink};
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::DIRECT_GAP;
 use crate::path_finder::PathFinder;
-use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
-use crate::poller::{Poller, Token};
-use crate::waker::Readiness;
+use crate::paths::Neighbours;
+use crate::paths::timing::WATCH_INTERVAL;
+use crate::poller::Poller;
+use crate::{AgentCounters, frame};
 use farline_verbs::Fault;
-use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// Those whose requests the uplinks carry.
-pub trait Askers {
-    /// Ends one of an asker's requests. It has no response if its uplink has failed.
-    fn answer(&mut self, asker: Token, response: Option<(Header, &[u64])>);
-    fn break_queues(&mut self, address: SocketAddr, fault: &Fault);
-}
+/// Where an uplink leads: to the agent at an address, or to the relay there.
+type End = (SocketAddr, Purpose);
 
 pub struct Uplinks {
     pub finder: PathFinder,
-    open: HashMap<SocketAddr, Uplink>,
-    /// Uplinks that have failed, whose clients are yet to be told.
-    failed: Vec<(SocketAddr, Fault)>,
+    grid: Grid,
+    open: HashMap<End, Uplink>,
+    /// Uplinks that have failed, and agents that are lost to their queues, whose clients are yet to be told.
+    failed: Vec<(End, Fault)>,
+    lost: Vec<(SocketAddr, Fault)>,
     pacer: Pacer,
     /// What the agents count it by.
     name: u64,
 }
 
-pub struct Uplink {
-    link: Link,
-    /// Who asked each outstanding request and under which tag, by its number on the uplink.
-    askers: HashMap<u64, (Token, Tag)>,
-    last_number: u64,
-    /// The queue that the last request belonged to.
-    queue: Option<QueueName>,
-    cadence: Cadence,
-}
-
 impl Uplinks {
     pub fn new(finder: PathFinder) -> Uplinks {
         let pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now());
-        Uplinks { finder, open: HashMap::default(), failed: Vec::new(), pacer, name: fastrand::u64(..) }
+        let (grid, open, failed, lost) = Default::default();
+        Uplinks { finder, grid, open, failed, lost, pacer, name: fastrand::u64(..) }
+    }
+
+    pub fn set_neighbours(&mut self, neighbours: Neighbours) {
+        self.finder.table.local_agent.into_iter().for_each(|own| self.grid.plan(own, &neighbours, NODES_MIN));
+        self.finder.table.neighbours = neighbours;
     }
 
     /// All that are to be waited on, the probes included.
@@ -61,10 +53,10 @@ impl Uplinks {
     /// Passes responses back.
     pub fn turn(&mut self, poller: &Poller, looked: Instant, clients: &mut impl Askers) {
         let outstanding = self.outstanding();
-        for (&address, uplink) in &mut self.open {
-            let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients);
+        for (&end, uplink) in &mut self.open {
+            let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients, &mut self.lost);
             if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
-                self.failed.push((address, fault));
+                self.failed.push((end, fault));
             }
         }
         self.pacer.count_responses(outstanding - self.outstanding(), Instant::now());
@@ -72,12 +64,46 @@ impl Uplinks {
 
     /// Breaks the queues of those that have failed, and goes on with their successors, if they have any.
     pub fn replace_failed(&mut self, clients: &mut impl Askers) {
-        for (address, fault) in self.failed.drain(..) {
-            if let Some(Uplink { link, askers, .. }) = self.open.remove(&address) {
-                askers.into_values().for_each(|(asker, _)| clients.answer(asker, None));
-                self.open.extend(self.finder.successor(link).map(|link| (address, Uplink::new(link))));
+        for (end @ (address, purpose), fault) in std::mem::take(&mut self.failed) {
+            if purpose == Purpose::Relay {
+                self.replace(end, clients);
+                // The fault is not passed on, since a refusal there would be taken for one by the agent.
+                let behind = self.grid.behind(address).into_iter();
+                self.lost.extend(
+                    behind.map(|it| (it, broken(it, format_args!("its gateway {address} has failed")))),
+                );
+            } else {
+                self.lost.push((address, fault));
             }
-            clients.break_queues(address, &fault);
+        }
+        for (agent, fault) in std::mem::take(&mut self.lost) {
+            self.grid.note_failure(agent, Instant::now());
+            self.break_queues(agent, &fault, clients);
+        }
+    }
+
+    /// Leaves the ways that are too slow, or are not those of the grid.
+    pub fn review_ways(&mut self, looked: Instant, clients: &mut impl Askers) {
+        if self.grid.is_review_due(looked) {
+            let outstanding = self.open.values().flat_map(|uplink| uplink.outstanding.values());
+            for agent in self.grid.review(looked, outstanding.map(|asked| (asked.agent, asked.made))) {
+                self.break_queues(agent, &broken(agent, "it is to be reached another way"), clients);
+            }
+        }
+    }
+
+    /// No response may follow the news of a break, so nothing stays outstanding on any way to `agent`.
+    fn break_queues(&mut self, agent: SocketAddr, fault: &Fault, clients: &mut impl Askers) {
+        self.replace((agent, Purpose::Serve), clients);
+        let to_gateways = self.open.iter_mut().filter(|((_, purpose), _)| *purpose == Purpose::Relay);
+        to_gateways.for_each(|(_, uplink)| uplink.abandon(agent, clients));
+        clients.break_queues(agent, fault);
+    }
+
+    fn replace(&mut self, end: End, clients: &mut impl Askers) {
+        if let Some(Uplink { link, outstanding, .. }) = self.open.remove(&end) {
+            outstanding.into_values().for_each(|asked| clients.answer(asked.asker, None));
+            self.open.extend(self.finder.successor(link).map(|link| (end, Uplink::new(link))));
         }
     }
 
@@ -92,8 +118,10 @@ impl Uplinks {
             timeout = DIRECT_GAP;
         }
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let delay =
-                uplink.cadence.due(now + delay, self.pacer.round_trip()).saturating_duration_since(now);
+            let delay = uplink
+                .cadence
+                .due(now + delay, self.pacer.round_trip(), self.grid.is_formed())
+                .saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 if uplink.cadence.write(now, is_sweep) {
                     uplink.link.outbound().push(frame::header(frame::CALLERS, 0, self.name), &[]);
@@ -113,97 +141,60 @@ impl Uplinks {
     }
 
     fn outstanding(&self) -> usize {
-        self.open.values().map(|uplink| uplink.askers.len()).sum()
+        self.open.values().map(|uplink| uplink.outstanding.len()).sum()
     }
 
-    /// The uplink to `address`, opened if need be, unless that has just failed.
-    pub fn to(&mut self, address: SocketAddr) -> Option<&mut Uplink> {
-        match self.open.entry(address) {
-            Entry::Occupied(entry) => Some(entry.into_mut()),
-            Entry::Vacant(_) if self.failed.iter().any(|failure| failure.0 == address) => None,
+    /// The uplink that leads to `agent`, opened if need be, unless that has just failed. A request that `has_come_far`,
+    /// from another relay, takes no further gateway.
+    pub fn to(&mut self, agent: SocketAddr, has_come_far: bool) -> Option<&mut Uplink> {
+        let gateway = if has_come_far { None } else { self.grid.gateway(agent) };
+        let end = gateway.map_or((agent, Purpose::Serve), |gateway| (gateway, Purpose::Relay));
+        match self.open.entry(end) {
+            Entry::Occupied(entry) if !entry.get().is_used_up() => Some(entry.into_mut()),
+            _ if self.failed.iter().any(|failure| failure.0 == end) => None,
+            Entry::Occupied(_) => {
+                self.failed.push((end, broken(end.0, "it has carried too many queues")));
+                None
+            }
             Entry::Vacant(entry) => {
-                let opened = self.finder.open(address, Purpose::Serve, true);
-                let link = opened.map_err(|fault| self.failed.push((address, fault))).ok()?;
+                let opened = self.finder.open(end.0, end.1, true);
+                let link = opened.map_err(|fault| self.failed.push((end, fault))).ok()?;
                 Some(entry.insert(Uplink::new(link)))
             }
         }
     }
 }
 
-impl Uplink {
-    fn new(mut link: Link) -> Uplink {
-        link.outbound().packs = true;
-        Uplink {
-            link,
-            askers: HashMap::default(),
-            last_number: 0,
-            queue: None,
-            cadence: Cadence::new(Instant::now()),
-        }
-    }
-
-    pub fn forward(&mut self, asker: Token, queue: QueueName, header: Header, body: &[u64]) {
-        if self.queue.replace(queue) != Some(queue) {
-            self.link.outbound().push(queue.header(header.peer), &[]);
-        }
-        // Low numbers pack best.
-        self.last_number = if self.askers.is_empty() { 0 } else { self.last_number + 1 };
-        self.link.outbound().push(Header { tag: self.last_number, ..header }, body);
-        self.askers.insert(self.last_number, (asker, Tag(header.tag)));
-        self.cadence.is_pressing |= header.tag & Tag::PRESSING != 0;
-    }
-
-    /// Passes responses back. An error breaks the uplink.
-    fn turn(
-        &mut self,
-        readiness: Readiness,
-        looked: Instant,
-        clients: &mut impl Askers,
-    ) -> Result<(), Fault> {
-        self.link.turn(readiness, |header, body| {
-            if header.kind == frame::CALLERS {
-                self.cadence.callers = header.tag as usize;
-            }
-            if matches!(header.kind, frame::ALIVE | frame::CALLERS) {
-                return Ok(());
-            }
-            let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
-            let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
-            clients.answer(asker, Some((Header { tag, ..header }, body)));
-            Ok(())
-        })?;
-        if self.link.outbound().unsent_bytes() > UNSENT_BYTES_MAX {
-            return Err(broken(
-                self.link.address(),
-                format_args!("over {UNSENT_BYTES_MAX} bytes were not taken"),
-            ));
-        }
-        self.link.watch(SILENCE_LIMIT, !self.askers.is_empty(), looked)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::frame::QueueName;
+    use crate::poller::Token;
     use crate::relay::cadence::PRESSING_GAP;
     use crate::relay::clients::Clients;
+    use crate::relay::uplink::Asked;
     use crate::waker::wait_for;
     use crate::{Agent, AgentOptions, Disorder, Secret, Waker};
     use farline_verbs::Memory;
+    use farline_verbs::outbox::{Header, Tag};
 
     /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
     fn leaves(relay: &mut Uplinks, address: SocketAddr, tag: u64) -> bool {
         let (queue, header) = (QueueName { id: 1, generation: 1 }, frame::header(Header::REQUEST, 0, tag));
-        relay.to(address).unwrap().forward(Token(1), queue, header, &[]);
+        relay.to(address, false).unwrap().forward(
+            queue,
+            Asked { asker: Token(1), header, agent: address, made: Instant::now() },
+            &[],
+        );
         relay.send(&mut AgentCounters::default());
-        !relay.open[&address].link.can_send()
+        !relay.open[&(address, Purpose::Serve)].link.can_send()
     }
 
     fn await_responses(uplink: &mut Uplink) {
-        while !uplink.askers.is_empty() {
+        while !uplink.outstanding.is_empty() {
             let looked = Instant::now();
             let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
-            uplink.turn(readiness, looked, &mut Clients::new()).unwrap();
+            uplink.turn(readiness, looked, &mut Clients::new(), &mut Vec::new()).unwrap();
         }
     }
 
@@ -218,12 +209,12 @@ mod tests {
         let (mut relay, address) =
             (Uplinks::new(PathFinder::new(secret, Default::default())), agent.address());
         assert!(leaves(&mut relay, address, 1));
-        await_responses(relay.to(address).unwrap());
+        await_responses(relay.to(address, false).unwrap());
 
         // Each time is set so that no delay of the test's own can change the outcome.
         relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
         let mut leaves_if_written = |written, tag| {
-            relay.to(address).unwrap().cadence.written = written;
+            relay.to(address, false).unwrap().cadence.written = written;
             leaves(&mut relay, address, tag)
         };
         let gap_ago = Instant::now() - PRESSING_GAP;
@@ -232,6 +223,6 @@ mod tests {
         assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
         assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
         assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
-        await_responses(relay.to(address).unwrap());
+        await_responses(relay.to(address, false).unwrap());
     }
 }

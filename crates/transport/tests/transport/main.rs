@@ -8,6 +8,7 @@ mod crowds;
 mod damage;
 mod exhaustion;
 mod gate;
+mod gateways;
 mod gather;
 mod handshake;
 mod holding;

@@ -1,0 +1,70 @@
+//! How a relay loses its way to an agent, or changes it as the shipped [`Grid`](farline_transport::grid::Grid) says.
+
+use super::Network;
+use super::link::{Homeward, Link, LinkId};
+use super::queue::QueueId;
+use crate::stage::{ProcessId, Stage};
+use farline_protocol::Time;
+use std::net::SocketAddr;
+
+impl Network {
+    /// When an uplink breaks, so does every queue on it.
+    pub(super) fn lose_uplink(&mut self, stage: &mut Stage, id: LinkId) {
+        let Link { caller: node, address, is_to_gateway, .. } = self.links[id];
+        let relay = self.relay(node);
+        if relay.uplink((address, is_to_gateway)) == Some(id) {
+            stage.diary.count("relay: an uplink breaks");
+            let agents = if is_to_gateway { relay.grid.behind(address) } else { [address].into() };
+            agents.into_iter().for_each(|agent| self.lose_agent(stage, node, agent));
+            self.relay(node).close((address, is_to_gateway));
+        }
+    }
+
+    /// Takes a gateway's word that a queue has broken.
+    pub(super) fn lose_queue(&mut self, stage: &mut Stage, node: ProcessId, id: QueueId) {
+        if !self.queues[id].is_abandoned {
+            stage.diary.count("relay: a gateway has lost an agent");
+            self.lose_agent(stage, node, self.queues[id].address);
+        }
+    }
+
+    fn lose_agent(&mut self, stage: &mut Stage, node: ProcessId, agent: SocketAddr) {
+        self.relay(node).grid.note_failure(agent, stage.instant());
+        self.break_queues(stage, node, agent);
+    }
+
+    pub(super) fn review_ways(&mut self, stage: &mut Stage, node: ProcessId) {
+        let (relay, now) = (self.relays.get_mut(&node).expect("it has its turn"), stage.instant());
+        if !relay.grid.is_review_due(now) {
+            return;
+        }
+        let mut outstanding = Vec::new();
+        for link in relay.uplinks() {
+            for queue in self.links[link].queues.iter().map(|&id| &self.queues[id]) {
+                let made = if queue.uplink == Some(link) { &queue.forwarded } else { &queue.passed_on };
+                outstanding
+                    .extend(made.front().map(|&made: &Time| (queue.address, now - (stage.now - made))));
+            }
+        }
+        for agent in relay.grid.review(now, outstanding.into_iter()) {
+            stage.diary.count("relay: the way to an agent changes");
+            self.break_queues(stage, node, agent);
+        }
+    }
+
+    fn break_queues(&mut self, stage: &mut Stage, node: ProcessId, agent: SocketAddr) {
+        let uplinks = Vec::from_iter(self.relay(node).uplinks());
+        self.relay(node).close((agent, false));
+        for link in uplinks {
+            let Link { address, is_to_gateway, is_broken, queues, .. } = &mut self.links[link];
+            *is_broken |= !*is_to_gateway && *address == agent;
+            for id in Vec::from_iter(queues.iter().copied().filter(|&id| self.queues[id].address == agent)) {
+                let queue = &mut self.queues[id];
+                if queue.uplink != Some(link) || !std::mem::replace(&mut queue.is_abandoned, true) {
+                    let client = queue.change_awaited(&mut self.links, link, |made| made.clear());
+                    self.tell_client(stage, node, client, Homeward::QueueBroken(id));
+                }
+            }
+        }
+    }
+}

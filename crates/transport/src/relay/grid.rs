@@ -1,0 +1,162 @@
+//! Which way a relay takes to each agent. It has no sockets, and takes the time as an argument.
+//!
+//! A relay that swept hundreds of uplinks would keep each request waiting for long. So very many nodes stand in *rows*,
+//! by their addresses. A relay writes to the agents of its own row, and to one *gateway* in each other row: a relay that
+//! passes its requests on. That doubles the bytes, and divides the sockets of a sweep by half the root of their number.
+//!
+//! Nothing depends on a gateway. After any failure or long wait the agent is reached directly for a while. All queues to
+//! an agent break when its way changes, so none overtakes itself.
+
+use crate::paths::Neighbours;
+use foldhash::HashMap;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+/// Among fewer nodes, the bytes cost more than the waits (journal/steady-traffic.md).
+pub const NODES_MIN: usize = 128;
+/// How often the ways are [reviewed](Grid::review).
+const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest that a request waits behind a gateway.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// For so long after a failure, the way is direct. Its failover is over by then.
+const DIRECT_AFTER_FAILURE: Duration = Duration::from_secs(6);
+
+/// One relay's ways.
+#[derive(Debug, Default)]
+pub struct Grid {
+    /// The gateway that each agent should have.
+    planned: HashMap<SocketAddr, SocketAddr>,
+    /// The one that its unbroken queues have, if any.
+    taken: HashMap<SocketAddr, Option<SocketAddr>>,
+    failed: HashMap<SocketAddr, Instant>,
+    next_review: Option<Instant>,
+}
+
+impl Grid {
+    /// Lays the rows out for the relay at `own`, if there are enough nodes. Only active nodes are gateways, or are reached over one.
+    pub fn plan(&mut self, own: SocketAddr, neighbours: &Neighbours, nodes_min: usize) {
+        let mut nodes = Vec::from_iter(neighbours.iter().copied().chain([(own, true)]));
+        nodes.sort_unstable();
+        self.planned.clear();
+        if nodes.len() < nodes_min {
+            return;
+        }
+        let (rank, rows) = (nodes.partition_point(|&(address, _)| address < own), nodes.len().isqrt());
+        let rows = (0..rows).map(|row| row * nodes.len() / rows..(row + 1) * nodes.len() / rows);
+        for row in rows.filter(|row| !row.contains(&rank)).map(|row| &nodes[row]) {
+            let active = Vec::from_iter(row.iter().filter(|node| node.1).map(|node| node.0));
+            // Those whose usual gateway trails spread over the others, and nobody else has to change.
+            let (usual, is_active) = row[rank % row.len()];
+            let gateway = || if is_active { usual } else { active[rank / row.len() % active.len()] };
+            self.planned.extend(active.iter().map(|&agent| (agent, gateway())));
+        }
+    }
+
+    /// Whether there are rows.
+    pub fn is_formed(&self) -> bool {
+        !self.planned.is_empty()
+    }
+
+    /// The gateway for a request of this machine's to `agent`, if it is to have one.
+    pub fn gateway(&mut self, agent: SocketAddr) -> Option<SocketAddr> {
+        self.taken.get(&agent).copied().unwrap_or_else(|| {
+            self.taken.insert(agent, self.wanted(agent));
+            self.wanted(agent)
+        })
+    }
+
+    fn wanted(&self, agent: SocketAddr) -> Option<SocketAddr> {
+        self.planned.get(&agent).copied().filter(|_| !self.failed.contains_key(&agent))
+    }
+
+    /// The agents that are being reached over `gateway`.
+    pub fn behind(&self, gateway: SocketAddr) -> BTreeSet<SocketAddr> {
+        self.taken.iter().filter(|(_, way)| **way == Some(gateway)).map(|(&agent, _)| agent).collect()
+    }
+
+    /// Notes that all queues to `agent` have been broken by a failure.
+    pub fn note_failure(&mut self, agent: SocketAddr, now: Instant) {
+        if self.taken.remove(&agent).is_some() && self.is_formed() {
+            self.failed.insert(agent, now);
+        }
+    }
+
+    /// Whether [`review`](Self::review) is to be called.
+    pub fn is_review_due(&mut self, now: Instant) -> bool {
+        let is_time = self.next_review.is_none_or(|moment| now >= moment);
+        self.next_review = if is_time { Some(now + REVIEW_INTERVAL) } else { self.next_review };
+        is_time && (self.is_formed() || self.taken.values().any(Option::is_some))
+    }
+
+    /// Returns the agents whose queues must be broken now, given where each `outstanding` request goes and when it was made.
+    /// A way that works is changed only while nothing is on it.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        outstanding: impl Iterator<Item = (SocketAddr, Instant)>,
+    ) -> BTreeSet<SocketAddr> {
+        let mut is_overdue = HashMap::<_, bool>::default();
+        outstanding.for_each(|(agent, made)| *is_overdue.entry(agent).or_default() |= now >= made + PATIENCE);
+        self.failed.retain(|_, then| now < *then + DIRECT_AFTER_FAILURE);
+        let is_to_change = |&(&agent, &way): &(&SocketAddr, &Option<SocketAddr>)| match is_overdue.get(&agent)
+        {
+            Some(&is_overdue) => way.is_some() && is_overdue,
+            None => way != self.wanted(agent),
+        };
+        let agents = BTreeSet::from_iter(self.taken.iter().filter(is_to_change).map(|(&agent, _)| agent));
+        for &agent in &agents {
+            self.taken.remove(&agent);
+            self.failed.extend(is_overdue.get(&agent).map(|_| (agent, now)));
+        }
+        agents
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODES: u16 = 256;
+
+    fn address(node: u16) -> SocketAddr {
+        ([10, 0, 0, 1], node).into()
+    }
+
+    fn plan(grid: &mut Grid, own: u16, trailing: &[u16]) {
+        let others = (0..NODES).filter(|&it| it != own).map(|it| (address(it), !trailing.contains(&it)));
+        grid.plan(address(own), &others.collect(), NODES_MIN);
+    }
+
+    #[test]
+    fn each_of_256_relays_writes_to_30_others_and_is_written_to_by_as_many() {
+        let mut callers = [0; NODES as usize];
+        for own in 0..NODES {
+            let mut grid = Grid::default();
+            plan(&mut grid, own, &[]);
+            let agents = (0..NODES).filter(|&it| it != own).map(address);
+            let called = BTreeSet::from_iter(agents.map(|agent| grid.gateway(agent).unwrap_or(agent)));
+            assert_eq!(called.len(), 30);
+            called.iter().for_each(|it| callers[usize::from(it.port())] += 1);
+        }
+        assert_eq!(callers, [30; NODES as usize]);
+    }
+
+    #[test]
+    fn a_way_that_is_too_slow_is_left_for_a_while_and_one_that_works_only_when_it_is_idle() {
+        let (mut grid, agent, start) = (Grid::default(), address(20), Instant::now());
+        let review = |grid: &mut Grid, now, made: Option<Instant>| {
+            let is_broken = grid.review(now, made.map(|made| (agent, made)).into_iter()).contains(&agent);
+            (is_broken, grid.gateway(agent).map(|it| it.port()))
+        };
+        plan(&mut grid, 1, &[]);
+        assert_eq!(review(&mut grid, start, None), (false, Some(17)));
+        assert_eq!(review(&mut grid, start + PATIENCE / 2, Some(start)), (false, Some(17)));
+        assert_eq!(review(&mut grid, start + PATIENCE, Some(start)), (true, None));
+        assert_eq!(review(&mut grid, start + DIRECT_AFTER_FAILURE, None), (false, None));
+        plan(&mut grid, 1, &[17]);
+        let later = start + PATIENCE + DIRECT_AFTER_FAILURE;
+        assert_eq!(review(&mut grid, later, Some(start)), (false, None));
+        assert_eq!(review(&mut grid, later, None), (true, Some(16)));
+    }
+}

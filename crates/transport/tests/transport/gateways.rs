@@ -1,0 +1,82 @@
+//! Among very many nodes, requests pass a gateway, and nothing depends on that.
+
+use crate::rig::{Client, Node, REGION, assert_fault, eventually, secret};
+use farline_transport::grid::NODES_MIN;
+use farline_transport::{AgentOptions, Disorder};
+use std::net::{SocketAddr, TcpListener};
+
+/// The rows go by the addresses, and so by this number.
+fn listener_on(host: u8) -> TcpListener {
+    TcpListener::bind(SocketAddr::from(([127, 0, 0, host], 0))).unwrap()
+}
+
+fn node_on(host: u8) -> Node {
+    let options = AgentOptions { secret: secret(), advertised: None, threads: 1, disorder: Disorder::Mild };
+    Node::start_with(listener_on(host), options)
+}
+
+struct Row {
+    relay: Node,
+    target: Node,
+    _trailing: TcpListener,
+}
+
+impl Row {
+    /// A relay in the first row, and a target in the last, behind this `gateway`.
+    fn behind(gateway: SocketAddr) -> Row {
+        let (relay, trailing, target) = (node_on(1), listener_on(2), node_on(4));
+        let mut neighbours = vec![(trailing.local_addr().unwrap(), false); NODES_MIN];
+        neighbours.extend([(gateway, true), (target.address(), true)]);
+        relay.agent.set_neighbours(neighbours);
+        Row { relay, target, _trailing: trailing }
+    }
+
+    fn client(&self) -> Client {
+        self.relay.client_of(self.target.address())
+    }
+}
+
+#[test]
+fn queues_share_a_gateway_and_keep_their_order() {
+    const EACH: u64 = 20;
+    // On a host that stands still for a moment, the relay rightly gives the gateway up.
+    eventually("no request has been kept waiting", || {
+        let gateway = node_on(3);
+        let row = Row::behind(gateway.address());
+        let mut clients = [row.client(), row.client()];
+        for number in 1..=EACH {
+            for (offset, client) in [0, 64].into_iter().zip(&mut clients) {
+                client.post(number).read(REGION, 1, [offset]).fence().write(
+                    REGION,
+                    offset,
+                    &[offset + number],
+                );
+                client.poll();
+            }
+        }
+        let found = clients.map(|mut it| it.collect(EACH as usize).into_iter().map(|(_, words)| words));
+        let Ok(found) = Result::<Vec<_>, _>::from_iter(found.into_iter().flatten()) else { return false };
+        assert_eq!(found.concat(), Vec::from_iter((0..EACH).chain([0]).chain(65..64 + EACH)));
+        eventually("the gateway has counted", || gateway.agent.counters().relayed_requests == 2 * EACH);
+        true
+    });
+}
+
+#[test]
+fn a_silent_gateway_is_left() {
+    let gateway = listener_on(3);
+    let row = Row::behind(gateway.local_addr().unwrap());
+    let mut client = row.client();
+    assert_fault(&client.flush(), "link broken");
+    eventually("the target is reached", || client.flush().is_ok());
+}
+
+#[test]
+fn a_gateway_that_ends_is_left_and_its_refusals_are_not_taken_for_the_target_s() {
+    let gateway = node_on(3);
+    let row = Row::behind(gateway.address());
+    drop(gateway);
+    let mut client = row.client();
+    assert!(!client.flush().unwrap_err().is_refusal());
+    eventually("the target is reached", || client.flush().is_ok());
+}
