@@ -38,6 +38,8 @@ pub mod purpose {
     pub const CLOCK: u8 = 15;
     pub const LOOKUP: u8 = 20;
     pub const BUNDLE: u8 = 24;
+    pub const SPREAD: u8 = 26;
+    pub const BRANCH: u8 = 27;
 }
 
 /// The host's name for a call that waits for its answer.

@@ -7,6 +7,7 @@
 
 mod applier;
 mod arbiter;
+mod branch;
 mod bundles;
 mod busiest;
 mod clocks;
@@ -61,6 +62,7 @@ pub struct Node {
     reconfig: Reconfiguration,
     ending: Ending,
     clocks: clocks::Clocks,
+    head: branch::Head,
     requests: VecDeque<(RpcId, Request)>,
     outgoing_bundles: bundles::Outgoing,
     incoming_bundles: bundles::Incoming,
@@ -98,6 +100,7 @@ impl Node {
             replica: Replica::new(memory, settings),
             ending: Ending::default(),
             clocks: Default::default(),
+            head: Default::default(),
             requests: VecDeque::new(),
             outgoing_bundles: Default::default(),
             incoming_bundles: Default::default(),
@@ -272,6 +275,7 @@ impl Node {
         match label.purpose {
             purpose::ANNOUNCE => {}
             purpose::BUNDLE => self.outgoing_bundles.on_response(&mut self.shared, label, result.ok()),
+            purpose::BRANCH => self.head.on_response(label, result.ok()),
             purpose::CLOCK => self.clocks.on_response(now, label, result.ok()),
             purpose::PROBE | purpose::PROPOSAL | purpose::RESCUE => {
                 let response = result.map(|words| message::decode(words).ok());
@@ -297,6 +301,7 @@ impl Node {
         let expects_map = self.expects_map();
         self.waiting_clients.drive(&mut self.shared, &self.replica, expects_map);
         self.outgoing_bundles.drive(&mut self.shared, &self.replica, outbox);
+        self.head.drive(&mut self.shared);
         self.ending.drive(&mut self.shared, &self.replica, outbox);
         self.replica.map().inspect(|map| self.clocks.drive(&mut self.shared, map, outbox));
         Ok(self.shared.wake)
@@ -354,6 +359,14 @@ impl Node {
             Request::Command(command) => return Ok(replica.command(shared, rpc, command, None)),
             Request::Store(cut) => return Ok(replica.take_cut(shared, cut, None)),
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
+            Request::Spread(cut, members) => {
+                return Ok(self.head.spread(
+                    shared,
+                    replica.map().map(|map| &**map),
+                    outbox,
+                    (rpc, cut, &members),
+                ));
+            }
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::FetchImages(question) => return Ok(replica.fetch_images(shared.now, rpc, question)),

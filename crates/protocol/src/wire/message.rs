@@ -179,6 +179,8 @@ pub enum Request {
     },
     /// From a node: the calls of its clients.
     Bundle(Vec<Call>),
+    /// From the sequencer to the head of a branch: have these members apply this cut.
+    Spread(CutMessage, Vec<MemberIndex>),
 }
 
 impl From<Call> for Request {
@@ -365,6 +367,8 @@ pub enum Response {
     Bundle(Vec<Vec<u64>>),
     /// The node has no answer to a call, which may or may not have been made. The client should make its own.
     NotPassedOn,
+    /// The members of a branch that have applied a cut so far, the quickest first.
+    Applied(Vec<MemberIndex>),
 }
 
 impl Response {

@@ -3,6 +3,7 @@
 //! A member is sent each cut at once, however many it has yet to apply. After a failure it is sent only the first of
 //! those, until it has applied that. Cuts go by their position in the epoch, since a map with no cuts repeats one number.
 
+use super::tree::{Report, Tree};
 use crate::Time;
 use crate::model::ids::MemberIndex;
 use crate::model::metadata::Cut;
@@ -59,6 +60,7 @@ pub struct Applying {
     progress: Vec<Progress>,
     /// The members that may have something to be sent, and when.
     due: Vec<(MemberIndex, Time)>,
+    tree: Tree,
 }
 
 impl Applying {
@@ -70,6 +72,7 @@ impl Applying {
             others: role.map.active().count() - 1,
             progress: vec![Progress::default(); role.map.members.len()],
             due: Vec::new(),
+            tree: Tree::new(role),
         }
     }
 
@@ -101,8 +104,13 @@ impl Applying {
     }
 
     /// Has everybody apply it.
-    pub fn commit(&mut self, shared: &mut Shared, role: &Role) {
-        let Unsettled { committed_at, head_start, .. } = &mut self.unsettled[self.committed - self.settled];
+    pub fn commit(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        let Unsettled { cut, committed_at, head_start, .. } =
+            &mut self.unsettled[self.committed - self.settled];
+        let has_caught_up = |member: MemberIndex| self.progress[member.index()].applied == self.committed;
+        for member in self.tree.spread(shared, role, outbox, (self.committed, cut), has_caught_up) {
+            self.progress[member.index()].asked = self.committed + 1;
+        }
         *committed_at = shared.clock.now;
         self.committed += 1;
         let gauges = &mut shared.cut_delays.gauges;
@@ -143,15 +151,35 @@ impl Applying {
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, is_done: impl Fn() -> bool) {
         let Some(index) = self.unsettled.iter().rposition(|it| it.serial == label.serial) else { return };
-        let (member, progress) = (MemberIndex(label.part as u16), &mut self.progress[label.part]);
-        let first = progress.applied - self.settled;
-        if index < first {
+        let member = MemberIndex(label.part as u16);
+        if is_done() {
+            self.note_applied(shared, member, self.settled + index);
+        } else if self.progress[label.part].applied <= self.settled + index {
+            self.progress[label.part].is_failing = true;
+            self.ask_again(member, shared.now + RETRY_INTERVAL);
+        }
+    }
+
+    /// Takes the answer of a branch's head.
+    pub fn on_report(&mut self, shared: &mut Shared, label: Label, applied: &[MemberIndex]) {
+        if let Some(Report { position, applied, left }) = self.tree.on_response(shared.now, label, applied) {
+            applied.into_iter().for_each(|member| self.note_applied(shared, member, position));
+            left.into_iter().for_each(|member| self.ask_again(member, shared.now));
+        }
+    }
+
+    fn ask_again(&mut self, member: MemberIndex, moment: Time) {
+        let progress = &mut self.progress[member.index()];
+        progress.asked = progress.applied;
+        self.plan(member, moment);
+    }
+
+    fn note_applied(&mut self, shared: &mut Shared, member: MemberIndex, position: usize) {
+        let progress = &mut self.progress[member.index()];
+        if position < progress.applied {
             return;
         }
-        if !is_done() {
-            (progress.asked, progress.is_failing) = (progress.applied, true);
-            return self.plan(member, shared.now + RETRY_INTERVAL);
-        }
+        let (first, index) = (progress.applied - self.settled, position - self.settled);
         // It applies them in order.
         self.unsettled.range_mut(first..=index).for_each(|it| it.lagging -= 1);
         progress.applied = self.settled + index + 1;
@@ -183,6 +211,7 @@ impl Applying {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        self.tree.take_overdue(shared).into_iter().for_each(|member| self.ask_again(member, shared.now));
         let mut due = std::mem::take(&mut self.due);
         for (member, _) in due.extract_if(.., |&mut (_, moment)| shared.is_due(moment)) {
             let Progress { applied, is_failing, is_due, .. } = &mut self.progress[member.index()];

@@ -1,10 +1,11 @@
 //! Takes cuts to the members, and says when each may close and when it has settled.
 //!
-//! `storing` makes the open cut safe from loss, and `applying` then has every active member apply it. A cut *closes* when
-//! all but a few of them have, and *settles* when all have. Those few *lag*.
+//! `storing` makes the open cut safe from loss, and `applying` then has every active member apply it, by a `tree` if they are very many.
+//! A cut *closes* when all but a few of them have, and *settles* when all have. Those few *lag*.
 
 mod applying;
 mod storing;
+mod tree;
 
 use crate::map::Opened;
 use crate::model::limits::LAGGING_CUTS_MAX;
@@ -89,6 +90,13 @@ impl Spreading {
         let is_done = || matches!(words.map(message::decode), Some(Ok(Response::Done)));
         if label.purpose == purpose::CUT {
             self.applying.on_response(shared, label, is_done);
+        } else if label.purpose == purpose::SPREAD {
+            let applied = if let Some(Ok(Response::Applied(members))) = words.map(message::decode) {
+                members
+            } else {
+                Vec::new()
+            };
+            self.applying.on_report(shared, label, &applied);
         } else if let Some(storing) = &mut self.storing {
             storing.on_response(shared, label, is_done);
         }
@@ -106,7 +114,7 @@ impl Spreading {
                 }
                 shared.wake = shared.now;
                 self.storing = None;
-                self.applying.commit(shared, role);
+                self.applying.commit(shared, role, outbox);
             } else if let Some(witness) = storing.last_witness()
                 && shared.strain.are_cuts_slow(shared.now)
             {
