@@ -55,7 +55,7 @@ fn samples() -> Vec<u8> {
 
     let (mut outbox, region) = (Outbox::default(), RegionId(4));
     outbox
-        .request(Peer(1), Key(2), Tag(Tag::PRESSING | 3))
+        .request(Peer(1), Key(2), Tag(Tag::PRESSING | Tag::APART | 3))
         .read(region, 2, [8, 16])
         .fence()
         .write(region, 24, &[5, 6])

@@ -56,36 +56,60 @@ fn private_table() -> Arc<Region> {
     Arc::new(Region::new(BackOff::TABLE_BYTES).expect("there is memory for so small a table"))
 }
 
+fn private_back_off() -> BackOff {
+    BackOff::new(private_table(), fastrand::u64(..))
+}
+
 /// What a call is meant to reach, and how.
 #[derive(Clone, Copy, Debug, Hash)]
 pub enum Call {
     Direct(SocketAddr),
     /// Over any bridge.
     Bridged(SocketAddr),
+    /// Any standby or path probe, to whichever agent.
+    Trial,
 }
 
 /// Says when an agent may be called again.
 #[derive(Clone, Debug, Default)]
-pub struct CallPacer(Option<BackOff>);
+pub struct CallPacer {
+    by_agent: Option<BackOff>,
+    /// In a large cluster, bounds the trials for all agents together.
+    in_all: Option<BackOff>,
+}
 
 impl CallPacer {
     /// A node's own calls never wait. They do not grow with its clients, and it judges the others by them.
     pub fn for_endpoint(secret: &Secret) -> CallPacer {
-        CallPacer((!secret.is_for_node).then(|| machine_back_off(secret)))
+        CallPacer { by_agent: (!secret.is_for_node).then(|| machine_back_off(secret)), in_all: None }
     }
 
     /// A relay calls for all its clients, so it does not wait for a turn among them.
     pub fn for_relay() -> CallPacer {
-        CallPacer(Some(BackOff::new(private_table(), fastrand::u64(..))))
+        CallPacer { by_agent: Some(private_back_off()), in_all: None }
+    }
+
+    /// A machine that is overloaded finds all its paths slow. Trials of hundreds would keep it so.
+    pub fn bound_trials(&mut self) {
+        self.in_all.get_or_insert_with(|| self.by_agent.clone().unwrap_or_else(private_back_off));
+    }
+
+    fn back_off(&self, call: Call) -> Option<&BackOff> {
+        if let Call::Trial = call { self.in_all.as_ref() } else { self.by_agent.as_ref() }
+    }
+
+    /// The turn for a standby or a path probe.
+    pub fn take_trial(&self, call: Call) -> bool {
+        self.take_turn(call) && self.take_turn(Call::Trial)
     }
 
     pub fn take_turn(&self, call: Call) -> bool {
-        let gap = if let Call::Direct(_) = call { DIRECT_GAP } else { BRIDGED_GAP };
-        self.0.as_ref().is_none_or(|back_off| back_off.take_turn(call, gap, since_boot()))
+        let gap = if let Call::Bridged(_) = call { BRIDGED_GAP } else { DIRECT_GAP };
+        self.back_off(call).is_none_or(|back_off| back_off.take_turn(call, gap, since_boot()))
     }
 
     pub fn succeed(&self, call: Call, took: Duration) {
-        self.0.iter().for_each(|back_off| back_off.succeed(call, took, since_boot()));
+        self.back_off(call).into_iter().for_each(|back_off| back_off.succeed(call, took, since_boot()));
     }
 }
 

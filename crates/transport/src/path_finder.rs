@@ -5,12 +5,15 @@ use crate::ferry::Offers;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::{Call, CallPacer};
-use crate::paths::{LinkState, Network, Path, PathTable, Progress, Trial};
+use crate::paths::{LinkState, Neighbours, Network, Path, PathTable, Progress, Trial};
 use crate::waker::Readiness;
 use farline_verbs::Fault;
 use rustix::event::PollFd;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
+
+/// With fewer, the bounds on the trials for each agent add up to little.
+const BOUNDED_FROM_NEIGHBOURS: usize = 32;
 
 #[derive(Debug)]
 pub struct PathFinder {
@@ -23,6 +26,13 @@ pub struct PathFinder {
 impl PathFinder {
     pub fn new(secret: Secret, pacer: CallPacer) -> PathFinder {
         PathFinder { secret, pacer, offers: Offers::default(), table: PathTable::new(fastrand::u64(..)) }
+    }
+
+    pub fn set_neighbours(&mut self, neighbours: Neighbours) {
+        if neighbours.len() >= BOUNDED_FROM_NEIGHBOURS {
+            self.pacer.bound_trials();
+        }
+        self.table.neighbours = neighbours;
     }
 
     /// A link to `address`: a probe that has been answered, or else a new and direct one. If that `is_retry`, it may be held.
@@ -84,7 +94,7 @@ impl<Found: FnMut(&Link) -> Readiness> Network for Sockets<'_, Found> {
     type Purpose = Purpose;
 
     fn take_turn(&mut self, peer: SocketAddr, is_direct: bool) -> bool {
-        self.pacer.take_turn(if is_direct { Call::Direct(peer) } else { Call::Bridged(peer) })
+        self.pacer.take_trial(if is_direct { Call::Direct(peer) } else { Call::Bridged(peer) })
     }
 
     fn bridge_has_answered(&mut self, peer: SocketAddr, took: Duration) {

@@ -47,6 +47,8 @@ pub struct Tag(pub u64);
 impl Tag {
     /// Marks a small request that much else waits for, so that a relay holds it only briefly.
     pub const PRESSING: u64 = 1 << 63;
+    /// Marks a request to a [direct peer](Outbox::direct_peer) that takes the relay after all, on uplinks that carry only such.
+    pub const APART: u64 = 1 << 62;
 }
 
 /// Why a request or RPC got no response.

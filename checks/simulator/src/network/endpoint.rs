@@ -41,7 +41,11 @@ impl Network {
                     Input::Response(tag, Err(Fault::Broken(format!("{address}: lost a WRITE")))),
                 );
             } else {
-                let relay = if shuns_relay { None } else { self.usable_relay(stage, caller) };
+                let relay = if shuns_relay && header.tag & Tag::APART == 0 {
+                    None
+                } else {
+                    self.usable_relay(stage, caller)
+                };
                 self.post(stage, (caller, address), relay, header, body);
             }
         }
@@ -100,11 +104,12 @@ impl Network {
         let ends_in_write = last.is_some_and(|verb| matches!(verb.action, Action::Write { .. }));
         self.queues[queue].owed.push_back((tag, ends_in_write));
         self.links[link].owed += 1;
-        let is_pressing = tag.is_some_and(|tag| tag.0 & Tag::PRESSING != 0);
+        let [is_pressing, is_apart] =
+            [Tag::PRESSING, Tag::APART].map(|bit| tag.is_some_and(|tag| tag.0 & bit != 0));
         self.dispatch(
             stage,
             link,
-            Outward::Request(Request { queue, key, body: body.to_vec(), is_pressing }),
+            Outward::Request(Request { queue, key, body: body.to_vec(), is_pressing, is_apart }),
         );
         self.reset_if_unsteady(stage, link);
     }

@@ -4,7 +4,7 @@ use super::Network;
 use super::link::{Homeward, Link, LinkId};
 use super::queue::QueueId;
 use crate::stage::{ProcessId, Stage};
-use farline_protocol::Time;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 impl Network {
@@ -12,12 +12,19 @@ impl Network {
     pub(super) fn lose_uplink(&mut self, stage: &mut Stage, id: LinkId) {
         let Link { caller: node, address, is_to_gateway, .. } = self.links[id];
         let relay = self.relay(node);
-        if relay.uplink((address, is_to_gateway)) == Some(id) {
+        if relay.uplinks().any(|it| it == id) {
             stage.diary.count("relay: an uplink breaks");
             let agents = if is_to_gateway { relay.grid.behind(address) } else { [address].into() };
             agents.into_iter().for_each(|agent| self.lose_agent(stage, node, agent));
-            self.relay(node).close((address, is_to_gateway));
+            self.relay(node).close(id);
         }
+    }
+
+    /// Looks at a link, and returns why it is to be given up, if it leads to a gateway that is silent.
+    pub(super) fn judge_gateway(&mut self, stage: &Stage, id: LinkId) -> Option<&'static str> {
+        let Link { caller, is_to_gateway, stall_detector, .. } = self.links[id];
+        let quiet = stall_detector.filter(|_| is_to_gateway)?.quiet_for(stage.now);
+        self.relay(caller).grid.leaves_gateway(quiet).then_some("relay: a silent gateway is left")
     }
 
     /// Takes a gateway's word that a queue has broken.
@@ -38,15 +45,14 @@ impl Network {
         if !relay.grid.is_review_due(now) {
             return;
         }
-        let mut outstanding = Vec::new();
+        let mut awaited = BTreeSet::new();
         for link in relay.uplinks() {
             for queue in self.links[link].queues.iter().map(|&id| &self.queues[id]) {
-                let made = if queue.uplink == Some(link) { &queue.forwarded } else { &queue.passed_on };
-                outstanding
-                    .extend(made.front().map(|&made: &Time| (queue.address, now - (stage.now - made))));
+                let count = if queue.uplink == Some(link) { queue.forwarded } else { queue.passed_on };
+                awaited.extend((count > 0).then_some(queue.address));
             }
         }
-        for agent in relay.grid.review(now, outstanding.into_iter()) {
+        for agent in relay.grid.review(now, &awaited) {
             stage.diary.count("relay: the way to an agent changes");
             self.break_queues(stage, node, agent);
         }
@@ -54,14 +60,16 @@ impl Network {
 
     fn break_queues(&mut self, stage: &mut Stage, node: ProcessId, agent: SocketAddr) {
         let uplinks = Vec::from_iter(self.relay(node).uplinks());
-        self.relay(node).close((agent, false));
         for link in uplinks {
-            let Link { address, is_to_gateway, is_broken, queues, .. } = &mut self.links[link];
-            *is_broken |= !*is_to_gateway && *address == agent;
+            if !self.links[link].is_to_gateway && self.links[link].address == agent {
+                self.links[link].is_broken = true;
+                self.relay(node).close(link);
+            }
+            let queues = &self.links[link].queues;
             for id in Vec::from_iter(queues.iter().copied().filter(|&id| self.queues[id].address == agent)) {
                 let queue = &mut self.queues[id];
                 if queue.uplink != Some(link) || !std::mem::replace(&mut queue.is_abandoned, true) {
-                    let client = queue.change_awaited(&mut self.links, link, |made| made.clear());
+                    let client = queue.change_awaited(&mut self.links, link, |_| 0);
                     self.tell_client(stage, node, client, Homeward::QueueBroken(id));
                 }
             }

@@ -66,6 +66,7 @@ pub struct Request {
     pub key: Key,
     pub body: Vec<u64>,
     pub is_pressing: bool,
+    pub is_apart: bool,
 }
 
 #[derive(Debug)]

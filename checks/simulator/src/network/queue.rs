@@ -25,9 +25,9 @@ pub struct Queue {
     pub owed: VecDeque<(Option<Tag>, bool)>,
     /// Requests that wait for this generation to drain, since they are to take another route.
     pub parked: Vec<(Header, Vec<u64>)>,
-    /// When its relay took each request whose answer it waits for, and the same for a gateway.
-    pub forwarded: VecDeque<Time>,
-    pub passed_on: VecDeque<Time>,
+    /// How many answers its relay waits for, and how many its gateway.
+    pub forwarded: usize,
+    pub passed_on: usize,
     /// Whether its relay has broken it.
     pub is_abandoned: bool,
     /// Whether the endpoint has given it up.
@@ -54,8 +54,8 @@ impl Queue {
             owed: VecDeque::new(),
             parked: Vec::new(),
             onward: None,
-            forwarded: VecDeque::new(),
-            passed_on: VecDeque::new(),
+            forwarded: 0,
+            passed_on: 0,
             is_abandoned: false,
             is_broken: false,
             unflushed: false,
@@ -93,16 +93,15 @@ impl Queue {
         &mut self,
         links: &mut Links,
         uplink: LinkId,
-        change: impl FnOnce(&mut VecDeque<Time>),
+        change: impl FnOnce(usize) -> usize,
     ) -> LinkId {
-        let (client, made) = match self.uplink {
+        let (client, count) = match self.uplink {
             Some(first) if first != uplink => (first, &mut self.passed_on),
             _ => (self.link, &mut self.forwarded),
         };
-        let before = made.len();
-        change(made);
-        links[uplink].forwarded = links[uplink].forwarded + made.len() - before;
-        links[client].taken = links[client].taken + made.len() - before;
+        let before = std::mem::replace(count, change(*count));
+        links[uplink].forwarded = links[uplink].forwarded + *count - before;
+        links[client].taken = links[client].taken + *count - before;
         client
     }
 
@@ -122,7 +121,7 @@ impl Queue {
     /// Nothing that it carries will touch memory from now on.
     pub fn revoke(&mut self, links: &mut Links) {
         for uplink in self.uplink.into_iter().chain(self.onward) {
-            self.change_awaited(links, uplink, VecDeque::clear);
+            self.change_awaited(links, uplink, |_| 0);
         }
         (self.is_revoked, self.service) = (true, Service::default());
     }

@@ -15,8 +15,8 @@ use farline_verbs::Fault;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-/// Where an uplink leads, and whether that is a gateway.
-type End = (SocketAddr, bool);
+/// Where an uplink leads, whether that is a gateway, and whether it is for the requests that travel apart.
+type End = (SocketAddr, bool, bool);
 
 #[derive(Debug)]
 pub struct Relay {
@@ -48,7 +48,7 @@ struct Client {
 }
 
 impl Relay {
-    pub fn uplink(&self, end: End) -> Option<LinkId> {
+    fn uplink(&self, end: End) -> Option<LinkId> {
         self.uplinks.get(&end).map(|uplink| uplink.link)
     }
 
@@ -56,8 +56,8 @@ impl Relay {
         self.uplinks.values().map(|uplink| uplink.link)
     }
 
-    pub fn close(&mut self, end: End) {
-        self.uplinks.remove(&end);
+    pub fn close(&mut self, link: LinkId) {
+        self.uplinks.retain(|_, uplink| uplink.link != link);
         self.uplinks_due = Time::ZERO;
     }
 }
@@ -101,7 +101,8 @@ impl Network {
         relay.clients.entry(client).or_insert(Client { unsent: Vec::new(), last_told: stage.now });
         relay.uplinks_due = Time::ZERO;
         let gateway = if has_come_far { None } else { relay.grid.gateway(queue.address) };
-        let end @ (address, is_to_gateway) = (gateway.unwrap_or(queue.address), gateway.is_some());
+        let end @ (address, is_to_gateway, _) =
+            (gateway.unwrap_or(queue.address), gateway.is_some(), request.is_apart);
         let link = relay.uplink(end).unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
         self.links[link].is_to_gateway = is_to_gateway;
         let uplink = self.relay(node).uplinks.entry(end).or_insert_with(|| Uplink {
@@ -122,7 +123,7 @@ impl Network {
             stage.diary.add("relay: queues share an uplink", is_shared.into());
             self.links[link].queues.push(id);
         }
-        self.queues[id].change_awaited(&mut self.links, link, |made| made.push_back(stage.now));
+        self.queues[id].change_awaited(&mut self.links, link, |count| count + 1);
         stage.diary.count("relay: request forwarded");
         self.wake_relay(stage, node, stage.now);
     }
@@ -138,7 +139,7 @@ impl Network {
         let node = self.links[uplink].caller;
         let queue = &mut self.queues[id];
         if !(queue.is_revoked || (queue.is_abandoned && queue.uplink == Some(uplink))) {
-            let client = queue.change_awaited(&mut self.links, uplink, |made| _ = made.pop_front());
+            let client = queue.change_awaited(&mut self.links, uplink, |count| count - 1);
             self.relay(node).uplink_pacer.count_responses(1, stage.instant());
             self.tell_client(stage, node, client, Homeward::Response(id, outcome));
         }
@@ -184,7 +185,7 @@ impl Network {
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
         let instant = stage.instant();
-        for (&(address, is_to_gateway), uplink) in
+        for (&(address, is_to_gateway, _), uplink) in
             relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty())
         {
             let due = uplink.cadence.due(
@@ -212,7 +213,7 @@ impl Network {
             let outstanding =
                 self.relays[&node].uplinks.values().map(|uplink| self.links[uplink.link].forwarded).sum();
             let relay = self.relay(node);
-            relay.uplink_pacer.record(writes.len() as u32, stage.instant());
+            relay.uplink_pacer.record(relay.grid.write_weight() * writes.len() as u32, stage.instant());
             relay.uplink_pacer.time(outstanding, stage.instant());
         }
         for (link, frames) in writes {
@@ -248,7 +249,7 @@ impl Network {
         let relay = self.relay(node);
         relay.clients = clients;
         if sweep == now {
-            relay.response_pacer.record(writes, stage.instant());
+            relay.response_pacer.record(relay.grid.write_weight() * writes, stage.instant());
         }
         next
     }

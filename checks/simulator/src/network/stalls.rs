@@ -90,7 +90,11 @@ impl Network {
         }
         let next = stage.now + WATCH_INTERVAL + stage.drag(caller);
         stage.schedule(next, Event::Link(LinkEvent::DetectStalls(id)));
-        if let Some(why) = self.judge_relay(stage, id).or_else(|| self.scout(stage, id)) {
+        if let Some(why) = self
+            .judge_relay(stage, id)
+            .or_else(|| self.judge_gateway(stage, id))
+            .or_else(|| self.scout(stage, id))
+        {
             self.give_up(stage, id, why);
         }
         if !self.owes_response(id) {

@@ -4,6 +4,7 @@ use farline_verbs::Tag;
 
 /// How much of a tag is its part. The serial and the purpose lie above.
 pub const PART_BITS: u32 = 24;
+const RELAY_BITS: u64 = Tag::PRESSING | Tag::APART;
 
 /// A tag taken apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +22,7 @@ pub struct Label {
 pub fn tag(purpose: u8, serial: u32, part: usize) -> Tag {
     assert!(part < 1 << PART_BITS, "a part must not reach into the serial");
     let purpose = u64::from(purpose) << 56;
-    assert!(purpose & Tag::PRESSING == 0, "a purpose must leave the relay's bit clear");
+    assert!(purpose & RELAY_BITS == 0, "a purpose must leave the relay's bits clear");
     Tag(purpose | u64::from(serial) << PART_BITS | part as u64)
 }
 
@@ -30,8 +31,13 @@ pub fn pressing(Tag(tag): Tag) -> Tag {
     Tag(tag | Tag::PRESSING)
 }
 
+/// The same tag, for a request that the relay should keep apart from all data.
+pub fn apart(Tag(tag): Tag) -> Tag {
+    Tag(tag | Tag::APART)
+}
+
 pub fn label(Tag(tag): Tag) -> Label {
-    let tag = tag & !Tag::PRESSING;
+    let tag = tag & !RELAY_BITS;
     Label {
         purpose: (tag >> 56) as u8,
         serial: (tag >> PART_BITS) as u32,

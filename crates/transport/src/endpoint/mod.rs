@@ -107,7 +107,7 @@ impl Endpoint {
 
     /// Lets it reach one of these over another, when its link to that one is down.
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
-        self.finder.table.neighbours = neighbours;
+        self.finder.set_neighbours(neighbours);
     }
 
     /// Lets it reach them over this agent on its own machine, if none of them will do.
@@ -256,8 +256,9 @@ impl Endpoint {
     fn post_request(&mut self, header: Header, body: &[u64], wanted: Route) {
         let Remote { queue, link, was_called, shuns_relay, is_beyond_relay, .. } =
             &mut self.remotes[usize::from(header.peer)];
+        let shuns_relay = *shuns_relay && header.tag & Tag::APART == 0;
         let wanted =
-            if *shuns_relay || (*is_beyond_relay && self.is_relay_borrowed) { Route::Direct } else { wanted };
+            if shuns_relay || (*is_beyond_relay && self.is_relay_borrowed) { Route::Direct } else { wanted };
         let route = queue.route.filter(|_| !queue.is_drained()).unwrap_or(wanted);
         let (mut owed, mut sent_body) = Owed::for_request(Tag(header.tag), body);
         if route != wanted || !queue.parked.is_empty() {

@@ -3,6 +3,7 @@
 use super::Link;
 use crate::connection::Connection;
 use crate::frame;
+use crate::machine::Call;
 use crate::paths::Trial;
 use crate::paths::crawl_detector::AMPLE_BYTES;
 use crate::waker::Readiness;
@@ -33,7 +34,10 @@ impl Link {
             }
             Ok(())
         })?;
-        self.has_echoed |= echoed_bytes.is_some_and(|bytes| trial.go_on(&mut self.connection, bytes));
+        if echoed_bytes.is_some_and(|bytes| trial.go_on(&mut self.connection, bytes)) {
+            self.has_echoed = true;
+            self.pacer.succeed(Call::Trial, self.opened.elapsed());
+        }
         self.send();
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Link {
             None => {}
             Some(Step::Ping) => needs_ping = true,
             Some(Step::Standby) => {
-                if !self.is_held && self.pacer.take_turn(Call::Direct(self.address)) {
+                if !self.is_held && self.pacer.take_trial(Call::Direct(self.address)) {
                     let standby = Link::open(self.address, &self.secret, self.purpose);
                     self.standby = standby.ok().map(|standby| Box::new(standby.paced_by(&self.pacer)));
                 }

@@ -18,7 +18,7 @@ const UNPACED_CALLERS_MAX: usize = 16;
 const GAP_PER_CALLER: Duration = Duration::from_micros(125);
 /// In a grid only the relays of its row call an agent, and each counts so many times. A witness of so large a cluster has
 /// less to spare, and the gap is short all the same.
-const GRID_WEIGHT: usize = 3;
+const GRID_WEIGHT: usize = 6;
 /// On a fast network messages are cheap, so it takes so many callers to add a round trip.
 const CALLERS_PER_ROUND_TRIP: u32 = 16;
 /// A heartbeat that has waited for this long still comes back before it would be sent another way.

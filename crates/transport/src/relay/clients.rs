@@ -12,7 +12,7 @@ use crate::link::Link;
 use crate::poller::{Poller, Token};
 use crate::waker::Readiness;
 use farline_verbs::Fault;
-use farline_verbs::outbox::Header;
+use farline_verbs::outbox::{Header, Tag};
 use foldhash::HashMap;
 use std::io;
 use std::net::SocketAddr;
@@ -92,7 +92,7 @@ impl Clients {
     }
 
     /// Writes to those whose time has come, and returns how long the relay may then wait.
-    pub fn send(&mut self) -> Duration {
+    pub fn send(&mut self, write_weight: u32) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
         let mut timeout = Duration::MAX;
@@ -114,7 +114,7 @@ impl Clients {
             }
         }
         if delay.is_zero() {
-            self.pacer.record(writes, now);
+            self.pacer.record(write_weight * writes, now);
         }
         timeout
     }
@@ -173,12 +173,8 @@ impl Client {
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
             match (header.kind, self.queues.get(&header.peer)) {
                 (Header::REQUEST, Some(&(name, address))) => {
-                    if let Some(uplink) = uplinks.to(address, self.is_relay) {
-                        uplink.forward(
-                            name,
-                            Asked { asker: id, header, agent: address, made: self.last_heard },
-                            body,
-                        );
+                    if let Some(uplink) = uplinks.to(address, self.is_relay, header.tag & Tag::APART != 0) {
+                        uplink.forward(name, Asked { asker: id, header, agent: address }, body);
                         self.outstanding += 1;
                         counters.relayed_requests += 1;
                     }

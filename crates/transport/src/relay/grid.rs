@@ -4,7 +4,7 @@
 //! by their addresses. A relay writes to the agents of its own row, and to one *gateway* in each other row: a relay that
 //! passes its requests on. That doubles the bytes, and divides the sockets of a sweep by half the root of their number.
 //!
-//! Nothing depends on a gateway. After any failure or long wait the agent is reached directly for a while. All queues to
+//! Nothing depends on a gateway. After a failure or a silence the agent is reached directly for a while. All queues to
 //! an agent break when its way changes, so none overtakes itself.
 
 use crate::paths::Neighbours;
@@ -17,8 +17,11 @@ use std::time::{Duration, Instant};
 pub const NODES_MIN: usize = 128;
 /// How often the ways are [reviewed](Grid::review).
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest that a request waits behind a gateway.
-const PATIENCE: Duration = Duration::from_millis(400);
+/// A gateway is left when not a byte has moved for so long, though it has been pinged. An agent that is slow to answer it
+/// is no reason, since all the relays would then turn on that one at once.
+const PATIENCE: Duration = Duration::from_millis(600);
+/// At most one agent in so many is reached directly for a failure. If more fail, the fault is this machine's, or all are overloaded.
+const DIRECT_ONE_IN: usize = 4;
 /// For so long after a failure, the way is direct. Its failover is over by then.
 const DIRECT_AFTER_FAILURE: Duration = Duration::from_secs(6);
 
@@ -75,9 +78,23 @@ impl Grid {
         self.taken.iter().filter(|(_, way)| **way == Some(gateway)).map(|(&agent, _)| agent).collect()
     }
 
+    fn may_go_direct(&self) -> bool {
+        self.failed.len() * DIRECT_ONE_IN < self.planned.len().max(NODES_MIN) && self.is_formed()
+    }
+
+    /// Whether to give up the uplink to a gateway that has been `quiet` for so long.
+    pub fn leaves_gateway(&self, quiet: Duration) -> bool {
+        quiet >= PATIENCE && self.may_go_direct()
+    }
+
+    /// What a write counts as in a relay's budgets. A machine of two cores can spare about 4,000 packets a second each way.
+    pub fn write_weight(&self) -> u32 {
+        if self.is_formed() { 2 } else { 1 }
+    }
+
     /// Notes that all queues to `agent` have been broken by a failure.
     pub fn note_failure(&mut self, agent: SocketAddr, now: Instant) {
-        if self.taken.remove(&agent).is_some() && self.is_formed() {
+        if self.taken.remove(&agent).is_some() && self.may_go_direct() {
             self.failed.insert(agent, now);
         }
     }
@@ -89,26 +106,17 @@ impl Grid {
         is_time && (self.is_formed() || self.taken.values().any(Option::is_some))
     }
 
-    /// Returns the agents whose queues must be broken now, given where each `outstanding` request goes and when it was made.
-    /// A way that works is changed only while nothing is on it.
-    pub fn review(
-        &mut self,
-        now: Instant,
-        outstanding: impl Iterator<Item = (SocketAddr, Instant)>,
-    ) -> BTreeSet<SocketAddr> {
-        let mut is_overdue = HashMap::<_, bool>::default();
-        outstanding.for_each(|(agent, made)| *is_overdue.entry(agent).or_default() |= now >= made + PATIENCE);
+    /// Returns the agents whose queues must be broken now, since their way is to change. For those that are `awaited`, that
+    /// is so only if their gateway has been set aside.
+    pub fn review(&mut self, now: Instant, awaited: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
         self.failed.retain(|_, then| now < *then + DIRECT_AFTER_FAILURE);
-        let is_to_change = |&(&agent, &way): &(&SocketAddr, &Option<SocketAddr>)| match is_overdue.get(&agent)
-        {
-            Some(&is_overdue) => way.is_some() && is_overdue,
-            None => way != self.wanted(agent),
+        let is_to_change = |&(agent, &way): &(&SocketAddr, &Option<SocketAddr>)| {
+            way != self.wanted(*agent)
+                && (!awaited.contains(agent)
+                    || way.is_some_and(|gateway| !self.planned.contains_key(&gateway)))
         };
         let agents = BTreeSet::from_iter(self.taken.iter().filter(is_to_change).map(|(&agent, _)| agent));
-        for &agent in &agents {
-            self.taken.remove(&agent);
-            self.failed.extend(is_overdue.get(&agent).map(|_| (agent, now)));
-        }
+        self.taken.retain(|agent, _| !agents.contains(agent));
         agents
     }
 }
@@ -143,20 +151,34 @@ mod tests {
     }
 
     #[test]
-    fn a_way_that_is_too_slow_is_left_for_a_while_and_one_that_works_only_when_it_is_idle() {
+    fn a_way_is_direct_for_a_while_after_a_failure_and_changes_when_it_is_idle_or_its_gateway_trails() {
         let (mut grid, agent, start) = (Grid::default(), address(20), Instant::now());
-        let review = |grid: &mut Grid, now, made: Option<Instant>| {
-            let is_broken = grid.review(now, made.map(|made| (agent, made)).into_iter()).contains(&agent);
+        let review = |grid: &mut Grid, now, is_awaited: bool| {
+            let is_broken =
+                grid.review(now, &is_awaited.then_some(agent).into_iter().collect()).contains(&agent);
             (is_broken, grid.gateway(agent).map(|it| it.port()))
         };
         plan(&mut grid, 1, &[]);
-        assert_eq!(review(&mut grid, start, None), (false, Some(17)));
-        assert_eq!(review(&mut grid, start + PATIENCE / 2, Some(start)), (false, Some(17)));
-        assert_eq!(review(&mut grid, start + PATIENCE, Some(start)), (true, None));
-        assert_eq!(review(&mut grid, start + DIRECT_AFTER_FAILURE, None), (false, None));
+        assert_eq!(review(&mut grid, start, false), (false, Some(17)));
+        grid.note_failure(agent, start);
+        assert_eq!(review(&mut grid, start, false), (false, None));
+        let later = start + DIRECT_AFTER_FAILURE;
+        assert_eq!(review(&mut grid, later, true), (false, None));
+        assert_eq!(review(&mut grid, later, false), (true, Some(17)));
         plan(&mut grid, 1, &[17]);
-        let later = start + PATIENCE + DIRECT_AFTER_FAILURE;
-        assert_eq!(review(&mut grid, later, Some(start)), (false, None));
-        assert_eq!(review(&mut grid, later, None), (true, Some(16)));
+        assert_eq!(review(&mut grid, later, true), (true, Some(16)));
+    }
+
+    #[test]
+    fn a_relay_to_which_every_way_seems_bad_does_not_call_everybody() {
+        let (mut grid, agents) = (Grid::default(), (16..NODES).map(address));
+        plan(&mut grid, 1, &[]);
+        assert!(grid.leaves_gateway(PATIENCE));
+        for agent in agents.clone() {
+            grid.gateway(agent);
+            grid.note_failure(agent, Instant::now());
+        }
+        assert!(!grid.leaves_gateway(PATIENCE));
+        assert_eq!(agents.filter(|&agent| grid.gateway(agent).is_none()).count(), 60);
     }
 }

@@ -123,7 +123,9 @@ impl Relay {
     /// Writes what is due, and returns how long the relay may then wait.
     fn send(&mut self) -> Duration {
         let longest = if self.knocks.is_idle() { Duration::MAX } else { WATCH_INTERVAL };
-        longest.min(self.uplinks.send(&mut self.counters)).min(self.clients.send())
+        longest
+            .min(self.uplinks.send(&mut self.counters))
+            .min(self.clients.send(self.uplinks.grid.write_weight()))
     }
 }
 

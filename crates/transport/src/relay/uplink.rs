@@ -27,7 +27,6 @@ pub struct Asked {
     pub asker: Token,
     pub header: Header,
     pub agent: SocketAddr,
-    pub made: Instant,
 }
 
 pub struct Uplink {

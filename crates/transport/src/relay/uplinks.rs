@@ -17,12 +17,13 @@ use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// Where an uplink leads: to the agent at an address, or to the relay there.
-type End = (SocketAddr, Purpose);
+/// Where an uplink leads: to the agent at an address, or to the relay there. And whether it is for the requests that travel
+/// [apart](farline_verbs::Tag::APART).
+type End = (SocketAddr, Purpose, bool);
 
 pub struct Uplinks {
     pub finder: PathFinder,
-    grid: Grid,
+    pub grid: Grid,
     open: HashMap<End, Uplink>,
     /// Uplinks that have failed, and agents that are lost to their queues, whose clients are yet to be told.
     failed: Vec<(End, Fault)>,
@@ -41,7 +42,7 @@ impl Uplinks {
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
         self.finder.table.local_agent.into_iter().for_each(|own| self.grid.plan(own, &neighbours, NODES_MIN));
-        self.finder.table.neighbours = neighbours;
+        self.finder.set_neighbours(neighbours);
     }
 
     /// All that are to be waited on, the probes included.
@@ -57,6 +58,8 @@ impl Uplinks {
             let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients, &mut self.lost);
             if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
                 self.failed.push((end, fault));
+            } else if end.1 == Purpose::Relay && self.grid.leaves_gateway(uplink.link.quiet_for(looked)) {
+                self.failed.push((end, broken(end.0, "it is silent")));
             }
         }
         self.pacer.count_responses(outstanding - self.outstanding(), Instant::now());
@@ -64,7 +67,7 @@ impl Uplinks {
 
     /// Breaks the queues of those that have failed, and goes on with their successors, if they have any.
     pub fn replace_failed(&mut self, clients: &mut impl Askers) {
-        for (end @ (address, purpose), fault) in std::mem::take(&mut self.failed) {
+        for (end @ (address, purpose, _), fault) in std::mem::take(&mut self.failed) {
             if purpose == Purpose::Relay {
                 self.replace(end, clients);
                 // The fault is not passed on, since a refusal there would be taken for one by the agent.
@@ -86,7 +89,7 @@ impl Uplinks {
     pub fn review_ways(&mut self, looked: Instant, clients: &mut impl Askers) {
         if self.grid.is_review_due(looked) {
             let outstanding = self.open.values().flat_map(|uplink| uplink.outstanding.values());
-            for agent in self.grid.review(looked, outstanding.map(|asked| (asked.agent, asked.made))) {
+            for agent in self.grid.review(looked, &outstanding.map(|asked| asked.agent).collect()) {
                 self.break_queues(agent, &broken(agent, "it is to be reached another way"), clients);
             }
         }
@@ -94,8 +97,10 @@ impl Uplinks {
 
     /// No response may follow the news of a break, so nothing stays outstanding on any way to `agent`.
     fn break_queues(&mut self, agent: SocketAddr, fault: &Fault, clients: &mut impl Askers) {
-        self.replace((agent, Purpose::Serve), clients);
-        let to_gateways = self.open.iter_mut().filter(|((_, purpose), _)| *purpose == Purpose::Relay);
+        [false, true]
+            .into_iter()
+            .for_each(|is_apart| self.replace((agent, Purpose::Serve, is_apart), clients));
+        let to_gateways = self.open.iter_mut().filter(|((_, purpose, _), _)| *purpose == Purpose::Relay);
         to_gateways.for_each(|(_, uplink)| uplink.abandon(agent, clients));
         clients.break_queues(agent, fault);
     }
@@ -134,7 +139,7 @@ impl Uplinks {
         }
         counters.uplink_writes += u64::from(writes);
         if is_sweep && writes > 0 {
-            self.pacer.record(writes, now);
+            self.pacer.record(self.grid.write_weight() * writes, now);
             self.pacer.time(self.outstanding(), now);
         }
         timeout
@@ -146,9 +151,9 @@ impl Uplinks {
 
     /// The uplink that leads to `agent`, opened if need be, unless that has just failed. A request that `has_come_far`,
     /// from another relay, takes no further gateway.
-    pub fn to(&mut self, agent: SocketAddr, has_come_far: bool) -> Option<&mut Uplink> {
+    pub fn to(&mut self, agent: SocketAddr, has_come_far: bool, is_apart: bool) -> Option<&mut Uplink> {
         let gateway = if has_come_far { None } else { self.grid.gateway(agent) };
-        let end = gateway.map_or((agent, Purpose::Serve), |gateway| (gateway, Purpose::Relay));
+        let end = gateway.map_or((agent, Purpose::Serve, is_apart), |it| (it, Purpose::Relay, is_apart));
         match self.open.entry(end) {
             Entry::Occupied(entry) if !entry.get().is_used_up() => Some(entry.into_mut()),
             _ if self.failed.iter().any(|failure| failure.0 == end) => None,
@@ -181,13 +186,13 @@ mod tests {
     /// Forwards an empty request, lets the relay write what it will, and says whether the request has left.
     fn leaves(relay: &mut Uplinks, address: SocketAddr, tag: u64) -> bool {
         let (queue, header) = (QueueName { id: 1, generation: 1 }, frame::header(Header::REQUEST, 0, tag));
-        relay.to(address, false).unwrap().forward(
+        relay.to(address, false, false).unwrap().forward(
             queue,
-            Asked { asker: Token(1), header, agent: address, made: Instant::now() },
+            Asked { asker: Token(1), header, agent: address },
             &[],
         );
         relay.send(&mut AgentCounters::default());
-        !relay.open[&(address, Purpose::Serve)].link.can_send()
+        !relay.open[&(address, Purpose::Serve, false)].link.can_send()
     }
 
     fn await_responses(uplink: &mut Uplink) {
@@ -209,12 +214,12 @@ mod tests {
         let (mut relay, address) =
             (Uplinks::new(PathFinder::new(secret, Default::default())), agent.address());
         assert!(leaves(&mut relay, address, 1));
-        await_responses(relay.to(address, false).unwrap());
+        await_responses(relay.to(address, false, false).unwrap());
 
         // Each time is set so that no delay of the test's own can change the outcome.
         relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
         let mut leaves_if_written = |written, tag| {
-            relay.to(address, false).unwrap().cadence.written = written;
+            relay.to(address, false, false).unwrap().cadence.written = written;
             leaves(&mut relay, address, tag)
         };
         let gap_ago = Instant::now() - PRESSING_GAP;
@@ -223,6 +228,6 @@ mod tests {
         assert!(!leaves_if_written(gap_ago, 4), "the uplink is pressing no longer");
         assert!(!leaves_if_written(gap_ago + HOUR, 5 | Tag::PRESSING));
         assert!(leaves_if_written(gap_ago, 6), "the pressing request is still among those not written");
-        await_responses(relay.to(address, false).unwrap());
+        await_responses(relay.to(address, false, false).unwrap());
     }
 }

@@ -32,6 +32,9 @@ const POLL: usize = 1;
 const POLL_LOCAL: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
 
+/// From so many members on, a machine's writers make their detours together.
+const SHARED_DETOURS_FROM_MEMBERS: usize = 128;
+
 /// What the writer has in hand.
 pub struct Work<F> {
     pub is_under_way: bool,
@@ -189,7 +192,7 @@ impl Acknowledgements {
             self.outcomes_taken > self.told_outcomes_taken
         };
         if newly_ready || is_due {
-            self.tell(shared, view.sequencer(), outbox, key, session, first_stop());
+            self.tell(shared, view, outbox, key, session, first_stop());
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_poll.max(now));
@@ -214,7 +217,7 @@ impl Acknowledgements {
     fn tell(
         &mut self,
         shared: &Shared,
-        sequencer: Peer,
+        view: &View,
         outbox: &mut Outbox,
         key: Key,
         session: Session,
@@ -222,10 +225,14 @@ impl Acknowledgements {
     ) {
         let (heartbeat, way) = self.pulse.beat(shared.now, self.ready_bytes, first_stop);
         let (sequencer, part) = match way {
-            Way::Usual => (sequencer, TELL),
-            Way::Detour => (outbox.direct_peer(outbox.address(sequencer)), TELL_BY_DETOUR),
+            Way::Usual => (view.sequencer(), TELL),
+            Way::Detour => (outbox.direct_peer(outbox.address(view.sequencer())), TELL_BY_DETOUR),
         };
         let tag = tags::pressing(tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
+        // All writers make their detours at once when the sequencer is slow, and a link for each would bury it.
+        let is_one_of_a_crowd =
+            view.peers.len() >= SHARED_DETOURS_FROM_MEMBERS && view.local_node != Some(sequencer);
+        let tag = if way == Way::Detour && is_one_of_a_crowd { tags::apart(tag) } else { tag };
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
         let line = self.statistics.ready_line(
