@@ -222,3 +222,25 @@ fn a_member_that_trails_has_few_spares_and_no_witness_is_one() {
     assert!((8..=10).contains(&spares.len()), "there are {} spares", spares.len());
     assert!(rig.map().witnesses().iter().all(|witness| !spares.contains(witness)));
 }
+
+#[test]
+fn the_cuts_of_a_hundred_members_go_by_a_tree_and_reach_them_without_it_too() {
+    let mut rig = Rig::new(100);
+    let table = rig.create(4);
+    let witnesses = rig.witnesses();
+    let is_direct = move |it: &Message| {
+        matches!(it.request(), Some(Request::Apply(_)))
+            && witnesses.contains(&it.from)
+            && !witnesses.contains(&it.to)
+    };
+    // A writer joins, and a snapshot is pinned, only when every member has applied that cut.
+    rig.hold(is_direct);
+    rig.add(table);
+    assert!(!rig.is_holding());
+    rig.hold(|it| matches!(it.request(), Some(Request::Spread(..))));
+    rig.add(table);
+    rig.pin(farline_protocol::model::metadata::Pin::ALL);
+    assert!(rig.is_holding());
+    rig.assert_reads(table, 2);
+    assert!(rig.ever_trailed().is_empty());
+}
