@@ -103,6 +103,7 @@ const FINGERPRINTS: &[&str] = &[
     "e1c64bf29425fa8e",
     "71ef5e6281316e84",
     "78d9d681fa7363e7",
+    "abc150ea502dc3d1",
 ];
 
 #[test]

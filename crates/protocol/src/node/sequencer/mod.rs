@@ -226,7 +226,7 @@ impl Sequencer {
         let may_idle = self.sessions.count() > 0 && self.sessions.imaging.awaited_since().is_none();
         (has_work || (may_idle && shared.is_due(idle_until))).then(|| {
             self.metadata.cut = cut.number;
-            self.next_draft = shared.now + least_cut_interval(self.sessions.count());
+            self.next_draft = shared.now + least_cut_interval(self.sessions.count(), role.map.members.len());
             let began = self.sessions.imaging.take_beginning(shared.now);
             shared.strain.note_cut_made(began);
             self.spreading.open(shared, role, cut);

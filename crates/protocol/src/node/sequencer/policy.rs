@@ -11,10 +11,17 @@ const UNPACED_WRITERS_MAX: usize = 512;
 const INTERVAL_PER_FURTHER_WRITER: Duration = Duration::from_micros(40);
 /// So that joining again and committing still take well under 100 ms.
 const INTERVAL_MAX: Duration = Duration::from_millis(20);
+/// From so many members on, the sequencer's machine is short of packets, and every writer counts.
+const PACED_MEMBERS_MIN: usize = 128;
+const INTERVAL_PER_WRITER: Duration = Duration::from_micros(100);
 
 /// From the beginning of one cut to that of the next.
-pub fn least_cut_interval(writers: usize) -> Duration {
-    (INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32).min(INTERVAL_MAX)
+pub fn least_cut_interval(writers: usize, members: usize) -> Duration {
+    let interval = match members {
+        PACED_MEMBERS_MIN.. => INTERVAL_PER_WRITER * writers as u32,
+        _ => INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32,
+    };
+    interval.min(INTERVAL_MAX)
 }
 
 /// From one question to each of so many spares to the next. They then cost the sequencer no more messages than the cuts do.
