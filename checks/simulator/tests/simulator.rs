@@ -383,6 +383,16 @@ fn bounded_counters_pass_no_limit_refuse_only_when_full_and_give_each_value_once
 }
 
 #[test]
+fn relays_in_a_grid_keep_every_promise() {
+    let seeds = [FIXED_SEEDS, RACING_SEEDS, DROPPING_SEEDS].into_iter().flat_map(|range| range.take(20));
+    let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).in_a_grid(), Detail::Quiet));
+    require_all_happened(
+        &summary,
+        ["relay: a gateway has lost an agent", "relay: the way to an agent changes"],
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let reports: Vec<_> = (0..20).map(quietly).collect();
     let again = std::thread::spawn(|| (0..20).rev().map(quietly).collect::<Vec<_>>()).join().unwrap();

@@ -1,8 +1,9 @@
 //! Among very many nodes, requests pass a gateway, and nothing depends on that.
 
-use crate::rig::{Client, Node, REGION, assert_fault, eventually, secret};
+use crate::rig::{Client, Node, REGION, assert_fault, eventually, happens_within, secret};
 use farline_transport::grid::NODES_MIN;
-use farline_transport::{AgentOptions, Disorder};
+use farline_transport::{AgentOptions, Disorder, SILENCE_LIMIT};
+use rustix::net::{AddressFamily, SocketType};
 use std::net::{SocketAddr, TcpListener};
 
 /// The rows go by the addresses, and so by this number.
@@ -40,7 +41,7 @@ impl Row {
 fn queues_share_a_gateway_and_keep_their_order() {
     const EACH: u64 = 20;
     // On a host that stands still for a moment, the relay rightly gives the gateway up.
-    eventually("no request has been kept waiting", || {
+    eventually("every request has passed the gateway", || {
         let gateway = node_on(3);
         let row = Row::behind(gateway.address());
         let mut clients = [row.client(), row.client()];
@@ -57,8 +58,7 @@ fn queues_share_a_gateway_and_keep_their_order() {
         let found = clients.map(|mut it| it.collect(EACH as usize).into_iter().map(|(_, words)| words));
         let Ok(found) = Result::<Vec<_>, _>::from_iter(found.into_iter().flatten()) else { return false };
         assert_eq!(found.concat(), Vec::from_iter((0..EACH).chain([0]).chain(65..64 + EACH)));
-        eventually("the gateway has counted", || gateway.agent.counters().relayed_requests == 2 * EACH);
-        true
+        happens_within(SILENCE_LIMIT, || gateway.agent.counters().relayed_requests == 2 * EACH)
     });
 }
 
@@ -72,10 +72,11 @@ fn a_silent_gateway_is_left() {
 }
 
 #[test]
-fn a_gateway_that_ends_is_left_and_its_refusals_are_not_taken_for_the_target_s() {
-    let gateway = node_on(3);
-    let row = Row::behind(gateway.address());
-    drop(gateway);
+fn a_gateway_that_refuses_is_left_and_does_not_make_its_target_seem_dead() {
+    // It keeps its port, and does not listen.
+    let gateway = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&gateway, &SocketAddr::from(([127, 0, 0, 3], 0))).unwrap();
+    let row = Row::behind(rustix::net::getsockname(&gateway).unwrap().try_into().unwrap());
     let mut client = row.client();
     assert!(!client.flush().unwrap_err().is_refusal());
     eventually("the target is reached", || client.flush().is_ok());
