@@ -50,7 +50,8 @@ impl ClusterName {
         }
     }
 
-    fn remembered_endpoints(&self) -> Vec<String> {
+    /// What [`remember_endpoints`](Self::remember_endpoints) last kept on this machine, if anything.
+    pub fn remembered_endpoints(&self) -> Vec<String> {
         if self.is_guarded() { self.recall("etcd", self.name_on_links()) } else { Vec::new() }
     }
 

@@ -40,6 +40,11 @@ pub fn has_data(plan: &Plan) -> bool {
     !matches!(data_path(plan).join("member/wal").try_exists(), Ok(false))
 }
 
+pub fn remove_data(plan: &Plan) -> Result<()> {
+    let path = data_path(plan);
+    if path.exists() { Ok(std::fs::remove_dir_all(path)?) } else { Ok(()) }
+}
+
 pub struct Keeper {
     plan: Plan,
     roster: EtcdRoster,
@@ -118,8 +123,7 @@ impl Keeper {
 
     fn forget(&mut self) -> Result<()> {
         self.end();
-        let path = data_path(&self.plan);
-        if path.exists() { Ok(std::fs::remove_dir_all(path)?) } else { Ok(()) }
+        remove_data(&self.plan)
     }
 
     /// All that it has agreed to is on its disk.

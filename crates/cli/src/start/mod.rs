@@ -11,6 +11,7 @@ mod plan;
 mod seats;
 pub mod supervisor;
 
+use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -63,9 +64,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let Some((plan, lock)) = Plan::settle(&arguments)? else { return Ok(ExitCode::SUCCESS) };
-    if arguments.foreground {
-        return supervisor::supervise(plan);
+    let result = if arguments.foreground { supervisor::supervise(plan.clone()) } else { detach(&plan, lock) };
+    if !result.as_ref().map_or_else(|error| error.is::<farline::Error>(), |&it| it == ExitCode::SUCCESS) {
+        let _ = plan.forget_new_options();
     }
+    result
+}
+
+/// The error is the library's if the supervisor goes on.
+fn detach(plan: &Plan, lock: File) -> Result<ExitCode> {
     let mut supervisor = Command::new(this_program()?)
         .arg("supervisor")
         .arg(&plan.data)

@@ -47,6 +47,8 @@ pub struct Plan {
     pub port: u16,
     /// Those of the node's options that were given, by name.
     options: BTreeMap<String, String>,
+    #[serde(skip)]
+    earlier_options: BTreeMap<String, String>,
 }
 
 impl Plan {
@@ -73,7 +75,10 @@ impl Plan {
         let address = address.map_or_else(|| address::choose(&Vec::from_iter(others)), Ok)?;
         ensure!(!address.is_unspecified(), "others cannot reach {address}");
         let port = arguments.port.or(earlier.as_ref().map(|it| it.port)).unwrap_or(PORT);
-        let is_founding = join.is_none() && earlier.as_ref().is_some_and(|it| it.is_founding);
+        // The first address may have been one that no other machine could reach.
+        let begins_again = |it: &Plan| it.endpoint(0) != (address, port).into() && it.is_alone();
+        let is_founding =
+            join.is_none() && earlier.as_ref().is_some_and(|it| it.is_founding || begins_again(it));
         let named = named.filter(|it| !is_founding || !it.is_guarded());
         let cluster = named.map_or_else(|| founded_at((address, port + 1).into()), Ok)?;
         let mut plan = Plan {
@@ -86,10 +91,10 @@ impl Plan {
             address,
             port,
             options: earlier.iter().flat_map(|it| it.options.clone()).chain(given_options()).collect(),
+            earlier_options: earlier.iter().flat_map(|it| it.options.clone()).collect(),
         };
-        if let Some(earlier) =
-            earlier.filter(|it| it.endpoint(0) != plan.endpoint(0) && etcd_member::has_data(it))
-        {
+        let moved = earlier.filter(|it| it.endpoint(0) != plan.endpoint(0) && etcd_member::has_data(it));
+        if let Some(earlier) = moved.as_ref().filter(|_| !is_founding) {
             bail!(
                 "{} is that of the node at {}; give each its own --data",
                 plan.folder().display(),
@@ -99,13 +104,15 @@ impl Plan {
         let Some(lock) = plan.lock()? else {
             ensure!(!arguments.foreground, "a node is running already, with {}", plan.data.display());
             println!(
-                "this machine has been started already, and stays as it is:\n  export FARLINE_CLUSTER={}",
+                "this machine has been started already, as process {}, and stays as it is:\n  export FARLINE_CLUSTER={}",
+                plan.pid(),
                 cluster.in_full()
             );
             return Ok(None);
         };
         plan.await_ports()?;
         plan.settle_secret()?;
+        moved.iter().try_for_each(etcd_member::remove_data)?;
         plan.write()?;
         Ok(Some((plan, lock)))
     }
@@ -126,6 +133,25 @@ impl Plan {
 
     pub fn write(&self) -> Result<()> {
         Ok(write_private(&self.folder().join("plan.json"), &serde_json::to_string_pretty(self)?)?)
+    }
+
+    /// After a start that has failed, since one of them may be why.
+    pub fn forget_new_options(&self) -> Result<()> {
+        Plan::read(&self.data)?
+            .map_or(Ok(()), |it| Plan { options: self.earlier_options.clone(), ..it }.write())
+    }
+
+    /// Whether it has founded an etcd that has no other member.
+    fn is_alone(&self) -> bool {
+        self.is_first && self.cluster().remembered_endpoints() == [self.endpoint(1).to_string()]
+    }
+
+    pub fn pid_path(&self) -> PathBuf {
+        self.folder().join("pid")
+    }
+
+    fn pid(&self) -> String {
+        fs::read_to_string(self.pid_path()).unwrap_or("unknown".into())
     }
 
     pub fn cluster(&self) -> ClusterName {
@@ -204,7 +230,9 @@ impl Plan {
             other => other.map(|()| true),
         });
         Ok(is_ours
-            .with_context(|| format!("an earlier start is using {}, whose logs say more", folder.display()))?
+            .with_context(|| {
+                format!("an earlier start, process {}, is using {}", self.pid(), folder.display())
+            })?
             .then_some(lock))
     }
 

@@ -69,6 +69,7 @@ pub fn run(Arguments { data }: Arguments) -> Result<ExitCode> {
 }
 
 pub fn supervise(plan: Plan) -> Result<ExitCode> {
+    let _a_full_disk_is_no_obstacle = std::fs::write(plan.pid_path(), std::process::id().to_string());
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
