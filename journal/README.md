@@ -32,6 +32,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [checkpoints.md](checkpoints.md): holding a state still while updates go on, and restoring it.
 - [keeping-and-stopping.md](keeping-and-stopping.md): keeping two checkpoints, stopping without a loss, and what a salvage writes to files.
 - [scheduled-checkpoints.md](scheduled-checkpoints.md): who takes checkpoints unasked, and what those must never replace.
+- [starting.md](starting.md): the wheel, versions, and how `farline start` runs etcd and brings the records back.
 - [store-goes-back.md](store-goes-back.md): putting the map back in a configuration store that has gone back or been emptied.
 - [a-thread-for-the-client.md](a-thread-for-the-client.md): why two threads stand in for a program that is away, and what that costs one that polls.
 - [shared-back-off.md](shared-back-off.md): why 1,500 waiting clients kept a failover from ending, and the back-off that a machine's clients share.

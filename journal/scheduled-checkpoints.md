@@ -26,3 +26,27 @@ So a command first tells the nodes to hold the schedule, and waits for one that 
 - **The one that is yet to be restored.** A cluster that began empty never removed it, but its own would have been the newest, which a restore takes.
   Taking none there would leave somebody who meant to begin afresh unprotected. Preferring the older would roll that person back. So the restore refuses to choose.
 - **etcd.** It ends when it cannot write its log, and on a small cluster it shares the disk. A schedule that fills the disk at every attempt would end all five members together. So a save stops short of the brim.
+
+## What a checkpoint costs `moves`
+
+The aim was under a fifth of its rate. `checks/newcomer` ran five nodes in network namespaces and four workers, all on four cores of a busy machine, with 4 million records. Five checkpoints of 1.2 GiB alternated with six rests. One run each.
+
+| the save | moves a second, without and during | cost | a checkpoint takes |
+| --- | --- | --- | --- |
+| At full speed, as it was | 270,000 and 195,000 | 28% | 1.7 s |
+| Paced | 280,000 and 245,000 | 12% | 8 s |
+
+A paced save gets a fifth of the processor time that the rest of its node uses, and at least 0.08 of a core. Here that floor decided, as each node had under half a core.
+**Pacing loses more moves in all**, about 300,000 a checkpoint in place of 160,000. We suppose that this is because far more old versions are handed over in the longer time. It spreads the loss, and does not lessen it. Once in 15 minutes, either is about 0.1%.
+A save is paced only while records change, so `stop` is as quick as before. A lower priority was not tried: a save that starves fails once 96 MiB of old versions have piled up. Nothing was measured on separate machines.
+
+## A wrong guess about full disks
+
+We took a full disk to be harmless already. But when something else had filled it, a checkpoint removed the oldest, failed, and went on so until only the newest was left, and then failed for good.
+A schedule would have done that unasked, to the ones that it keeps for their dropped tables. Now a save that finds no room goes on counting, so its size is known, and nothing goes unless all that may would be enough.
+The disks' figures say nothing of quotas, where it is as before.
+
+## One table
+
+It is loaded under a passing name, as an ordinary table, so nobody else notices. One cut then drops any table that it replaces, and renames it. With two steps, a colleague's `open_or_create` could have made an empty one in between.
+It gets a new nonce, so the last scheduled checkpoint with the table that it replaced is kept.
