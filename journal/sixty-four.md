@@ -70,3 +70,7 @@ The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not ru
 ## The job at a sixteenth of its size
 
 Does every stage of `louvain` fill the links of 64 machines? One machine's loopback is never full, so it cannot say how long the full size will take.
+
+## Seventh look: the customer's size again, and two machines destroyed
+
+Does the rate of 128 million records now hold at 2 billion, what does a rebuild of 24 GB cost under that load, and does the sequencer's link bound `bounded`?
