@@ -23,6 +23,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [salvage.md](salvage.md): going on without a shard's last whole replica, and what a partial one has right.
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
+- [saturated-machines.md](saturated-machines.md): four ways to keep one machine that is short of packets from slowing all, and why none is used.
+- [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
 - [locks.md](locks.md): each update waits only for its own locks, a read may reserve them, and most refusals need no cut.
 - [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.

@@ -67,9 +67,32 @@ The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not ru
 - Another machine fell behind while the table was first touched, and was replaced. That rebuild ran through the first 170 s, and made all four changes of map. Several machines' workers waited 4.4 s across one of them.
 - Part 0 loaded its share in 191 s, and the last part took another 100 s. The run in which two machines were to be destroyed was given up while it was still loading, so that question is open.
 
+## Fourth to sixth looks: a saturated machine, and the inside of a cut
+
+Loopback has no limit on packets, so only real machines could say whether it helps to hold writes back from a peer that is late. [saturated-machines.md](saturated-machines.md) has that answer.
+And a cut took 29 ms, where its work is about 2 ms and bare messages take 10. Where does the rest go?
+
+Commit `ff471342` times the parts, and has settings take turns every 3 s. These are medians in milliseconds, at 128 million records and a window of 2,048.
+
+| | M moves/s | Stored by the witnesses | On a member | Closed | From post to acknowledgement |
+|---|--:|--:|--:|--:|--:|
+| An eighth may lag | 6.43 | 5.2 | 3.2 | 21.8 | 96 |
+| **A third may lag** | 7.17 | 5.4 | 2.9 | 15.2 | 82 |
+| One lane and not three | 6.46 | 5.5 | 5.2 | 23.8 | 98 |
+| Ready lines every 14 ms and not 7 | 6.42 | 4.8 | 3.4 | 21.7 | 95 |
+| The node has a higher priority | 5.99 | 5.3 | 3.0 | 23.4 | 101 |
+
+- We had guessed that the time went on waking threads. It is spent in the tunnels of the worse machines, and there are more than eight of those. On another draw, letting half lag made a cut 14 ms and not 17, and gave no more moves.
+  The price of a third is that a salvage with no witness needs 21 survivors of 64 to be exact, and not 9.
+- Half of the members have answered a post after 17 ms, all but eight after 21, all but one after 31, and all after 42. One member is the last in 40 to 70% of the posts, for 15 to 45 s at a time.
+- That other draw made 6.76 M moves a second for 126 s, with a move at 91 / 211 ms and a read at 35 / 111. It dipped twice to 4 M, when a witness was saturated and storing took 28 to 45 ms. Readers now pass the witnesses over.
+
 ## The job at a sixteenth of its size
 
 Does every stage of `louvain` fill the links of 64 machines? One machine's loopback is never full, so it cannot say how long the full size will take.
+
+At `416077be`, a sixty-second of the size had not finished after 130 s. At `2fd30b94`, 125 million vertices and 625 million edges took 92 s. Their modularity was 0.70282, and a separate count agreed.
+The links carried 70 to 90 MB/s in the first level's sweeps, and 20 to 40 in all else. The map changed nine times, mostly for one machine that was set aside three times.
 
 ## Seventh look: the customer's size again, and two machines destroyed
 
