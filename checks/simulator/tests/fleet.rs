@@ -12,6 +12,7 @@ const SMALL: MovesSetup = MovesSetup {
     seconds: 2,
     calm: false,
     budget: 100,
+    starved: None,
     unreserved: false,
 };
 
