@@ -6,6 +6,7 @@ use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
+use farline_protocol::model::listing::listed;
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -141,7 +142,7 @@ pub fn find(
             }
         }
         if !lost.is_empty() {
-            return Err(refuse(format!("shards {lost:?}"), &damage));
+            return Err(refuse(format!("shards {}", listed(&lost)), &damage));
         }
         let checks = by_node(unchecked.drain(..).map(|shard| (shard, chosen[&shard])), table);
         let checks = checks.into_iter().map(|(address, parts)| (address, Job::Check(parts)));

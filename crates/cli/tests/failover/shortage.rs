@@ -7,6 +7,7 @@ use farline_admin::Admin;
 use farline_admin::local::Plan;
 use farline_protocol::map::{Cause, Map};
 use farline_protocol::model::ids::ShardId;
+use farline_protocol::model::listing::listed;
 
 use crate::common::{PATIENCE, cluster_with, complete, connect, fail, map, wait_until};
 use crate::rig::{
@@ -105,7 +106,7 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
         .map(|shard| shard.0)
         .collect();
     let (victims, lost) =
-        (victims.iter().map(|member| &before.members[member.index()]), format!("shards {lost:?}"));
+        (victims.iter().map(|member| &before.members[member.index()]), format!("shards {}", listed(&lost)));
 
     kill(&victims.clone().map(|member| member.pid).collect::<Vec<_>>());
     // Empty nodes at the same addresses must not be taken for the old ones.

@@ -9,6 +9,7 @@ pub mod ids;
 pub mod job;
 pub mod limits;
 pub mod lines;
+pub mod listing;
 pub mod metadata;
 pub mod orders;
 pub mod rescued;

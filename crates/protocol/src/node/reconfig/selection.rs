@@ -3,6 +3,7 @@
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Inventory, Map, Member, Standing, Survey, Trailing, machines};
 use crate::model::ids::{CutNumber, MemberIndex, NodeId};
+use crate::model::listing::listed;
 use crate::node::detector::{FailureDetector, Observed, Verdict};
 use crate::node::strain::LOG_PERCENT_OF_THE_HOPELESS;
 use crate::timing::DELAY_LIMIT;
@@ -288,13 +289,14 @@ impl<'a> View<'a> {
     }
 
     fn obstacle(&self, present: &[bool]) -> String {
-        let missing: Vec<_> = self.missing().map(|member| member.address).collect();
+        let missing = listed(&Vec::from_iter(self.missing().map(|member| member.address)));
         match self.survey(present).stranded().map(|shard| shard.0).collect::<Vec<_>>() {
             stranded if stranded.is_empty() => {
-                format!("no witness can be reached, so the cluster waits for one of the nodes {missing:?}")
+                format!("no witness can be reached, so the cluster waits for one of the nodes {missing}")
             }
             stranded => format!(
-                "no complete replica of shards {stranded:?} can be reached, so the cluster waits for one of the nodes {missing:?}"
+                "no complete replica of shards {} can be reached, so the cluster waits for one of the nodes {missing}",
+                listed(&stranded)
             ),
         }
     }

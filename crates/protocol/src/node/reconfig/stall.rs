@@ -6,6 +6,7 @@ use super::selection::View;
 use crate::Time;
 use crate::map::COPIES;
 use crate::model::ids::NodeId;
+use crate::model::listing::listed;
 use crate::node::detector::Verdict;
 use crate::timing::{PROBATION, SILENCE_LIMIT};
 
@@ -33,7 +34,7 @@ impl Stall {
             .filter(|it| it.verdict >= Verdict::Silent);
         let silent: Vec<_> = silent.map(|observed| observed.member.address).collect();
         let reason = if !silent.is_empty() {
-            format!("the active members {silent:?} do not respond, and no map has set them aside")
+            format!("the active members {} do not respond, and no map has set them aside", listed(&silent))
         } else if view.is_half_changed() {
             "a change of map has begun, and not ended".into()
         } else if is_sequencer && view.log_percent() >= 100 {

@@ -188,6 +188,19 @@ fn only_a_newcomer_is_sent_a_whole_map_and_only_witnesses_are_asked_for_their_cu
 }
 
 #[test]
+fn an_error_gives_the_number_of_many_shards_and_nodes() {
+    let mut rig = Rig::with_many_shards(MACHINES);
+    rig.create(4);
+    let (map, survivor) = (rig.map().clone(), rig.witnesses()[0]);
+    (1..=MACHINES).filter(|&number| number != survivor).for_each(|number| rig.crash(number));
+    rig.run(2000);
+    let stranded = map.shards.len() - map.shards_of(map.sequencer()).count();
+    let error = rig.activity(survivor).obstacle.unwrap();
+    assert!(error.contains(&format!("({stranded} in all)")) && error.contains("(16 in all)"), "{error}");
+    assert!(error.len() < 500, "{error}");
+}
+
+#[test]
 fn a_cut_that_only_the_witnesses_have_costs_a_change_of_map_no_further_trip() {
     let mut rig = Rig::new(MACHINES);
     let table = rig.create(4);
