@@ -528,7 +528,7 @@ impl Rpcs {
     /// A client with no active member beside it tells nobody. Its links are not the cluster's, and the fault may be its own.
     /// The transport takes it to the members that it misses over the others.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
-        let Some(local_node) = view.local_node else { return };
+        let Some(local_node) = view.local_node.filter(|_| self.silences.is_any_missed(shared.now)) else { return };
         let active = || view.map().active().map(|member| &view.map().members[member.index()]);
         let addresses: BTreeSet<_> = active().map(|it| it.address).collect();
         let asked = (0..self.addresses.len()).filter(|&index| addresses.contains(&self.addresses[index]));

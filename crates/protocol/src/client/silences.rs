@@ -55,6 +55,10 @@ impl Silences {
         self.members.get(index).is_some_and(Option::is_none)
     }
 
+    pub fn is_any_missed(&self, now: Time) -> bool {
+        (0..self.members.len()).any(|index| self.is_missed(now, index))
+    }
+
     /// Those of `members` that are missed, once each of the others has answered since the first fell silent. They are asked
     /// in turn, so until then a client that reaches none of them would seem to miss only one.
     pub fn missed(&self, now: Time, members: impl Iterator<Item = usize>) -> Vec<usize> {
