@@ -2,7 +2,7 @@
 //!
 //! A change of map moves a few shards among thousands, and ends an epoch with cuts that those members hold already.
 
-use super::arrangement::{Map, Member, Placement, Standing};
+use super::arrangement::{COPIES, Map, Member, Placement, Standing};
 use super::configuration::{Ending, Opened};
 use super::lineage::digest;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, ShardId};
@@ -16,7 +16,10 @@ pub struct Difference {
     /// The epoch of the new map.
     pub epoch: Epoch,
     members: Vec<Members>,
-    /// Those that have changed in more than their members' positions.
+    /// The shards that only have another primary, which may be half of all. For each, how many shards lie between it and the
+    /// one before, times [`COPIES`], plus the rank that its primary had.
+    primaries: Vec<u16>,
+    /// The others that have changed in more than their members' positions.
     shards: Vec<(ShardId, Placement)>,
     /// The rest of the map, encoded.
     rest: Vec<u8>,
@@ -51,6 +54,14 @@ fn renumbered(old: &Map, members: &[Member]) -> Vec<Placement> {
     shards
 }
 
+fn with_primary(mut placement: Placement, rank: usize) -> Option<Placement> {
+    (rank < placement.since.len()).then(|| {
+        placement.holders.swap(0, rank);
+        placement.since.swap(0, rank);
+        placement
+    })
+}
+
 impl Difference {
     /// `None` unless `new` has followed `old` directly.
     pub(crate) fn between(old: &Map, new: &Opened) -> Option<Difference> {
@@ -67,13 +78,23 @@ impl Difference {
                 (None, _) => members.push(Members::One(member.clone(), standing)),
             }
         }
-        let shards = map.shard_ids().zip(renumbered(old, &map.members));
-        let changed = shards.filter(|(shard, was)| map.placement(*shard) != was);
+        let (mut primaries, mut shards, mut passed) = (Vec::new(), Vec::new(), 0);
+        for (shard, was) in map.shard_ids().zip(renumbered(old, &map.members)) {
+            let placement = map.placement(shard);
+            let rank = was.holders.iter().position(|&holder| holder == placement.holders[0]).unwrap_or(0);
+            if with_primary(was, rank).as_ref() != Some(placement) {
+                shards.push((shard, placement.clone()));
+            } else if rank > 0 {
+                primaries.push(((shard.index() - passed) * COPIES + rank) as u16);
+                passed = shard.index() + 1;
+            }
+        }
         let rest = Map { members: Vec::new(), standings: Vec::new(), shards: Vec::new(), ..map.clone() };
         Some(Difference {
             epoch: map.epoch,
             members,
-            shards: changed.map(|(shard, _)| (shard, map.placement(shard).clone())).collect(),
+            primaries,
+shards,
             rest: postcard::to_stdvec(&rest).ok()?,
             ending: Ending { tail: Vec::new(), ..ending.clone() },
             tail: ending.tail.iter().map(|cut| cut.number).collect(),
@@ -99,6 +120,11 @@ impl Difference {
             }
         }
         map.shards = renumbered(old, &map.members);
+        let mut shards = map.shards.iter_mut();
+        for code in self.primaries.into_iter().map(usize::from) {
+            let placement = shards.nth(code / COPIES)?;
+            *placement = with_primary(std::mem::take(placement), code % COPIES)?;
+        }
         for (shard, placement) in self.shards {
             *map.shards.get_mut(shard.index())? = placement;
         }
