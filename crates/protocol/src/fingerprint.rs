@@ -104,6 +104,7 @@ const FINGERPRINTS: &[&str] = &[
     "71ef5e6281316e84",
     "78d9d681fa7363e7",
     "abc150ea502dc3d1",
+    "9bad5e887df118bf",
 ];
 
 #[test]

@@ -157,6 +157,10 @@ pub const PROBATION: Duration = Duration::from_millis(500);
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// The member then trails for at least this long.
 pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
+/// Among over 32 members some one is always late, and each change of map stops them all. So there both of those are this long,
+pub const RELAPSE_IN_A_CROWD: Duration = Duration::from_secs(30);
+/// and probations end only once in this time, so that members come back together.
+pub const RETURN_INTERVAL: Duration = Duration::from_secs(3);
 /// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
 /// need to join again and to redo their work.
 pub const CUTS_TO_SETTLE: u32 = 16;
@@ -184,8 +188,8 @@ pub const FAREWELL: Duration = Duration::from_millis(300);
 pub const BOOTSTRAP_SPACING: Duration = Duration::from_millis(80);
 /// What each node of a large cluster adds to the time over which all but the witnesses spread their reads of the store.
 pub const POLL_SPACING: Duration = Duration::from_millis(2);
-/// And to the turn of each such node after it.
-pub const TURN_SPACING: Duration = Duration::from_millis(10);
+/// And to the pause between two such reads.
+pub const REPEATED_POLL_SPACING: Duration = Duration::from_millis(10);
 /// How often the witnesses of a healthy cluster look at the configuration store.
 pub const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
 /// By then they have put their map back in a store that has lost it, if they reach that.

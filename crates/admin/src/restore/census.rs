@@ -159,6 +159,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
     Request::Probe(Probe {
         map,
         is_witness: false,
+        rank: None,
         has_just_woken: false,
         spread_us: 0,
         floors: None,

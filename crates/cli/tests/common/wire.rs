@@ -35,6 +35,7 @@ impl Wire {
         let probe = Probe {
             map: (map.cluster, map.epoch),
             is_witness: false,
+            rank: None,
             has_just_woken: false,
             spread_us: 0,
             floors: None,

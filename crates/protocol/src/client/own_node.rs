@@ -5,7 +5,7 @@
 
 use crate::Time;
 use crate::timing::{DESCRIPTION_HOLD, SILENCE_LIMIT, VIEW_STALE_AFTER};
-use crate::wire::message::{MAP_IS_CHANGING, Response};
+use crate::wire::message::{BOOTSTRAPPED_ANEW, MAP_IS_CHANGING, Response};
 
 /// Whom to ask for the view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +69,8 @@ impl OwnNode {
         self.word = match response {
             Some(Response::Described(_) | Response::NoNews) => Word::Serves,
             Some(Response::NotNow(reason)) if reason == MAP_IS_CHANGING => Word::ExpectsMap,
+            // It then keeps reading the configuration store itself.
+            Some(Response::Blocked(reason)) if reason != BOOTSTRAPPED_ANEW => Word::ExpectsMap,
             _ => Word::Fails,
         };
         self.word == Word::ExpectsMap

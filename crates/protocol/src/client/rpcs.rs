@@ -10,9 +10,11 @@ use super::silences::Silences;
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::{MemberIndex, OrderId};
+use crate::model::limits::crowd;
 use crate::model::metadata::Pin;
 use crate::timing::{
-    CHANGE_ALLOWANCE, CLIENT_RETRY_INTERVAL, SILENCE_LIMIT, VIEW_STALE_AFTER, retry_interval,
+    CHANGE_ALLOWANCE, CLIENT_RETRY_INTERVAL, DESCRIPTION_HOLD, SILENCE_LIMIT, VIEW_STALE_AFTER,
+    retry_interval,
 };
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
 use crate::wire::passing::Call;
@@ -28,6 +30,8 @@ const ASKING_IN_VAIN_MAX: Duration = Duration::from_millis(1500);
 const ASKING_MAX: Duration = Duration::from_secs(3);
 /// Every node that is asked by a client with no view sends it the whole map, so it waits for so many at most.
 const FIRST_DESCRIBES_MAX: usize = 8;
+/// To go round a crowd takes a new link for each member, and all clients are stuck at once. So each member makes that slower.
+const PAUSE_PER_STRANGER: Duration = Duration::from_millis(1);
 /// While so many wait for a pin, later ones gather.
 const PINS_MAX: usize = 4;
 
@@ -464,6 +468,8 @@ impl Rpcs {
         let turn_max = SILENCE_LIMIT / 2 / self.addresses.len().max(1) as u32;
         let waited = view.map_or(Time::ZERO, |_| shared.now - self.asking_since);
         let pause = retry_interval(waited, Time::ZERO).min(turn_max).max(CLIENT_RETRY_INTERVAL);
+        let strangers = if source == Source::All && view.is_some() { crowd(self.addresses.len()) } else { 0 };
+        let pause = pause.max((PAUSE_PER_STRANGER * strangers as u32).min(DESCRIPTION_HOLD));
         self.next_describe = shared.now + pause;
         self.asked_in_vain += pause;
         self.heard_nobody += pause;
@@ -528,7 +534,9 @@ impl Rpcs {
     /// A client with no active member beside it tells nobody. Its links are not the cluster's, and the fault may be its own.
     /// The transport takes it to the members that it misses over the others.
     fn complain(&self, shared: &Shared, view: &View, outbox: &mut Outbox) {
-        let Some(local_node) = view.local_node.filter(|_| self.silences.is_any_missed(shared.now)) else { return };
+        let Some(local_node) = view.local_node.filter(|_| self.silences.is_any_missed(shared.now)) else {
+            return;
+        };
         let active = || view.map().active().map(|member| &view.map().members[member.index()]);
         let addresses: BTreeSet<_> = active().map(|it| it.address).collect();
         let asked = (0..self.addresses.len()).filter(|&index| addresses.contains(&self.addresses[index]));

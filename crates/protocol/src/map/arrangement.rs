@@ -2,6 +2,7 @@
 
 use super::loss::Loss;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
+use crate::model::limits::crowd;
 use farline_verbs::rules::Rule;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -247,6 +248,11 @@ impl Map {
     /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.
     pub fn is_large(&self) -> bool {
         self.machines_of(self.active()) > SMALL_MACHINES_MAX
+    }
+
+    /// The [`crowd`] of its members.
+    pub fn crowd(&self) -> usize {
+        crowd(self.members.len())
     }
 
     /// D7: whether one of the members that are left is sure to have every cut that has closed. With no witness among

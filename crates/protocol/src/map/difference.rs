@@ -94,7 +94,7 @@ impl Difference {
             epoch: map.epoch,
             members,
             primaries,
-shards,
+            shards,
             rest: postcard::to_stdvec(&rest).ok()?,
             ending: Ending { tail: Vec::new(), ..ending.clone() },
             tail: ending.tail.iter().map(|cut| cut.number).collect(),

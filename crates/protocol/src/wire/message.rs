@@ -447,12 +447,14 @@ impl CutMessage {
 }
 
 /// A monitor's heartbeat, with what it has to tell every member.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Probe {
     /// The cluster and epoch of the monitor's map.
     pub map: (u64, Epoch),
     /// Whether it is a witness in that map.
     pub is_witness: bool,
+    /// Its rank, if it watches a crowd of members in place of the witnesses.
+    pub rank: Option<u16>,
     /// Whether it has hardly run since a long pause.
     pub has_just_woken: bool,
     /// How much longer than is usual it takes to hear from all members. One that becomes a monitor begins with that.

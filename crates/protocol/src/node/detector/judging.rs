@@ -15,6 +15,7 @@ use std::time::Duration;
 impl FailureDetector {
     /// Brings the verdicts up to date.
     pub fn judge(&mut self, shared: &mut Shared) {
+        self.log_budget.renew(shared.clock.now);
         self.find_broken_links(shared);
         self.find_shut_members(shared.me.id);
         self.make_allowances(shared);
@@ -25,7 +26,7 @@ impl FailureDetector {
             // Their probation begins when somebody is looking.
             (0..self.nodes.len())
                 .filter(|&index| !is_active(index))
-                .for_each(|index| self.nodes[index].begin_probation(now, has_relapsed(index)));
+                .for_each(|index| self.nodes[index].begin_probation(now, map, has_relapsed(index)));
         }
         self.probes.charge(now);
         // The cuts are timed afresh in each epoch, and say nothing while there are none.
@@ -39,6 +40,10 @@ impl FailureDetector {
         });
         let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
         self.usual = usual;
+        // In a crowd it is far likelier that this monitor is flooded, than that most members are slow.
+        let excess =
+            if map.crowd() > 0 { usual.saturating_sub(SLOW_CUT).min(SILENCE_LIMIT) } else { Duration::ZERO };
+        let silence_limit = SILENCE_LIMIT + 2 * excess;
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
             let evidence = late_with_probes.contains(&index).then_some("probes");
@@ -49,16 +54,16 @@ impl FailureDetector {
             let evidence = evidence.or(observed.is_shut.then_some("new links"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
-            if evidence.is_some() || silence >= SILENCE_LIMIT {
+            if evidence.is_some() || silence >= silence_limit {
                 observed.find_late(now, has_relapsed(index));
             }
             let verdict = match observed.late_at {
                 _ if observed.verdict == Verdict::Ended => Verdict::Ended,
-                _ if silence >= SILENCE_LIMIT => Verdict::Silent,
+                _ if silence >= silence_limit => Verdict::Silent,
                 Some(moment) if now < moment + PROBATION => Verdict::Late,
                 _ => Verdict::Prompt,
             };
-            if verdict > observed.verdict && is_active(index) {
+            if verdict > observed.verdict && is_active(index) && self.log_budget.take() {
                 let (member, taking) = (observed.member.address, observed.response_time);
                 tracing::info!(%member, ?verdict, evidence, ?taking, ?usual, is_refusing, "suspecting a member");
             }

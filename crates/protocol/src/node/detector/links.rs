@@ -2,6 +2,9 @@
 //!
 //! A link that no witness uses shows in the complaints of the clients on the machines at its ends, and in the probes of an
 //! end that trails.
+//!
+//! Overload makes links fail all over a crowd of members, and to set many aside would only make it worse. So there such
+//! findings count only while they can be blamed on a few.
 
 use super::FailureDetector;
 use super::observed::{Observed, Verdict};
@@ -11,12 +14,32 @@ use crate::model::ids::{MemberIndex, NodeId};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::DELAY_LIMIT;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 /// A member is shut when so many machines say so. The fault may be on the way from one alone.
 const SHUT_TO_MACHINES: usize = 2;
 
+/// In a crowd, so many members may be blamed, or one in so many if that is more.
+const CULPRITS_MIN: usize = 3;
+const MEMBERS_PER_CULPRIT: usize = 32;
+
+/// The fewest members that can be to blame for these links, roughly: so many of the links have no end in common.
+fn culprits(links: &[(MemberIndex, MemberIndex)]) -> usize {
+    let mut ends = BTreeSet::<MemberIndex>::new();
+    for (from, to) in links {
+        if !ends.contains(from) && !ends.contains(to) {
+            ends.extend([from, to]);
+        }
+    }
+    ends.len() / 2
+}
+
 impl FailureDetector {
+    fn are_too_many(&self, culprits: usize) -> bool {
+        self.map.crowd() > 0 && culprits > (self.map.members.len() / MEMBERS_PER_CULPRIT).max(CULPRITS_MIN)
+    }
+
     pub fn take_complaint(&mut self, now: Time, members: &[NodeId]) {
         for observed in self.nodes.iter_mut().filter(|observed| members.contains(&observed.member.id)) {
             observed.complained_of_at = Some(now);
@@ -76,16 +99,25 @@ impl FailureDetector {
         }
         let responds = |member: &MemberIndex| self.nodes[member.index()].stalled_at != Some(now);
         let is_steady = |member: &MemberIndex| !self.nodes[member.index()].has_lately_stalled(now);
+        let positions = std::cell::LazyCell::new(|| {
+            BTreeMap::from_iter(self.map.members.iter().map(|it| it.id).zip(self.map.indexes()))
+        });
         let links_of = |from: MemberIndex| {
             let unreachable = self.nodes[from.index()].status.iter().flat_map(|status| &status.unreachable);
             unreachable
-                .filter_map(|&node| self.map.index_of(node))
+                .filter_map(|node| positions.get(node).copied())
                 .filter(is_steady)
                 .map(move |to| (from, to))
         };
         let links = self.map.indexes().filter(responds).flat_map(links_of);
-        let links: Vec<_> = links.filter(|(from, to)| from != to).collect();
-        for (from, to) in links.iter().filter(|link| !self.broken_links.contains(link)) {
+        let mut links: Vec<_> = links.filter(|(from, to)| from != to).collect();
+        let is_in_use =
+            |&(from, to): &(MemberIndex, MemberIndex)| self.map.is_active(from) && self.map.is_active(to);
+        if self.are_too_many(culprits(&Vec::from_iter(links.iter().copied().filter(is_in_use)))) {
+            links.retain(|link| !is_in_use(link));
+        }
+        let known = BTreeSet::from_iter(&self.broken_links);
+        for (from, to) in links.iter().filter(|link| !known.contains(link) && self.log_budget.take()) {
             let (from, to) = (self.map.members[from.index()].address, self.map.members[to.index()].address);
             tracing::info!(%from, %to, "a link is down");
         }
@@ -98,13 +130,15 @@ impl FailureDetector {
         let calls_in_vain =
             |by: &&Observed| by.status.as_ref().is_some_and(|it| it.unanswering.contains(&me));
         self.shut_to = heard.clone().filter(calls_in_vain).map(|by| by.member.address).collect();
-        let findings =
-            heard.flat_map(|by| by.status.iter().flat_map(|it| &it.shut).map(|&node| (node, &by.member)));
-        let findings: Vec<_> = findings.collect();
-        let finders =
-            |node| findings.iter().filter(move |finding| finding.0 == node).map(|finding| finding.1);
-        let are_shut: Vec<_> =
-            self.nodes.iter().map(|it| machines(finders(it.member.id)) >= SHUT_TO_MACHINES).collect();
+        let mut finders = BTreeMap::<_, Vec<_>>::new();
+        for by in heard {
+            let blamed = by.status.iter().map(|it| &it.shut).filter(|shut| !self.are_too_many(shut.len()));
+            blamed.flatten().for_each(|&node| finders.entry(node).or_default().push(&by.member));
+        }
+        finders.retain(|_, finders| machines(finders.iter().copied()) >= SHUT_TO_MACHINES);
+        let is_shut =
+            |it: &Observed| finders.contains_key(&it.member.id) && !self.are_too_many(finders.len());
+        let are_shut = Vec::from_iter(self.nodes.iter().map(is_shut));
         self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);
     }
 }

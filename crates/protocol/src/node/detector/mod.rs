@@ -7,6 +7,7 @@
 
 mod judging;
 mod links;
+mod log_budget;
 mod observed;
 mod pace;
 mod rounds;
@@ -21,16 +22,22 @@ use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
     CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_INTERVAL_MAX,
-    PROBE_SPACING, RELAPSE_WITHIN, rest_after,
+    PROBE_SPACING, RELAPSE_IN_A_CROWD, RELAPSE_WITHIN, RETURN_INTERVAL, rest_after,
 };
 use crate::wire::message::{self, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
+use log_budget::LogBudget;
 use rounds::Rounds;
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+
+/// In a crowd, a node that is no monitor probes so many in one round, besides those from which it fetches. Each may take a new link.
+const LINK_CHECKS_PER_ROUND: usize = 16;
 
 #[derive(Debug)]
 pub struct FailureDetector {
@@ -43,6 +50,7 @@ pub struct FailureDetector {
     pub shut_to: Vec<SocketAddr>,
     probes: Delays,
     rounds: Rounds,
+    log_budget: LogBudget,
     /// How long a machine that is well takes to respond.
     pub usual: Duration,
     is_probing: bool,
@@ -64,6 +72,7 @@ impl FailureDetector {
             let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
             old.sequencers_forgiven_at.max(now) + RELAPSE_WITHIN * u32::from(was_late)
         });
+        let log_budget = old.as_ref().map(|old| old.log_budget).unwrap_or_default();
         let mut known: Vec<_> =
             old.into_iter().flat_map(|old| old.nodes.into_iter().zip(old.probes.gauges)).collect();
         let cause_before = |node| old_map.as_ref().and_then(|old| Some(old.cause(old.index_of(node)?)));
@@ -77,7 +86,7 @@ impl FailureDetector {
             match (cause_before(member.id), map.is_active(index)) {
                 (Some(Some(_)), true) => observed.returned_at = Some(now),
                 (Some(None) | None, false) => {
-                    observed.begin_probation(now, map.standings[index.index()].has_relapsed)
+                    observed.begin_probation(now, &map, map.standings[index.index()].has_relapsed)
                 }
                 _ => {}
             }
@@ -98,6 +107,7 @@ impl FailureDetector {
             shut_to: Vec::new(),
             probes: Delays::default(),
             rounds,
+            log_budget,
             usual,
             is_probing: was_probing == Some(true),
             sequencers_forgiven_at,
@@ -244,7 +254,8 @@ impl FailureDetector {
         let (now, message) = (shared.clock.now, message::encode(&Request::Probe(probe)));
         self.is_probing = true;
         self.rounds.begin(shared.now);
-        for (observed, gauge) in self.nodes.iter_mut().zip(&mut self.probes.gauges) {
+        for index in self.targets(shared.me.id, is_monitor) {
+            let (observed, gauge) = (&mut self.nodes[index], &mut self.probes.gauges[index]);
             let is_reached =
                 observed.probed.has_answered() && observed.status.as_ref().is_some_and(|it| it.map == map);
             let is_due =
@@ -259,13 +270,41 @@ impl FailureDetector {
         }
     }
 
+    /// The nodes that `me` may probe in this round.
+    fn targets(&self, me: NodeId, is_monitor: bool) -> BTreeSet<usize> {
+        let Some(me) = self.map.index_of(me).filter(|_| !is_monitor && self.map.crowd() > 0) else {
+            return (0..self.nodes.len()).collect();
+        };
+        let fetched = self.map.shards.iter().filter(|placement| {
+            let follows = placement.followers.iter().any(|follower| follower.member == me);
+            self.map.is_active(me) && (follows || placement.spares().contains(&me))
+        });
+        // Each begins with those after itself, or all would call the same few.
+        let mut idle = Vec::from_iter((me.index()..self.nodes.len()).chain(0..me.index()));
+        idle.retain(|&index| self.nodes[index].probe.is_none());
+        idle.sort_by_key(|&index| Reverse(self.rounds.since_probe(&self.nodes[index].probed)));
+        let sources = fetched.flat_map(|placement| placement.serving()).map(|member| member.index());
+        // A probe that has failed counts as a silence until the next is answered.
+        let (answered, failed): (Vec<_>, Vec<_>) =
+            idle.into_iter().partition(|&it| self.nodes[it].probed.has_answered());
+        sources
+            .chain([answered, failed].into_iter().flat_map(|it| it.into_iter().take(LINK_CHECKS_PER_ROUND)))
+            .collect()
+    }
+
     /// Whether a node that is not active has been prompt for long enough to be.
     pub fn has_served_probation(&self, now: Time, index: usize) -> bool {
-        now >= self.nodes[index].probation_ends
+        let (ends, period) = (self.nodes[index].probation_ends, RETURN_INTERVAL.as_millis());
+        if self.map.crowd() > 0 {
+            now.as_millis() >= ends.as_millis().next_multiple_of(period)
+        } else {
+            now >= ends
+        }
     }
 
     /// Whether a member that begins to trail now has only just come back.
     pub fn is_relapsing(&self, now: Time, index: usize) -> bool {
-        self.nodes[index].returned_at.is_some_and(|moment| now < moment + RELAPSE_WITHIN)
+        let within = if self.map.crowd() > 0 { RELAPSE_IN_A_CROWD } else { RELAPSE_WITHIN };
+        self.nodes[index].returned_at.is_some_and(|moment| now < moment + within)
     }
 }

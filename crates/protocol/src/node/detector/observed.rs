@@ -3,8 +3,8 @@
 use super::pace::Pace;
 use super::rounds::Probed;
 use crate::Time;
-use crate::map::Member;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE};
+use crate::map::{Map, Member};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE, RELAPSE_IN_A_CROWD};
 use crate::wire::message::Status;
 use std::time::Duration;
 
@@ -129,9 +129,10 @@ impl Observed {
 
     /// A machine that is slow only under load looks prompt while it trails. The only test is to let it come back, which
     /// costs the others about a second, so after one such failure it is tried seldom.
-    pub(super) fn begin_probation(&mut self, now: Time, has_relapsed: bool) {
+    pub(super) fn begin_probation(&mut self, now: Time, map: &Map, has_relapsed: bool) {
         self.late_at = Some(now);
-        self.probation_ends = now + if has_relapsed { PROBATION_AFTER_RELAPSE } else { PROBATION };
+        let after_relapse = if map.crowd() > 0 { RELAPSE_IN_A_CROWD } else { PROBATION_AFTER_RELAPSE };
+        self.probation_ends = now + if has_relapsed { after_relapse } else { PROBATION };
     }
 
     /// A node on probation is held to a limit that any machine passes now and then. So one finding puts the end off

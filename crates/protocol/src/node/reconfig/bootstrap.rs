@@ -9,10 +9,11 @@
 //! power cut, a cluster serves only once the store records that it is in use.
 
 use super::custody;
-use super::store::{ConfigStore, crowd};
+use super::store::ConfigStore;
 use crate::Time;
 use crate::map::{Configuration, Member};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex};
+use crate::model::limits::crowd;
 use crate::node::context::{Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;

@@ -1,6 +1,6 @@
 //! Reconfiguration: keeps the map true.
 //!
-//! The witnesses watch the cluster, and so does any member that no witness has probed for a while (`watching`). Such a
+//! The witnesses watch the cluster, and so does any member that no witness has probed for a while (`watching`, `deputies`). Such a
 //! *monitor* asks `selection` who should be active, and `reasons` whether that takes a new map. It then waits for its turn
 //! (`turns`), takes the next epoch in the configuration `store` (`proposing`), and takes the `proposal` through its steps,
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
@@ -11,6 +11,7 @@
 mod bootstrap;
 mod casting;
 mod custody;
+mod deputies;
 mod footprint;
 mod opening;
 mod participant;
@@ -59,6 +60,8 @@ pub struct Reconfiguration {
     detector: Option<FailureDetector>,
     /// Whether it acts on what the detector finds.
     is_monitor: bool,
+    /// Its [`deputies::rank`] in its map.
+    rank: Option<u16>,
     /// The epoch that this node is asking the store for, and the members that an operator has given up.
     intent: Option<(Epoch, Vec<NodeId>)>,
     proposal: Option<Proposal>,
@@ -92,6 +95,7 @@ impl Reconfiguration {
             forgotten: None,
             detector: None,
             is_monitor: false,
+            rank: None,
             intent: None,
             proposal: None,
             has_news: false,

@@ -2,8 +2,7 @@
 
 use super::participant::{announce, tell};
 use super::proposal::Proposal;
-use super::store::crowd;
-use super::{Reconfiguration, has_left};
+use super::{Reconfiguration, deputies, has_left};
 use crate::Time;
 use crate::map::{Configuration, Difference, Map, Opened};
 use crate::model::ids::{Epoch, NodeId};
@@ -130,8 +129,8 @@ impl Reconfiguration {
         self.forgotten =
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
-        let is_witness = map.witnesses().iter().any(|it| map.members[it.index()].id == shared.me.id);
-        self.store.crowd = if is_witness { 0 } else { crowd(map.members.len()) };
+        self.rank = deputies::rank(&map, shared.me.id);
+        self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);
         // A drain is only a wish until a map shows it, and those of others may have come first.
         shared.me.draining &= map.refuses_drain(shared.me.id).is_none();

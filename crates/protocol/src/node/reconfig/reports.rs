@@ -44,7 +44,10 @@ impl Reconfiguration {
     }
 
     pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
-        if probe.is_witness && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map) {
+        let outranks = probe.rank.is_some_and(|rank| Some(rank) < self.rank);
+        if (probe.is_witness || outranks)
+            && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map)
+        {
             // Witnesses that only run now and then must not keep the members that are well from watching.
             if !probe.has_just_woken {
                 self.probed_at = shared.clock.now;

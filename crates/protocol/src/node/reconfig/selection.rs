@@ -227,8 +227,9 @@ impl<'a> View<'a> {
             leave_out(&mut chosen, node);
         }
         // The workers beside the end that gave way still need the other end, so that goes too if it can be spared.
+        // In a crowd they are too few to be worth a change of map, and have bridges enough.
         for node in 0..self.map().members.len() {
-            if !chosen[node] && fitness[node] <= Fitness::Reserve {
+            if self.map().crowd() == 0 && !chosen[node] && fitness[node] <= Fitness::Reserve {
                 let others: Vec<_> =
                     self.only_machine_missed_by(node).filter(|&other| chosen[other]).collect();
                 for other in others {

@@ -6,17 +6,11 @@
 use crate::Time;
 use crate::map::{Configuration, Map};
 use crate::node::context::{Effect, Shared};
-use crate::timing::{POLL_INTERVAL, POLL_SPACING, PUTTING_BACK_TIME, SILENCE_LIMIT, TURN};
+use crate::timing::{
+    POLL_INTERVAL, POLL_SPACING, PUTTING_BACK_TIME, REPEATED_POLL_SPACING, SILENCE_LIMIT, TURN,
+};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// So many nodes can all ask the store as often as they like. 256 kept etcd from responding to any of them.
-const UNPACED_MAX: usize = 32;
-
-/// How many of so many nodes are beyond those that need no pacing.
-pub fn crowd(nodes: usize) -> usize {
-    nodes.saturating_sub(UNPACED_MAX)
-}
 
 #[derive(Debug, Default)]
 pub struct ConfigStore {
@@ -90,7 +84,7 @@ impl ConfigStore {
             self.next_poll = shared.now + POLL_SPACING * shared.random.u32(..self.crowd as u32);
             self.has_drawn_wait = true;
         }
-        self.poll_promptly(shared, interval);
+        self.poll_promptly(shared, interval.max(REPEATED_POLL_SPACING * self.crowd as u32));
     }
 
     /// The same, even in a crowd.

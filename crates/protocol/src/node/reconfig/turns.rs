@@ -2,12 +2,11 @@
 
 use super::selection::View;
 use super::stall::Stall;
-use super::store::crowd;
 use crate::map::{COPIES, Map};
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
-use crate::timing::{MINORITY_DELAY, TURN, TURN_SPACING};
+use crate::timing::{MINORITY_DELAY, TURN};
 use std::time::Duration;
 
 /// A coordinator hands out the metadata, so it must have that up to the last cut but one.
@@ -59,13 +58,9 @@ pub(super) fn turn(
     if stops_cuts && view.alone_misses_the_sequencer(me, chosen) && stall.is_sequencer_content(view.now) {
         return None;
     }
-    // When the witnesses fall silent, all the others become monitors together.
-    let is_in_crowd = crowd(map.members.len()) > 0 && !map.witnesses().contains(&me);
-    let rank = chosen[..me.index()].iter().filter(|&&stays| stays && is_in_crowd).count();
     // A starved coordinator would take one step in each of its turns.
     Some(
         TURN * turns as u32
-            + TURN_SPACING * rank as u32
             + if is_minority || view.is_starved(me) { MINORITY_DELAY } else { Duration::ZERO },
     )
 }

@@ -2,7 +2,7 @@
 
 use super::participant::announce;
 use super::selection::View;
-use super::{Reconfiguration, has_left};
+use super::{Reconfiguration, deputies, has_left};
 use crate::map::Map;
 use crate::node::context::{Shared, purpose};
 use crate::node::replica::Replica;
@@ -20,9 +20,11 @@ impl Reconfiguration {
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
-        self.is_monitor = is_witness || self.proposal.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        self.is_monitor =
+            is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
         self.bootstrap.answer_roll_call(shared, &mut self.store);
-        if me.is_none() || (!self.is_monitor && self.obstacle.is_some()) || self.custody.trouble.is_some() {
+        let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
+        if me.is_none() || (!self.is_monitor && may_be_left_behind) || self.custody.trouble.is_some() {
             self.store.poll(shared, POLL_INTERVAL);
         }
         if has_left(&shared.me, map) {
@@ -66,6 +68,10 @@ impl Reconfiguration {
             let probe = Probe {
                 map: (map.cluster, map.epoch),
                 is_witness,
+                // An active member that could not coordinate must not keep the others from it.
+                rank: self.rank.filter(|_| {
+                    self.is_monitor && (replica.has_metadata() || !me.is_some_and(|me| map.is_active(me)))
+                }),
                 has_just_woken: shared.clock.has_just_woken(),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,

@@ -55,6 +55,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
             Request::Probe(Probe {
                 map: (cluster, epoch),
                 is_witness: true,
+                rank: None,
                 has_just_woken: false,
                 spread_us: 0,
                 floors,

@@ -34,6 +34,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
     let probe = Request::Probe(Probe {
         map,
         is_witness: true,
+        rank: None,
         has_just_woken: false,
         spread_us: 0,
         floors,

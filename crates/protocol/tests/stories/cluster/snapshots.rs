@@ -82,6 +82,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
             let probe = Request::Probe(Probe {
                 map,
                 is_witness: true,
+                rank: None,
                 has_just_woken: false,
                 spread_us: 0,
                 floors,

@@ -1,0 +1,25 @@
+//! Who watches a crowd of members while its witnesses do not.
+//!
+//! A monitor opens a link to every member, and hundreds that began together would flood all the machines. So there the
+//! nodes have *ranks*. The lowest begins first, as a *deputy*, and its probes keep all of higher rank from beginning.
+
+use crate::map::Map;
+use crate::model::ids::NodeId;
+use crate::timing::SILENCE_LIMIT;
+use std::time::Duration;
+
+/// `None` for a witness, and where there is no crowd. The active members come first, and those that are no members last.
+pub fn rank(map: &Map, node: NodeId) -> Option<u16> {
+    let me = map.index_of(node);
+    if map.crowd() == 0 || me.is_some_and(|me| map.witnesses().contains(&me)) {
+        return None;
+    }
+    let place = map.active().filter(|it| !map.witnesses().contains(it)).position(|it| Some(it) == me);
+    let count = map.members.len();
+    Some(place.or(me.map(|me| count + me.index())).unwrap_or(2 * count + node.index() % count) as u16)
+}
+
+/// For how long a node must have gone unprobed to become a monitor. Where no deputy is heard, their number doubles each second.
+pub fn patience(rank: Option<u16>) -> Duration {
+    SILENCE_LIMIT * (1 + rank.map_or(0, |rank| (rank + 1).ilog2()))
+}

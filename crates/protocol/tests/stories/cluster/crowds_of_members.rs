@@ -1,0 +1,111 @@
+//! Among over 32 members, what would be harmless if a few did it must not be done by all at once.
+
+use super::*;
+use farline_protocol::model::ids::NodeId;
+use farline_protocol::wire::message::Probe;
+use std::collections::BTreeSet;
+
+const MEMBERS: u16 = 48;
+
+fn crowd() -> Rig {
+    let mut rig = Rig::new(MEMBERS);
+    let table = rig.create(4);
+    rig.add(table);
+    rig
+}
+
+/// Who probes in the next so many milliseconds.
+fn probers(rig: &mut Rig, milliseconds: u64) -> Vec<u16> {
+    rig.delivered.clear();
+    rig.run(milliseconds);
+    let probes = rig.delivered.iter().filter(|(_, it)| matches!(it, Request::Probe(_)));
+    Vec::from_iter(BTreeSet::from_iter(probes.map(|&(from, _)| from)))
+}
+
+#[test]
+fn one_member_watches_for_silent_witnesses_and_the_next_if_that_fails() {
+    let mut rig = crowd();
+    (1..=3).for_each(|witness| rig.freeze(witness));
+    assert_eq!(probers(&mut rig, 8000), [4]);
+    assert!(rig.activity(MEMBERS).obstacle.is_some());
+    rig.crash(4);
+    assert_eq!(probers(&mut rig, 8000), [5]);
+    (1..=3).for_each(|witness| rig.thaw(witness));
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(4));
+}
+
+#[test]
+fn a_deputy_can_be_told_to_give_the_witnesses_up() {
+    let mut rig = crowd();
+    (1..=5).for_each(|number| rig.crash(number));
+    rig.run(6000);
+    rig.give_up_the_missing(6);
+    rig.run_until_calm();
+    assert_eq!(rig.map().members.len(), usize::from(MEMBERS - 5));
+}
+
+#[test]
+fn members_that_take_no_new_links_are_set_aside_only_if_they_are_few() {
+    for (shut, set_aside) in [(11..13, vec![11, 12]), (11..31, vec![])] {
+        let mut rig = crowd();
+        // Each is blamed by two others.
+        for finder in 11..32 {
+            let blamed = [finder - 1, finder].into_iter().filter(|it| shut.contains(it));
+            let blamed = Vec::from_iter(blamed.map(|it| member(it).address));
+            rig.host(finder + 10).node.set_unanswering(blamed.clone(), blamed);
+        }
+        rig.run(2000);
+        assert_eq!(rig.ever_trailed(), set_aside);
+    }
+}
+
+#[test]
+fn the_ends_of_broken_links_are_set_aside_only_if_they_are_few() {
+    for (is_one, set_aside) in [(true, vec![40]), (false, vec![])] {
+        let mut rig = crowd();
+        for _ in 0..10 {
+            for from in 11..26 {
+                let missed: NodeId = rig.host(if is_one { 40 } else { from + 15 }).id;
+                rig.send_stray(from, Request::Unreachable(vec![missed]));
+            }
+            rig.run(200);
+        }
+        assert_eq!(rig.ever_trailed(), set_aside);
+    }
+}
+
+#[test]
+fn a_witness_that_hears_everybody_late_is_slow_to_report_them_gone() {
+    let mut rig = crowd();
+    rig.cut_off_from_store = (1..=MEMBERS).collect();
+    rig.hold(|it| it.to == 3 && it.from > 3);
+    let missed_after = |rig: &mut Rig, milliseconds| {
+        rig.run(milliseconds);
+        let Response::Status(status) = rig.ask(Some(3), &Request::Probe(Probe::default())) else { panic!() };
+        status.missed.len()
+    };
+    assert_eq!(missed_after(&mut rig, 2000), 0);
+    assert_eq!(missed_after(&mut rig, 1300), usize::from(MEMBERS - 3));
+}
+
+#[test]
+fn members_come_back_together_check_few_links_at_a_time_and_stay_out_for_long_after_a_relapse() {
+    let mut rig = crowd();
+    let stumble = |rig: &mut Rig, number| {
+        rig.freeze(number);
+        rig.run_until(FAILOVER_MS, |rig| !rig.is_active(number));
+        rig.thaw(number);
+    };
+    (10..16).for_each(|number| stumble(&mut rig, number));
+    rig.run_until_calm();
+    let active = Vec::from_iter(rig.maps.iter().map(|(_, map)| BTreeSet::from_iter(map.active())));
+    assert!(active.windows(2).filter(|pair| !pair[1].is_subset(&pair[0])).count() <= 2);
+
+    stumble(&mut rig, 15);
+    let took_ms = rig.run_until(35_000, |rig| {
+        let is_probe = |it: &&Message| it.from == 15 && matches!(it.request(), Some(Request::Probe(_)));
+        assert!(rig.wire.iter().filter(is_probe).count() <= 16);
+        rig.is_active(15)
+    });
+    assert!(took_ms >= 30_000);
+}
