@@ -18,8 +18,9 @@ use twox_hash::XxHash3_128;
 use crate::arguments::TableFile;
 use crate::files::{Doubts, Format, Wanted};
 use crate::load_target::Target;
+use crate::loaders::{self, Loaders};
+use crate::progress;
 use crate::selection::FieldNames;
-use crate::{loaders, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -65,8 +66,8 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
     let mut hashes = VecDeque::new();
     let mut check = || {
         let mut doubts = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
-            hashes.push_back(XxHash3_128::oneshot(piece));
-            let ids = target.rows(bar.position(), piece).map(|(id, _)| id);
+            hashes.push_back(XxHash3_128::oneshot(&piece));
+            let ids = target.rows(bar.position(), &piece).map(|(id, _)| id);
             bar.inc(ids.len() as u64);
             if let Some(id) = ids.clone().take_while(|_| target.wanted.has_ids).find(|&id| id >= limit) {
                 bail!("it has a row for id {id}, and table {name:?} has {limit} records");
@@ -99,16 +100,18 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
 
     bar.finish_and_clear();
     let bar = progress::records("loading", rows);
-    let loaded = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
-        let rows = target.rows(bar.position(), piece);
-        let count = rows.len() as u64;
-        ensure!(
-            hashes.pop_front() == Some(XxHash3_128::oneshot(piece)),
-            "the file has changed since it was checked"
-        );
-        loaders::load(&mut clients, work.handover(), &target.fields, rows)?;
-        bar.inc(count);
-        Ok(())
+    let loaded = thread::scope(|scope| {
+        let (loaders, mut handed) = (Loaders::start(scope, clients, work.handover(), &target, &bar)?, 0);
+        let read = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
+            let is_same = hashes.pop_front() == Some(XxHash3_128::oneshot(&piece));
+            ensure!(is_same, "the file has changed since it was checked");
+            let count = target.rows(handed, &piece).len() as u64;
+            ensure!(loaders.take(handed, piece), "a client has stopped");
+            handed += count;
+            Ok(())
+        });
+        loaders.finish()?;
+        read
     });
     let done = bar.position();
     loaded.and_then(|_| (done == rows).then_some(()).context("the file has shrunk")).map_err(|error| {
@@ -130,7 +133,7 @@ fn read_aside(
     file: &Path,
     wanted: &Wanted,
     interrupted: &AtomicBool,
-    mut sink: impl FnMut(&[u8]) -> Result<()>,
+    mut sink: impl FnMut(Vec<u8>) -> Result<()>,
 ) -> Result<Doubts> {
     let (file, wanted, (sender, pieces)) = (file.to_owned(), wanted.clone(), mpsc::sync_channel(0));
     let read = move || format.read(&file, &wanted, &mut |records| Ok(sender.send(records.to_vec())?));
@@ -141,6 +144,6 @@ fn read_aside(
             return reader.join().ok().context("it is damaged")?;
         }
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-        piece.map_or(Ok(()), |records| sink(&records))?;
+        piece.map_or(Ok(()), &mut sink)?;
     }
 }

@@ -1,14 +1,21 @@
 //! Loads records through several clients side by side, since one thread cannot keep the nodes busy.
 
-use std::thread;
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::{self, Scope, ScopedJoinHandle};
 
-use farline::{Client, Error, Fields, Handover, Result, Table};
+use farline::{Client, Error, Handover, Result, Table};
+use indicatif::ProgressBar;
+
+use crate::load_target::Target;
 
 const CLIENTS_MAX: usize = 4;
 /// Less is not worth a client of its own.
 const SHARE_BYTES_MIN: usize = 1 << 20;
 /// The clients take turns with runs of so many ids.
-const RUN_RECORDS: u64 = 128;
+const RUN_RECORDS: u64 = 1024;
+/// So no client waits for the others at the end of each piece.
+const PIECES_AHEAD: usize = 1;
 
 /// How many clients a load of this table can use.
 pub fn useful(table: &Table) -> usize {
@@ -16,27 +23,53 @@ pub fn useful(table: &Table) -> usize {
     thread::available_parallelism().map_or(1, usize::from).min(shares).clamp(1, CLIENTS_MAX)
 }
 
-/// As [`Client::load_fields`]. It returns when every client has ended its share. Rows with one id go to the same client.
-pub fn load<'a>(
-    clients: &mut [Client],
-    handover: Handover,
-    fields: &Fields,
-    rows: impl Iterator<Item = (u64, &'a [u8])> + Clone + Send,
-) -> Result<()> {
-    let count = clients.len() as u64;
-    let shares =
-        (0..count).map(|share| rows.clone().filter(move |(id, _)| id / RUN_RECORDS % count == share));
-    let mut loads = (clients.iter_mut().zip(shares).filter(|(_, share)| share.clone().next().is_some()))
-        .map(|(client, share)| move || client.load_fields(handover, fields, share));
-    let results: Vec<Result<()>> = thread::scope(|scope| {
-        let own = loads.next();
-        let others = Vec::from_iter(loads.map(|load| thread::Builder::new().spawn_scoped(scope, load)));
-        let others = others.into_iter().map(|thread| thread?.join().expect("a load does not panic"));
-        own.map(|load| load()).into_iter().chain(others).collect()
-    });
-    let is_partial = results.iter().any(|result| result.as_ref().err().is_none_or(Error::may_have_happened));
-    results
-        .into_iter()
-        .collect::<Result<()>>()
-        .map_err(|error| if is_partial { error.into_partial() } else { error })
+/// Whole rows, and how many came before them.
+type Piece = Arc<(u64, Vec<u8>)>;
+
+/// A thread for each client. All see every piece, and each takes its own ids from it, so those are loaded in order.
+pub struct Loaders<'scope> {
+    queues: Vec<SyncSender<Piece>>,
+    threads: Vec<ScopedJoinHandle<'scope, Result<()>>>,
+}
+
+impl<'scope> Loaders<'scope> {
+    /// `loaded` counts the rows.
+    pub fn start(
+        scope: &'scope Scope<'scope, '_>,
+        clients: Vec<Client>,
+        handover: Handover,
+        target: &'scope Target,
+        loaded: &'scope ProgressBar,
+    ) -> Result<Self> {
+        let (count, mut loaders) =
+            (clients.len() as u64, Loaders { queues: Vec::new(), threads: Vec::new() });
+        for (number, mut client) in (0..).zip(clients) {
+            let (queue, pieces) = mpsc::sync_channel(PIECES_AHEAD);
+            let mut load = move |piece: Piece| {
+                let own = target.rows(piece.0, &piece.1).filter(|(id, _)| id / RUN_RECORDS % count == number);
+                let own = Vec::from_iter(own);
+                client
+                    .load_fields(handover, &target.fields, own.iter().copied())
+                    .map(|()| loaded.inc(own.len() as u64))
+            };
+            let run = move || pieces.into_iter().try_for_each(&mut load);
+            loaders.threads.push(thread::Builder::new().name("loader".into()).spawn_scoped(scope, run)?);
+            loaders.queues.push(queue);
+        }
+        Ok(loaders)
+    }
+
+    /// Hands over a `piece` that follows so many `earlier` rows, and returns whether all are still loading.
+    pub fn take(&self, earlier: u64, piece: Vec<u8>) -> bool {
+        let piece = Arc::new((earlier, piece));
+        self.queues.iter().all(|queue| queue.send(Arc::clone(&piece)).is_ok())
+    }
+
+    /// Waits for all. Of several errors, it gives one that may have changed something.
+    pub fn finish(self) -> Result<()> {
+        drop(self.queues);
+        let errors =
+            self.threads.into_iter().filter_map(|it| it.join().expect("a load does not panic").err());
+        errors.max_by_key(Error::may_have_happened).map_or(Ok(()), Err)
+    }
 }

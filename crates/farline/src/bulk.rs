@@ -12,7 +12,7 @@ const LOAD_STEP_BYTES: usize = 128 << 10;
 /// most made the slowest of 64 machines late (journal/two-billion.md).
 const LOAD_BYTES_PER_MEMBER: usize = 16 << 10;
 const LOAD_BYTES_MAX: usize = 1 << 20;
-const LOADS_IN_FLIGHT_MIN: usize = 4;
+const LOADS_IN_FLIGHT_MIN: usize = 8;
 
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.

@@ -35,6 +35,10 @@ pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
         input.clear();
         found_bytes += reader.by_ref().take((count * row_bytes) as u64).read_to_end(&mut input)? as u64;
         ensure!(input.len() == count * row_bytes, damaged(found_bytes));
+        if layout.copied == [(0, 0..row_bytes)] && row_bytes == record_bytes {
+            sink(&input)?;
+            continue;
+        }
         piece.resize(count * record_bytes, 0);
         for ((row, record), number) in
             input.chunks(row_bytes).zip(piece.chunks_mut(record_bytes)).zip(first..)

@@ -255,6 +255,7 @@ impl Change {
     }
 
     /// For a minimum or a maximum.
+    #[inline(never)]
     fn choose(self, span: Span, old: u64, operand: u64) -> u64 {
         let is_min = matches!(self, Change::MinUnsigned | Change::MinSigned | Change::MinFloat);
         let order = match self {
@@ -268,7 +269,7 @@ impl Change {
     }
 
     /// Carries the change out on a copy of a slot.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn apply(self, span: Span, operand: u64, slot: &mut [u64]) {
         let word = &mut slot[slot::position(span.word())];
         span.set_in(word, self.result(span, span.get_in(*word), operand));

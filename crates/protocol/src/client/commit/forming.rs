@@ -108,7 +108,7 @@ impl Writer {
                     continue;
                 }
             };
-            pending.holds.iter().for_each(|&index| self.locking.holds.leave(index));
+            self.locking.holds.leave_all(&pending.holds);
             batch.add(pending, outcome, ground, guard);
         }
         drop(updates);
@@ -128,7 +128,7 @@ impl Writer {
         let next_try = self.next_try(shared.now, &pending).filter(|_| !is_short_of_time);
         // L4: only the combiner waits for a lock while it holds another.
         if Rule::L4.holds() {
-            pending.holds.iter().for_each(|&index| self.locking.holds.leave(index));
+            self.locking.holds.leave_all(&pending.holds);
         }
         match next_try {
             Some(moment) => self.queues.rest(pending, moment),

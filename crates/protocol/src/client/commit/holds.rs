@@ -242,12 +242,30 @@ impl Holds {
         }
     }
 
+    /// And for one record's bucket.
+    #[inline]
+    pub fn prefetch_bucket(&self, place: Option<Place>) {
+        if let Some(bucket) = place.and_then(|place| self.buckets.get(self.bucket_of(place))) {
+            prefetch_all(std::slice::from_ref(bucket));
+        }
+    }
+
     /// And for the hold that a record may have.
     #[inline]
     pub fn prefetch_for(&self, place: Option<Place>) {
         self.prefetch(
             place.and_then(|place| self.buckets.get(self.bucket_of(place))).copied().map(HoldIndex),
         );
+    }
+
+    /// Takes a user away from each.
+    #[inline]
+    pub fn leave_all(&mut self, indexes: &[HoldIndex]) {
+        for (at, &index) in indexes.iter().enumerate() {
+            self.prefetch(indexes.get(at + 2 * PREFETCH_AHEAD).copied());
+            self.prefetch_bucket(indexes.get(at + PREFETCH_AHEAD).map(|&later| self[later].place));
+            self.leave(index);
+        }
     }
 
     /// Takes a user away.

@@ -8,6 +8,7 @@ use super::request::Sender;
 use super::waves::Waves;
 use crate::Time;
 use crate::client::context::Shared;
+use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::ids::Incarnation;
 use crate::model::slot::Lock;
 
@@ -43,7 +44,10 @@ impl Locking {
     pub fn admit(&mut self, now: Time, mut boxed: Boxed) {
         let (pending, mut is_answered) = (&mut *boxed, true);
         pending.holds.clear();
-        for locked in pending.form.locked() {
+        let place = |at: usize| pending.form.locked().get(at).map(|it| pending.places[it.record as usize]);
+        for (at, locked) in pending.form.locked().iter().enumerate() {
+            self.holds.prefetch_bucket(place(at + 2 * PREFETCH_AHEAD));
+            self.holds.prefetch_for(place(at + PREFETCH_AHEAD));
             let index =
                 self.holds.join(pending.places[locked.record as usize], locked.lines, locked.read_words);
             is_answered &= self.holds[index].state == State::Won;

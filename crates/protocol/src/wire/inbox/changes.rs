@@ -10,6 +10,7 @@ use crate::model::update::{Action, Change, Span, Step};
 const EDITS_SEARCHED_MAX: usize = 32;
 /// A record's edits lie together. It gets room for so many, and then twice as much each time.
 const FIRST_ROOM: usize = 4;
+const ROOM: Edit = Edit { operand: 0, span: Span(0), change: Change::Set };
 pub(super) const END: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +113,7 @@ impl Changes {
     /// Takes a change of a counter, or the setting of a plain field to its result.
     #[inline(always)]
     pub fn edit(&mut self, record: u32, span: Span, change: Change, operand: u64) {
-        let (touched, new) = (&mut self.records[record as usize], Edit { operand, span, change });
+        let touched = &mut self.records[record as usize];
         let (first, count) = (touched.first_edit as usize, touched.edit_count as usize);
         if span.word() < touched.untouched_from.into() {
             let mut latest = self.edits[first..][..count].iter_mut().rev().take(EDITS_SEARCHED_MAX);
@@ -130,12 +131,12 @@ impl Changes {
         }
         if count == 0 {
             touched.first_edit = self.edits.len() as u32;
-            self.edits.extend([new; FIRST_ROOM]);
-        } else if count < FIRST_ROOM || !count.is_power_of_two() {
-            self.edits[first + count] = new;
-        } else {
-            touched.first_edit = double_room(&mut self.edits, first, count, new);
+            self.edits.extend([ROOM; FIRST_ROOM]);
+        } else if count >= FIRST_ROOM && count.is_power_of_two() {
+            touched.first_edit = double_room(&mut self.edits, first, count);
         }
+        // It is made only here. A copy of one that had just been made would wait for the stores of its fields.
+        self.edits[touched.first_edit as usize + count] = Edit { operand, span, change };
         touched.edit_count += 1;
         touched.untouched_from = touched.untouched_from.max(span.word() as u16 + 1);
     }
@@ -146,11 +147,11 @@ impl Changes {
     }
 }
 
-/// Puts `new` behind a record's edits, which have filled their room, and returns where they begin now.
-fn double_room(edits: &mut Vec<Edit>, first: usize, count: usize, new: Edit) -> u32 {
+/// Doubles the room that a record's edits have filled, and returns where they begin now.
+fn double_room(edits: &mut Vec<Edit>, first: usize, count: usize) -> u32 {
     if first + count < edits.len() {
         edits.extend_from_within(first..first + count);
     }
-    edits.resize(edits.len() + count, new);
+    edits.resize(edits.len() + count, ROOM);
     (edits.len() - 2 * count) as u32
 }
