@@ -19,6 +19,10 @@ use std::mem::MaybeUninit;
 #[derive(Default)]
 pub struct FarlineUpdates(Built<Updates<'static>>);
 
+type Rows = Updates<'static>;
+type Ids = Column<'static, u64>;
+type Values = Column<'static, Untyped>;
+
 fn whole(updates: Option<&FarlineUpdates>, rows: usize) -> Result<&Updates<'static>> {
     let updates = given("updates", updates)?.0.whole()?;
     if updates.rows() != rows {
@@ -34,12 +38,7 @@ unsafe fn build(
     (ids, id_count): (*const u64, usize),
     field: Option<&FarlineField>,
     (values, values_bytes): (*const c_void, usize),
-    add: impl FnOnce(
-        &mut Updates<'static>,
-        Column<'static, u64>,
-        Field<Untyped>,
-        Column<'static, Untyped>,
-    ) -> Result<()>,
+    add: impl FnOnce(&mut Rows, Ids, Field<Untyped>, Values) -> Result<()>,
 ) -> FarlineError {
     guard(|| {
         given("updates", updates)?.0.build(|updates| {
@@ -52,6 +51,16 @@ unsafe fn build(
             add(updates, ids, field, column(values))
         })
     })
+}
+
+/// A `change` that cannot fail, as [`build`] takes it.
+fn always(
+    change: fn(&mut Rows, Ids, Field<Untyped>, Values) -> &mut Rows,
+) -> impl FnOnce(&mut Rows, Ids, Field<Untyped>, Values) -> Result<()> {
+    move |updates, ids, field, values| {
+        change(updates, ids, field, values);
+        Ok(())
+    }
 }
 
 /// Updates that do nothing yet.
@@ -101,12 +110,8 @@ pub unsafe extern "C" fn farline_updates_set(
     values: *const c_void,
     values_bytes: usize,
 ) -> FarlineError {
-    let set = |updates: &mut Updates<'static>, ids, field, values| {
-        updates.set(ids, field, values);
-        Ok(())
-    };
     // SAFETY: by the header's rules they are arrays of those lengths.
-    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), set) }
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), always(Updates::set)) }
 }
 
 /// Adds to `field` of each row's record. Integers wrap around.
@@ -119,12 +124,8 @@ pub unsafe extern "C" fn farline_updates_add(
     values: *const c_void,
     values_bytes: usize,
 ) -> FarlineError {
-    let add = |updates: &mut Updates<'static>, ids, field, values| {
-        updates.add_untyped(ids, field, values);
-        Ok(())
-    };
     // SAFETY: by the header's rules they are arrays of those lengths.
-    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), add) }
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), always(Updates::add_untyped)) }
 }
 
 /// Lowers `field` of each row's record to its value, unless it is less already. Any number is chosen before a NaN.
@@ -137,12 +138,8 @@ pub unsafe extern "C" fn farline_updates_min(
     values: *const c_void,
     values_bytes: usize,
 ) -> FarlineError {
-    let min = |updates: &mut Updates<'static>, ids, field, values| {
-        updates.min(ids, field, values);
-        Ok(())
-    };
     // SAFETY: by the header's rules they are arrays of those lengths.
-    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), min) }
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), always(Updates::min)) }
 }
 
 /// Raises `field` of each row's record to its value, unless it is greater already. Any number is chosen before a NaN.
@@ -155,12 +152,8 @@ pub unsafe extern "C" fn farline_updates_max(
     values: *const c_void,
     values_bytes: usize,
 ) -> FarlineError {
-    let max = |updates: &mut Updates<'static>, ids, field, values| {
-        updates.max(ids, field, values);
-        Ok(())
-    };
     // SAFETY: by the header's rules they are arrays of those lengths.
-    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), max) }
+    unsafe { build(updates, (ids, id_count), field, (values, values_bytes), always(Updates::max)) }
 }
 
 /// As farline_updates_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.

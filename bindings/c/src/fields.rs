@@ -17,6 +17,19 @@ fn state(snapshot: Option<&FarlineSnapshot>) -> Result<Option<Snapshot>> {
     snapshot.map(|snapshot| FarlineSnapshot::unpack(Some(snapshot))).transpose()
 }
 
+fn read(
+    client: Option<&FarlineClient>,
+    fields: Option<&FarlineFields>,
+    snapshot: Option<&FarlineSnapshot>,
+    ids: impl Iterator<Item = u64>,
+) -> Result<Box<FarlineRecords>> {
+    Ok(Box::new(FarlineRecords(enter(client)?.read_fields(
+        &given("fields", fields)?.0,
+        state(snapshot)?,
+        ids,
+    )?)))
+}
+
 /// Selects the fields with these names, in this order.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_table_select(
@@ -62,11 +75,7 @@ pub unsafe extern "C" fn farline_read_fields(
     give("records", records, || {
         // SAFETY: by the header's rules it is an array of that length.
         let ids = unsafe { array("ids", ids, count) }?.iter().copied();
-        Ok(Box::new(FarlineRecords(enter(client)?.read_fields(
-            &given("fields", fields)?.0,
-            state(snapshot)?,
-            ids,
-        )?)))
+        read(client, fields, snapshot, ids)
     })
 }
 
@@ -81,9 +90,8 @@ pub extern "C" fn farline_read_range(
     records: Option<&mut MaybeUninit<Box<FarlineRecords>>>,
 ) -> FarlineError {
     give("records", records, || {
-        let (fields, ids) = (&given("fields", fields)?.0, first_id..end_id);
-        enter(client)?.check_range(fields.table(), &ids)?;
-        Ok(Box::new(FarlineRecords(enter(client)?.read_fields(fields, state(snapshot)?, ids)?)))
+        enter(client)?.check_range(given("fields", fields)?.0.table(), &(first_id..end_id))?;
+        read(client, fields, snapshot, first_id..end_id)
     })
 }
 

@@ -3,7 +3,7 @@
 use crate::arguments::{array, chosen, given, invalid, text};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, c_text, give, guard};
-use farline::{Field, FieldSpec, Result, Schema, Table, Type, Untyped};
+use farline::{Client, Field, FieldSpec, Result, Schema, Table, Type, Untyped};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -112,6 +112,19 @@ unsafe fn declared(specs: &[FarlineFieldSpec]) -> Result<Schema> {
         );
     }
     Ok(schema)
+}
+
+/// `name` must be text, and `schema` an array of that length whose names are text.
+unsafe fn make(
+    client: Option<&FarlineClient>,
+    name: *const c_char,
+    (schema, field_count): (*const FarlineFieldSpec, usize),
+    record_count: u64,
+    how: fn(&mut Client, &str, &Schema, u64) -> Result<Table>,
+) -> Result<Box<FarlineTable>> {
+    // SAFETY: the caller's promise is the one that is needed.
+    let (name, schema) = unsafe { (text("name", name)?, declared(array("schema", schema, field_count)?)?) };
+    boxed(how(&mut *enter(client)?, name, &schema, record_count)?)
 }
 
 /// Creates a table of `record_count` records, all zeros.

@@ -211,21 +211,11 @@ impl Client {
         name: &str,
         declarations: Declarations,
         record_count: u64,
+        or_open: bool,
     ) -> PyResult<()> {
         let schema = schema(declarations)?;
-        self.change(python, receipt, |client| client.create_table(name, &schema, record_count).map(Table))
-    }
-
-    fn open_or_create(
-        &self,
-        python: Python<'_>,
-        receipt: &Receipt,
-        name: &str,
-        declarations: Declarations,
-        record_count: u64,
-    ) -> PyResult<()> {
-        let schema = schema(declarations)?;
-        self.change(python, receipt, |client| client.open_or_create(name, &schema, record_count).map(Table))
+        let make = if or_open { farline::Client::open_or_create } else { farline::Client::create_table };
+        self.change(python, receipt, |client| make(client, name, &schema, record_count).map(Table))
     }
 
     fn grow_table(

@@ -47,8 +47,9 @@ impl Client {
             }
         };
         if table.schema() != schema {
+            let is_other_counter = |name: &str| table.schema().is_bounded(name) != schema.is_bounded(name);
             let mut pairs = table.schema().fields().zip(schema.fields());
-            let difference = match pairs.find(|(has, asked)| has != asked) {
+            let difference = match pairs.find(|(has, asked)| has != asked || is_other_counter(&has.0.name)) {
                 Some(((has, _), _)) => format!("the first that differs is {:?}", has.name),
                 None => format!("it has {}", table.schema().fields().count()),
             };

@@ -107,7 +107,9 @@ class Client(Reader):
         Those in `bounded` are counters too, which conditions may test and additions may fetch.
         """
         declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
-        return carry_out(lambda receipt: self._client.create_table(receipt, name, declared, count), Table)
+        return carry_out(
+            lambda receipt: self._client.create_table(receipt, name, declared, count, False), Table
+        )
 
     def open_or_create(
         self,
@@ -123,7 +125,9 @@ class Client(Reader):
         Many clients may do so at once. A table with fewer than `record_count` records is grown.
         """
         declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
-        return carry_out(lambda receipt: self._client.open_or_create(receipt, name, declared, count), Table)
+        return carry_out(
+            lambda receipt: self._client.create_table(receipt, name, declared, count, True), Table
+        )
 
     def grow_table(self, table: Table, record_count: int) -> Table:
         """Gives `table` so many records in all, unless it has as many, and returns it.

@@ -99,3 +99,24 @@ fn growth_is_refused_beyond_the_nodes_memory_and_never_takes_records_away() {
     assert_eq!(grow(&mut rig, table, 5), table);
     assert_eq!(grow(&mut rig, table, most).record_count, most);
 }
+
+#[test]
+fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_the_new_records() {
+    let mut rig = Rig::with_settings(4, small_steps());
+    let empty = rig.create(0);
+    rig.freeze(3);
+    rig.run_until(2000, |rig| !rig.serving().contains(&3));
+    let table = grow(&mut rig, empty, 50);
+    rig.add(table);
+    rig.thaw(3);
+    rig.run_until(2000, |rig| rig.count_on(3, empty.grown_to(1)) == Some(1));
+    crash_and_salvage(&mut rig, &[1, 2, 4], 3);
+    assert_eq!(rig.read_at(table, [49], None), Err(Failure::Lost(table.table, 49)));
+    [5, 6].into_iter().for_each(|node| rig.start(node));
+    rig.run_until_calm();
+    let unknown = rig.describe().tables.last().expect("the salvage has left one").shape.table;
+    rig.command(Command::Drop(unknown));
+    rig.run_until(FAILOVER_MS, |rig| rig.map().losses.is_empty());
+    let table = grow(&mut rig, empty, 50);
+    rig.assert_reads(table, 0);
+}
