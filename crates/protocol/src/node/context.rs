@@ -3,7 +3,7 @@
 use crate::Time;
 use crate::map::{Configuration, Map, Member, Placement};
 use crate::model::activity::Totals;
-use crate::model::ids::{JobId, MemberIndex, NodeId, ShardId};
+use crate::model::ids::{Epoch, JobId, MemberIndex, NodeId, ShardId};
 use crate::model::job::{Job, ScanCommand};
 use crate::model::limits::WRITERS_MAX;
 use crate::node::busiest::Busiest;
@@ -170,6 +170,8 @@ pub struct Shared {
     pub cluster_in_use: Option<u64>,
     /// Whether it recorded, too, that that cluster was founded for a restore.
     pub is_for_restore: bool,
+    /// The epoch in which a table cannot grow until a new map has forgotten the losses that cost no record any more.
+    pub growth_waits_in: Option<Epoch>,
     /// What the failure detector goes by.
     pub clock: Clock,
     /// The members that seemed to have stopped when it last judged them.

@@ -85,6 +85,7 @@ impl Node {
                 opens_links: Some(true),
                 shut: Vec::new(),
                 cluster_in_use: None,
+                growth_waits_in: None,
                 is_for_restore: false,
                 clock: Default::default(),
                 gone: Vec::new(),

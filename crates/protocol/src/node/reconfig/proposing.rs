@@ -33,11 +33,11 @@ impl Reconfiguration {
         let may_be_cleared =
             detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
         let have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
+        let growth_waits = shared.growth_waits_in == Some(map.epoch);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
-        let reason = choice
-            .as_ref()
-            .ok()
-            .and_then(|chosen| view.reason(chosen, Tables { shard_bytes, have_changed }, &self.casting));
+        let reason = choice.as_ref().ok().and_then(|chosen| {
+            view.reason(chosen, Tables { shard_bytes, have_changed, growth_waits }, &self.casting)
+        });
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());

@@ -23,11 +23,12 @@ enum Reason {
     LogFillsOrEmpties,
     DrainEnds,
     RoomForReplicas,
+    GrowthWaits,
     OthersAreSteadier,
 }
 
 impl Reason {
-    const ALL: [(Reason, &str); 15] = [
+    const ALL: [(Reason, &str); 16] = [
         (Reason::MembersGo, "members are late or gone"),
         (Reason::HalfChanged, "the last change was left half done"),
         (Reason::MemberReturns, "a member is coming back"),
@@ -42,6 +43,7 @@ impl Reason {
         (Reason::LogFillsOrEmpties, "a log has filled with images, or has room again"),
         (Reason::DrainEnds, "a node has been drained"),
         (Reason::RoomForReplicas, "there may be room for more replicas"),
+        (Reason::GrowthWaits, "old losses keep a table from growing"),
         (Reason::OthersAreSteadier, "steadier machines are to be the witnesses and primaries"),
     ];
 }
@@ -53,6 +55,8 @@ pub struct Tables {
     pub shard_bytes: u64,
     /// Whether any has been created or dropped under this map.
     pub have_changed: bool,
+    /// Whether one waits to grow until the map has forgotten its idle losses.
+    pub growth_waits: bool,
 }
 
 impl View<'_> {
@@ -100,6 +104,7 @@ impl View<'_> {
                     && map.makes_cuts()
                     && (!map.has_placed_every_replica() || self.waits_for_room())
             }
+            Reason::GrowthWaits => tables.growth_waits,
             Reason::OthersAreSteadier => casting.is_due() && !map.is_rebuilding(),
         }
     }

@@ -116,7 +116,6 @@ fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_th
     rig.run_until_calm();
     let unknown = rig.describe().tables.last().expect("the salvage has left one").shape.table;
     rig.command(Command::Drop(unknown));
-    rig.run_until(FAILOVER_MS, |rig| rig.map().losses.is_empty());
     let table = grow(&mut rig, empty, 50);
     rig.assert_reads(table, 0);
 }

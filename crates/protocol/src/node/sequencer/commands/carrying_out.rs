@@ -8,7 +8,9 @@ use crate::model::metadata::{Event, Metadata};
 use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
-use crate::wire::message::{BOOTSTRAPPED_ANEW, Command, Fence, Rejection, Response, why_no_updates};
+use crate::wire::message::{
+    BOOTSTRAPPED_ANEW, Command, Fence, MAP_IS_CHANGING, Rejection, Response, why_no_updates,
+};
 use std::sync::Arc;
 
 const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
@@ -127,7 +129,12 @@ impl Commands {
             }
             Command::Grow(table, record_count) => {
                 let growth = tables::admit_growth(&role.map, draft.metadata, table, record_count);
-                if let Some(bytes) = growth.map_err(Response::Rejected)? {
+                if let Some(grown) = growth.map_err(Response::Rejected)? {
+                    if role.map.losses_but(&draft.metadata.rescued).affect(grown) {
+                        shared.growth_waits_in = Some(role.map.epoch);
+                        return Err(Response::NotNow(MAP_IS_CHANGING.into()).into());
+                    }
+                    let bytes = grown.reserved_bytes() - draft.metadata.tables[&table].shape.reserved_bytes();
                     if !self.has_addresses_for(shared, role, draft.metadata, bytes)? {
                         return Ok(None);
                     }

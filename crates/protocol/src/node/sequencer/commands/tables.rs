@@ -43,13 +43,13 @@ fn refuse_during_restore(metadata: &Metadata, name: &str, done: &str) -> Result<
     Ok(())
 }
 
-/// The addresses that it takes to grow a table, or `None` if that is gone or large enough.
+/// What a table will be once it has grown, or `None` if it is gone or large enough.
 pub fn admit_growth(
     map: &Map,
     metadata: &Metadata,
     table: TableId,
     record_count: u64,
-) -> Result<Option<u64>, Rejection> {
+) -> Result<Option<Shape>, Rejection> {
     let Some(entry) = metadata.tables.get(&table).filter(|it| it.shape.record_count < record_count) else {
         return Ok(None);
     };
@@ -58,12 +58,14 @@ pub fn admit_growth(
     check_limits(others(metadata, table), &TableSpec { record_count, ..entry.spec.clone() })?;
     check_memory(map, metadata, name, grown)?;
     // A loss is a tail of its shard, so it would take in the new records.
+    let mut map = map.clone();
+    map.forget_idle_losses(metadata, &metadata.rescued);
     if map.losses_but(&metadata.rescued).affect(grown) {
         return Err(Rejection::Invalid(format!(
             "table {name:?} cannot be grown after a salvage, until the tables that lost records have been dropped"
         )));
     }
-    Ok(Some(grown.reserved_bytes() - entry.shape.reserved_bytes()))
+    Ok(Some(grown))
 }
 
 /// Whether a table is to be renamed. It is not if it is gone, or has that name.
