@@ -137,11 +137,9 @@ pub unsafe extern "C" fn farline_create_table(
     record_count: u64,
     table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
 ) -> FarlineError {
-    give("table", table, || {
-        // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
-        let (name, schema) =
-            unsafe { (text("name", name)?, declared(array("schema", schema, field_count)?)?) };
-        boxed(enter(client)?.create_table(name, &schema, record_count)?)
+    // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
+    give("table", table, || unsafe {
+        make(client, name, (schema, field_count), record_count, Client::create_table)
     })
 }
 
@@ -156,11 +154,9 @@ pub unsafe extern "C" fn farline_open_or_create(
     record_count: u64,
     table: Option<&mut MaybeUninit<Box<FarlineTable>>>,
 ) -> FarlineError {
-    give("table", table, || {
-        // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
-        let (name, schema) =
-            unsafe { (text("name", name)?, declared(array("schema", schema, field_count)?)?) };
-        boxed(enter(client)?.open_or_create(name, &schema, record_count)?)
+    // SAFETY: by the header's rules they are text, and an array of that length whose names are text.
+    give("table", table, || unsafe {
+        make(client, name, (schema, field_count), record_count, Client::open_or_create)
     })
 }
 
