@@ -10,7 +10,7 @@ use farline_protocol::Time;
 use farline_protocol::client::{READ_WORDS_MAX, ReadOptions, Selection, Token};
 use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
-use farline_protocol::model::table::{Place, Shape};
+use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, STEPS_MAX, Step};
 use std::ops::Range;
 use std::sync::Arc;
@@ -243,14 +243,14 @@ impl Client {
     /// Fetches the view if a table or a record is news. That may show that an earlier one has gone, which the engine then finds.
     #[inline]
     pub(crate) fn check_places(&mut self, places: impl Iterator<Item = Place>) -> Result<()> {
-        let mut known = None::<Shape>;
+        let (mut table, mut has_record) = (None, None);
         for place in places {
-            if known.is_none_or(|shape| shape.table != place.table()) {
-                known = self.description().table(place.table()).map(|entry| entry.shape);
+            if table.replace(place.table()) != Some(place.table()) {
+                has_record = self.description().table(place.table()).map(|entry| entry.shape.record_test());
             }
-            if !known.is_some_and(|shape| shape.has_record_at(place)) {
+            if !has_record.as_ref().is_some_and(|has_record| has_record(place)) {
                 self.check_place(place)?;
-                known = None;
+                table = None;
             }
         }
         Ok(())

@@ -234,11 +234,20 @@ impl Shape {
     /// Whether a place of the [`fully_grown`](Self::fully_grown) table has a record yet.
     #[inline]
     pub fn has_record_at(self, place: Place) -> bool {
-        // All but the last row of the first extent can be told without dividing.
-        let rows = self.first_extent().rows;
-        let sure_end = (u64::from(place.shard.0) * rows + rows - 1) * self.slot_bytes();
-        place.id_out_of_range().is_none()
-            && (place.offset < sure_end || self.id_of(place) < self.record_count)
+        self.record_test()(place)
+    }
+
+    /// The same, for many places. All but those of the last row are told without dividing.
+    #[inline]
+    pub fn record_test(self) -> impl Fn(Place) -> bool + Copy {
+        let last_row = self.rows() - 1;
+        let (first, stride) =
+            (self.offset_of(ShardId(0), last_row), self.extent_of(last_row).rows * self.slot_bytes());
+        move |place| {
+            place.id_out_of_range().is_none()
+                && (place.offset < first + u64::from(place.shard.0) * stride
+                    || self.id_of(place) < self.record_count)
+        }
     }
 
     /// Whether a place that came from the wire is one of this table's.
