@@ -10,8 +10,8 @@ from .errors import Error
 __all__ = [
     "Client", "Fetch", "Field", "Fields",
     "Group", "Kept", "LocalCluster", "Preparation", "Read", "ReadArray", "Receipt",
-    "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "set_turn_holder", "turn_holder",
-    "__version__",
+    "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "__version__",
+    "set_turn_holder", "turn_holder",
 ]  # fmt: skip
 
 __version__: str
