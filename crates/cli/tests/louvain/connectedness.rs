@@ -3,7 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::fmt::Write as _;
 
-use super::{Scene, assert_modularity, communities};
+use farline::{Outcome, Update};
+use farline_graph::Report;
+use serde_json::Value;
+
+use super::stepping::{Held, Stepped};
+use super::{Scene, assert_modularity, communities, succeed};
 
 /// Edges of no weight connect nothing. A vertex with edges and no loop always gains by joining some neighbour.
 pub fn assert_connected(graph: &str, output: &str) {
@@ -47,32 +52,34 @@ pub fn hubs_and_leaves(weight: impl Fn(usize) -> &'static str) -> String {
     graph
 }
 
-/// Returns the size of the largest community that every run has.
-fn check(graph: &str, resolution: f64) -> usize {
+fn check(graph: &str) {
     let scene = Scene::new();
     let lines: Vec<&str> = graph.split_inclusive('\n').collect();
     scene.write("graph", graph);
     scene.write("head", &lines[..1000].concat());
     scene.write("tail", &lines[1000..].concat());
-    let run = |parts: &[&str]| {
-        let parts = Vec::from_iter(parts.iter().map(|part| format!("{part} --resolution {resolution}")));
-        let (modularity, output) = scene.run_parts(&Vec::from_iter(parts.iter().map(String::as_str)));
-        if resolution == 1.0 {
-            assert_modularity(graph, &output, modularity);
-        }
+    for parts in
+        [&["graph --workers 1"][..], &["graph --workers 3"], &["head --workers 2", "tail --workers 2"]]
+    {
+        let (modularity, output) = scene.run_parts(parts);
+        assert_modularity(graph, &output, modularity);
         assert_connected(graph, &output);
-        let mut sizes = HashMap::<&str, usize>::new();
-        communities(&output).into_values().for_each(|label| *sizes.entry(label).or_default() += 1);
-        sizes.into_values().max().unwrap()
-    };
-    let runs =
-        [&["graph --workers 1"][..], &["graph --workers 3"], &["head --workers 2", "tail --workers 2"]];
-    runs.into_iter().map(run).min().unwrap()
+    }
 }
 
 #[test]
 fn communities_of_hubs_and_leaves_are_connected() {
-    check(&hubs_and_leaves(|_| ""), 1.0);
+    check(&hubs_and_leaves(|_| ""));
+}
+
+#[test]
+fn an_edge_of_no_weight_holds_no_community_together() {
+    check(&hubs_and_leaves(|edge| [" 0", " 1", " 2.5", " 1"][edge % 4]));
+}
+
+#[test]
+fn the_long_thin_communities_of_a_ring_are_connected() {
+    check(&String::from_iter((0..30_000).map(|vertex| format!("{vertex} {}\n", (vertex + 1) % 30_000))));
 }
 
 /// Each of the two has more links than one read takes.
@@ -86,17 +93,35 @@ fn a_great_hub_ends_with_its_leaves() {
     assert!(modularity > 0.4999, "{modularity}");
 }
 
+/// The labels are replaced just before the last step. Two communities' totals make them too large for one worker.
 #[test]
-fn an_edge_of_no_weight_holds_no_community_together() {
-    check(&hubs_and_leaves(|edge| [" 0", " 1", " 2.5", " 1"][edge % 4]), 1.0);
-}
+fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
+    let (scene, graph) = (Scene::new(), hubs_and_leaves(|edge| [" 0", " 1", " 2", " 1"][edge % 4]));
+    let mut parts = [0, 1, 2].map(|part| {
+        let share = String::from_iter(graph.split_inclusive('\n').skip(part).step_by(3));
+        scene.write(&format!("share{part}"), &share);
+        scene.start_stepped(&format!(
+            "louvain share{part} --no-header --workers 1 --json --out out{part} --run test --parts 3 --part {part}"
+        ))
+    });
+    let is_last = |held: &Held| matches!(&held.report, Report::Progress(_, it) if it.stage == "connecting");
+    let held = std::thread::scope(|scope| {
+        let lead = move |part: &mut Stepped| std::iter::from_fn(|| part.next_report()).find(is_last).unwrap();
+        parts.each_mut().map(|part| scope.spawn(move || lead(part))).map(|thread| thread.join().unwrap())
+    });
+    let client = &mut farline_workers::connect(scene.cluster.name()).unwrap();
+    let table = client.open_table(&format!("{}/own/level-0-20000", parts[0].group_name())).unwrap();
+    let (label, total) = (table.field::<u32>("label").unwrap(), table.field::<i64>("total").unwrap());
+    let mut update = Update::new();
+    for id in 0..table.record_count() {
+        update.set(id, label, id as u32 % 3).set(id, total, if id < 2 { i64::MAX } else { 0 });
+    }
+    assert_eq!(client.update(update).unwrap(), Outcome::Committed);
+    drop(held);
 
-#[test]
-fn communities_that_are_too_large_for_one_worker_are_connected() {
-    assert!(check(&hubs_and_leaves(|_| ""), 0.2) > 10_000);
-}
-
-#[test]
-fn the_long_thin_communities_of_a_ring_are_connected() {
-    check(&String::from_iter((0..30_000).map(|vertex| format!("{vertex} {}\n", (vertex + 1) % 30_000))), 1.0);
+    let [summary, ..] = parts.map(Stepped::set_free).map(succeed);
+    let (summary, output) =
+        (serde_json::from_str::<Value>(&summary).unwrap(), scene.read_by_manifest("out0"));
+    assert_modularity(&graph, &output, summary["modularity"].as_f64().unwrap());
+    assert_connected(&graph, &output);
 }

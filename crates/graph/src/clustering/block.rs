@@ -231,7 +231,9 @@ pub fn visit(
         at_once.clamp(1, if crew.is_in_order { IN_TURN_MAX } else { crew.scaled(VERTICES_IN_FLIGHT) });
     let lane_count = (at_once / LANE_VISITS_MIN).clamp(1, crew.scaled(LANES));
     let block_visits = (at_once / lane_count).min(VISITS_MAX);
-    let most_links = crew.scaled(BLOCK_LINKS);
+    // Large blocks read less, but on a small level their moves collide for many sweeps.
+    let most_links =
+        (share.owners.shape.vertices as usize).clamp(crew.scaled(BLOCK_LINKS), *BLOCK_LINKS.end());
     let mut lanes: Vec<Block> = (0..lane_count).map(|_| Block { fetch, ..Block::default() }).collect();
     let mut waiting = vertices.peekable();
     let mut moves_in_flight = 0;
