@@ -1,4 +1,4 @@
-//! How the loss of a member is found. Each member has a counter in the guard table, and watches that of the next.
+//! How the loss of a member is found. Each member has a counter in the guard table, and watches those of the next few.
 //!
 //! Guarded updates add to the counter now and then, so a busy member needs no beats, nor a second writer's session for them.
 //! Silence counts only while the watcher runs and its own counter moves. So a failover, or a stop of the whole
@@ -17,7 +17,8 @@ use crate::tables::insist;
 
 /// A member that has missed so many beats may have taken its neighbours with it, and more of those are watched.
 const SUSPECT_BEATS: u32 = 3;
-const REACH_FOR_EACH_SUSPECT: usize = 8;
+/// So many are watched, and as many more for each suspect. So a machine's members are found together.
+const REACH: usize = 8;
 /// For how many beats a visitor listens.
 const CENSUS_BEATS: u32 = 6;
 
@@ -45,7 +46,7 @@ impl Watch {
             self.heard.values_mut().for_each(|heard| heard.0 = 0);
             (self.own_count, self.has_beaten) = (0, false);
         }
-        let reach = (REACH_FOR_EACH_SUSPECT * self.suspects).max(1).min(generation.size() - 1);
+        let reach = (REACH * (1 + self.suspects)).min(generation.size() - 1);
         let ranks = (0..=reach).map(|step| (rank + step) % generation.size());
         let records = client.read_set(ranks.clone().map(|rank| generation.record_of(rank)))?;
 
