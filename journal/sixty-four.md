@@ -97,3 +97,7 @@ The links carried 70 to 90 MB/s in the first level's sweeps, and 20 to 40 in all
 ## Seventh look: the customer's size again, and two machines destroyed
 
 Does the rate of 128 million records now hold at 2 billion, what does a rebuild of 24 GB cost under that load, and does the sequencer's link bound `bounded`?
+
+## The job at its full size
+
+Does `louvain` find the communities of 2 billion vertices within 20 minutes and 32 GiB a machine, with two machines destroyed midway?
