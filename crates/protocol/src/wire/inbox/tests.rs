@@ -1,5 +1,6 @@
 //! Batches go through an inbox and the log, and must do to records what their steps would.
 
+use super::posted::HEADING_BYTES;
 use super::*;
 use crate::map::{Map, Placement};
 use crate::model::bounded::Guard;
@@ -48,7 +49,10 @@ fn find(post: &[u64]) -> (Vec<u64>, std::ops::Range<usize>) {
     let cell_words = post.len().min(layout::CELL_BYTES as usize / 8);
     inboxes.write(layout::cell_offset(writer.writer_id, BatchNumber(1)), &post[..cell_words]);
     for place in [layout::batch_offset, layout::large_batch_offset] {
-        inboxes.write(place(writer.writer_id, BatchNumber(1)), &post[super::posted::HEADING_BYTES / 8..]);
+        inboxes.write(
+            place(writer.writer_id, BatchNumber(1)) + HEADING_BYTES as u64,
+            &post[HEADING_BYTES / 8..],
+        );
     }
     let range = Posted::find(&inboxes, writer, BatchNumber(1)).unwrap().copy_entries(&inboxes, &mut words);
     (words, range)
