@@ -90,13 +90,20 @@ fn list(reporting: &Reporting) -> Result<()> {
     catalogue.unheard.iter().for_each(|reason| eprintln!("farline: there may be more: {reason}"));
     reporting.print(&catalogue, |Catalogue { checkpoints, .. }| {
         for Listed { name, unix_milliseconds, scheduled, tables, copies } in checkpoints {
-            let kind = if *scheduled { " on schedule" } else { "" };
-            println!("{name}, {}{kind}, {copies} copies: {}", age(*unix_milliseconds), tables.join(", "));
+            println!(
+                "{name}, {}, {copies} copies: {}",
+                taken(*unix_milliseconds, *scheduled),
+                tables.join(", ")
+            );
         }
         if checkpoints.is_empty() {
             println!("there is no confirmed checkpoint");
         }
     })
+}
+
+pub fn taken(unix_milliseconds: u64, is_scheduled: bool) -> String {
+    age(unix_milliseconds) + if is_scheduled { " on schedule" } else { "" }
 }
 
 pub fn age(unix_milliseconds: u64) -> String {

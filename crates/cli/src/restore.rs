@@ -82,10 +82,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     })
 }
 
-pub fn describe(
-    Restored { checkpoint, unix_milliseconds, tables, .. }: &Restored,
+fn describe(
+    Restored { checkpoint, unix_milliseconds, scheduled, tables, .. }: &Restored,
     started: Instant,
 ) -> String {
-    let (age, seconds) = (checkpoint::age(*unix_milliseconds), started.elapsed().as_secs_f64());
-    format!("restored checkpoint {checkpoint}, {age}, in {seconds:.1} s: {}", tables.join(", "))
+    let (taken, seconds) =
+        (checkpoint::taken(*unix_milliseconds, *scheduled), started.elapsed().as_secs_f64());
+    format!("restored checkpoint {checkpoint}, {taken}, in {seconds:.1} s: {}", tables.join(", "))
 }

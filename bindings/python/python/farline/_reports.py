@@ -109,6 +109,7 @@ class Restored(TypedDict):
 
     checkpoint: str
     unix_milliseconds: int
+    scheduled: bool
     tables: list[str]
     damage: list[str]
     others: list[str]

@@ -64,6 +64,8 @@ pub struct Restored {
     pub checkpoint: String,
     /// When it was taken.
     pub unix_milliseconds: u64,
+    /// Whether it was taken unasked, and so perhaps in the middle of somebody's work.
+    pub scheduled: bool,
     /// Its tables.
     pub tables: Vec<String>,
     /// The damage and the silent nodes that were met, for which other copies made up.
@@ -166,6 +168,7 @@ impl From<Sources> for Restored {
         Restored {
             checkpoint: sources.state.to_string(),
             unix_milliseconds: sources.state.unix_milliseconds,
+            scheduled: sources.is_scheduled,
             tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
             damage: sources.damage.into_iter().collect(),
             others: sources.others.iter().map(StateId::to_string).collect(),

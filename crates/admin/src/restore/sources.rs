@@ -20,6 +20,7 @@ type Copy<'a> = (SocketAddr, &'a Path);
 
 pub struct Sources {
     pub state: StateId,
+    pub is_scheduled: bool,
     pub tables: Vec<TableSpec>,
     /// What each node is to load.
     pub parts: BTreeMap<SocketAddr, Vec<Part>>,
@@ -163,7 +164,9 @@ pub fn find(
         }
     }
     let others = confirmed.into_keys().filter(|&other| other != state).collect();
+    let is_scheduled = folders.iter().any(|(_, it)| it.state == state && it.is_scheduled);
     Ok(Sources {
+        is_scheduled,
         state,
         tables: contents.tables.clone(),
         parts: by_node(chosen.into_iter(), table),
