@@ -8,7 +8,6 @@ use super::context::{Effect, RpcId, Shared, purpose};
 use super::replica::Replica;
 use crate::Time;
 use crate::model::ids::{Epoch, MemberIndex};
-use crate::timing::SILENCE_LIMIT;
 use crate::wire::message::{self, MAP_IS_CHANGING, Request, Response};
 use crate::wire::passing::{CALLS_PER_BUNDLE, Call};
 use crate::wire::tags::{self, Label};
@@ -18,10 +17,14 @@ use std::time::Duration;
 
 /// How long a call waits for company.
 const GATHERING: Duration = Duration::from_millis(3);
-/// A node's calls have priority, so this keeps its clients from crowding out recovery. Beyond it they call for themselves.
-const BUNDLES_MAX: usize = 16;
-/// A client's own link may have a way round a fault, where the node's has none.
-const CLOCK_PATIENCE: Duration = SILENCE_LIMIT;
+/// While so many of a kind are under way to one member, further calls gather. So a member that is slow gets fewer messages,
+/// and clients cannot crowd out recovery, though a node's calls have priority.
+const UNDER_WAY_MAX: usize = 2;
+/// Beyond so many in all, the clients call for themselves.
+const BUNDLES_MAX: usize = 1024;
+/// A client's own link may have a way round a fault, where the node's has none. But a member that is flooded must have
+/// been set aside before all clients open links to it.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(2500);
 /// An encoded word takes up to ten bytes.
 const ANSWER_WORDS_MAX: usize = BODY_WORDS_MAX / 2 / CALLS_PER_BUNDLE;
 /// No host counts its RPCs so far.
@@ -116,8 +119,11 @@ impl Outgoing {
         for bundle in Vec::from_iter(self.bundles.extract_if(.., is_overdue)) {
             bundle.end(shared, &Response::NotPassedOn);
         }
+        let mut counts = BTreeMap::<_, usize>::new();
         for bundle in &mut self.bundles {
-            if bundle.serial.is_none() && shared.is_due(bundle.begun + GATHERING) {
+            let count = counts.entry((bundle.to, bundle.waits_for_cut)).or_default();
+            *count += 1;
+            if bundle.serial.is_none() && *count <= UNDER_WAY_MAX && shared.is_due(bundle.begun + GATHERING) {
                 let serial = *bundle.serial.insert(shared.serials.take(purpose::BUNDLE));
                 let request = message::encode(&Request::Bundle(std::mem::take(&mut bundle.calls)));
                 let peer = outbox.peer(map.members[bundle.to.index()].address);

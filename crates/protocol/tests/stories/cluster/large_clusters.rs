@@ -163,7 +163,18 @@ fn the_joins_of_one_machine_travel_together() {
     });
     rig.run(30);
     assert_eq!(rig.activity(1).writers, Some(9));
-    assert_eq!(rig.delivered.iter().filter(|(_, it)| matches!(it, Request::Bundle(_))).count(), 1);
+    let bundles = |rig: &Rig| rig.delivered.iter().filter(|(_, it)| matches!(it, Request::Bundle(_))).count();
+    assert_eq!(bundles(&rig), 1);
+
+    // Those that come one by one gather too, while the sequencer is slow to answer.
+    rig.hold(|it| matches!(it.request(), Some(Request::Bundle(_))));
+    for _ in 0..40 {
+        rig.send_stray(9, Request::PassOn { map: (map.cluster, map.epoch), to: map.sequencer(), call });
+        rig.run(5);
+    }
+    rig.release();
+    rig.run(60);
+    assert_eq!((rig.activity(1).writers, bundles(&rig)), (Some(49), 4));
 }
 
 #[test]
