@@ -1,0 +1,57 @@
+# Founding, connecting and changes of map among hundreds of machines
+
+## The problem
+
+[The census](counting.md) named the rare traffic that grows faster than the members, and two walls at 256 machines. This is what was built against the rare traffic, and what it gave.
+[docs/large-clusters.md](../docs/large-clusters.md) has the design. Figures are from single runs of `farline-measure census`, for the busiest machine.
+
+## What each change gave
+
+`--members 256 --workers 2 --budget 50 --phases moving,silence,crash`, before and after the first commit. Each change has its own kind of traffic, so each row is its gain alone. The waits are those of all together.
+
+| Change | What | Before | After |
+|---|---|--:|--:|
+| One founder enrols the others | Founding | 18.1 s | 0.62 s |
+| | etcd's traffic in that | 79 MB | 0.4 MB |
+| A worker asks its node for the members | etcd's traffic while 512 connect | 31.6 MB | 0.06 MB |
+| A read glances at the revision first | The lookouts, in 4 s with one change | 0.55 MB | 0.15 MB |
+| The map as a difference | One change | 14.2 MB | 0.7 MB |
+| Bundles, and none while sealed | Messages for joins and clocks, in the silence | 3,743 | 1,565 |
+| Seals that give a number | One change | 0.03 MB | 0.03 MB |
+| All | Longest wait: silence; crash | 1.17 s; 1.86 s | 0.89 s; 1.49 s |
+
+The seals gained nothing in that run, where the coordinator already had every cut. They matter only when cuts go on while the seals are on their way.
+With new clients connecting during a change (`--budget 50 --rough --phases silent-start`) the map came after 0.76 s, against 8.5 s. At a budget of 25, a run of the first commit was stopped after eight minutes without a result.
+
+On 36 real processes with a real etcd, twenty clients in a row made etcd send 5 KB in all, and the loss of the sequencer and another node stalled moves for 0.63 s.
+
+## The options
+
+- **A key for each founder**, as the census proposed, would have had `restore` and the directory store learn a second kind of key. Enrolling through a founder keeps the one value, and falls back on the old way.
+- **A small key with a few addresses** still has every worker call etcd, on a new connection. A node that answers by itself would let a client follow a cluster that was given up. So the node answers, and confirms with one small read for all who wait.
+- **The map in the wire's form in etcd** was not built. In gzip it takes 31 KiB at 256 members, against 27 on the wire, and stays readable.
+- **One transaction for the glance and the read** would save a trip when the value has changed. Proxies that tell swaps from reads by their path would take it for a swap.
+- **A tree for the first map** was not built. It is sent once: 88 MB at 1,000 members, in 0.26 s.
+- **Writers.** Lock words needed no change, since they hold incarnations. But every node reads the heading of every batch, and those lay 384 KiB apart. That is a page of page tables for every few, which by arithmetic is 190 GB for 1,000 simulated nodes. So the headings now lie together.
+  A post of over 128 bytes takes one more WRITE for that, whose cost was not measured. Reserving inboxes as ids come into use would save addresses, but a node could then fail in the middle of a cut.
+
+## Wrong guesses
+
+- We expected a difference to be small. A crash at 256 once made it 20 KB. Primaries are chosen greedily, so one change can ripple through many shards, and a new primary now takes one byte.
+- The first bundles let clients call directly after 1 s, or when sixteen were unanswered. That sends everybody to a witness just when it is overloaded.
+- The changed timing made the saved script 2100229060 wait for 5.1 s. Two witnesses that could not hear each other overtook each other three times. A rival that has overtaken another is now left three trips to the slowest member.
+
+## The storm on 256 real machines
+
+With all that, 256 machines were founded quickly and collapsed in loading. One sequencer after another was flooded and fell silent. Then nearly every member became a monitor, which logged 700,000 broken links, and afterwards the map changed 45 times in 35 s.
+Spreading out the proposers' turns by 10 ms each had not helped, since the harm was in their probes. So with over 32 members there are now deputies, and links convict only a few.
+
+`--members 128 --workers 4 --budget 10 --rough --phases moving --patience 10` is far beyond its budget, and stays stuck either way. These changes only keep the detector from adding to that.
+
+| In 10 s | Before | After |
+|---|--:|--:|
+| Proposals, and maps | 11, 2 | 4, 3 |
+| Members suspected | 323 | 9 |
+| Handshakes and pings | 32,570 | 17,473 |
+
+It costs time where most machines are lost: the first deputy that is left may begin only after 12 s. And more than a few members that really take no new links are no longer set aside.
