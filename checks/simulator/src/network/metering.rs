@@ -6,6 +6,7 @@ use super::meter::{Load, packed_bytes, packed_words_bytes};
 use crate::stage::{Machine, Stage};
 use farline_protocol::Time;
 use farline_protocol::wire::layout::CONTROL;
+use farline_protocol::wire::message::{self, Response};
 use farline_verbs::outbox::{self, Action};
 
 /// A new link connects, and then shakes hands. Each trip of that is a ping here.
@@ -58,6 +59,11 @@ impl Weighed for Homeward {
     }
 
     fn record_bytes(&self) -> usize {
+        if let Homeward::RpcResponse(..) = self
+            && !matches!(message::decode(self.body()), Ok(Response::Log(_)))
+        {
+            return 0;
+        }
         packed_words_bytes(self.body().get(PROGRESS_WORDS..).unwrap_or_default())
     }
 }
