@@ -60,6 +60,15 @@ Five of those pass before a silent member counts as lost. The full run took 11 s
 **The 80% is missed while shards are being copied.** The full run keeps 71% then, since each new replica is its shard's spare, and they are spread over 43 machines. A second in which the map changes keeps about as much, and that of the loss a quarter.
 Our guess was that the copies' bytes were to blame. But holding each to 50 MB/s, from up to 240, made 5.50 M moves a second against 5.44, so they are not held back.
 
+## On 64 real machines
+
+With 2 billion records, the sequencer's machine and another were destroyed at about 4.3 M moves a second. The survivors kept about 90% while they copied, and had three copies after 31 s. The last copier had three shards, and took them at 20 to 35 MB/s.
+The median machine's longest wait in the failover was 2.6 s, and 2.0 s across the two maps that called the members lost.
+
+**Then updates waited up to 12.9 s**, and the rate was 0.2 to 2 M until the next map. It began as most copies ended, so we first looked there. But the sequencer's log shows 1,116 evictions for dropped tables at about that time.
+A drop evicts every writer with all its locks in hand. A writer freed a stale lock by itself only if that was of an earlier epoch, so these all had to go through the combiner.
+A writer that joins is now told the oldest incarnation whose locks stand. A story shows the cause and the cure, but the run has not been repeated. Where many writers die and an older one lives on, their locks still go to the combiner.
+
 ## What the logs of 64 real machines said
 
 These correct [sixty-four.md](sixty-four.md).

@@ -296,8 +296,8 @@ pub enum Response {
         writer_id: WriterId,
         /// Its new incarnation.
         incarnation: Incarnation,
-        /// The first incarnation of this epoch. The locks of earlier ones are void.
-        first_of_epoch: Incarnation,
+        /// R8: the locks of all earlier incarnations than this are stale.
+        oldest_standing: Incarnation,
         /// What became of the previous one, unless that is too long ago.
         session_outcome: Option<SessionOutcome>,
         /// The sequencer's clock, rounded up.
@@ -308,7 +308,7 @@ pub enum Response {
     JoinedNoNews {
         writer_id: WriterId,
         incarnation: Incarnation,
-        first_of_epoch: Incarnation,
+        oldest_standing: Incarnation,
         session_outcome: Option<SessionOutcome>,
         clock_ms: u64,
     },
@@ -395,13 +395,13 @@ impl Response {
                 ref description,
                 writer_id,
                 incarnation,
-                first_of_epoch,
+                oldest_standing,
                 ref session_outcome,
                 clock_ms,
             } if description.metadata_version() == held => Some(Response::JoinedNoNews {
                 writer_id,
                 incarnation,
-                first_of_epoch,
+                oldest_standing,
                 session_outcome: session_outcome.clone(),
                 clock_ms,
             }),
@@ -414,12 +414,12 @@ impl Response {
     pub(crate) fn in_full(self, held: ClientMetadata) -> Response {
         match self {
             Response::NoNews => Response::Described(held),
-            Response::JoinedNoNews { writer_id, incarnation, first_of_epoch, session_outcome, clock_ms } => {
+            Response::JoinedNoNews { writer_id, incarnation, oldest_standing, session_outcome, clock_ms } => {
                 Response::Joined {
                     description: held,
                     writer_id,
                     incarnation,
-                    first_of_epoch,
+                    oldest_standing,
                     session_outcome,
                     clock_ms,
                 }

@@ -45,7 +45,7 @@ impl Writer {
         if self.decide_answered(shared, &mut batch, &mut portion) {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
-        self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
+        self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
         if batch.is_empty() {
             return self.spare_batches.push(batch);
         }

@@ -78,7 +78,7 @@ impl Locking {
         &mut self,
         shared: &mut Shared,
         sender: &mut Sender,
-        first_of_epoch: Incarnation,
+        oldest_standing: Incarnation,
         hot: &mut HotRecords,
     ) {
         for (place, ending) in self.holds.endings.drain(..) {
@@ -87,7 +87,7 @@ impl Locking {
                     self.releases.add(place, Lock::held_by(sender.session.incarnation, wave))
                 }
                 Ending::Lost(found) => {
-                    if found.holder() < first_of_epoch {
+                    if found.holder() < oldest_standing {
                         self.releases.add(place, found);
                     }
                     if found.involves_combiner() {

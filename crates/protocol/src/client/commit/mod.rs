@@ -72,7 +72,7 @@ pub struct Writer {
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
     epoch: Epoch,
-    first_of_epoch: Incarnation,
+    oldest_standing: Incarnation,
     /// When that was.
     joined: Time,
     /// The RPC that is under way, when it was sent, and the metadata that it named.
@@ -231,7 +231,7 @@ impl Writer {
         if !self.hidden_pauses.is_in_doubt() {
             self.advance_updates(shared, sender, lateness);
         }
-        self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
+        self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
         if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
             shared.trouble = SHARDS_ARE_CLOSED.into();
         }
@@ -249,7 +249,7 @@ impl Writer {
         if self.reserve(shared.now, sender) || self.is_admission_due(shared) {
             self.admit(shared.now, sender);
             // What is given back goes before the CASes that may want it.
-            self.locking.tidy_up(shared, sender, self.first_of_epoch, &mut self.queues.hot);
+            self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
             self.locking.send_wave(shared, sender, lateness.until);
         }
         if self.is_batch_due(shared) {

@@ -1,4 +1,5 @@
-//! Frees locks by CAS: those that no update turned out to need, and those that were taken in earlier epochs.
+//! Frees locks by CAS: those that no update turned out to need, and those that were stale when this writer joined,
+//! as all are after a change of map or the drop of a table.
 //!
 //! Most who lock a hot record are refused, and if each kept it for a whole commit, the one that can go on would seldom find it
 //! free. A failover leaves hundreds of thousands of locks behind, which the combiner alone would take seconds to clear.

@@ -66,7 +66,7 @@ impl Writer {
             description: metadata,
             writer_id,
             incarnation,
-            first_of_epoch,
+            oldest_standing,
             session_outcome,
             clock_ms,
         } = response
@@ -78,7 +78,7 @@ impl Writer {
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
         self.settle(shared, session_outcome);
         self.session = Some(Session { writer_id, incarnation });
-        (self.first_of_epoch, self.joined) = (first_of_epoch, shared.now);
+        (self.oldest_standing, self.joined) = (oldest_standing, shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
         self.last_batch = BatchNumber(0);

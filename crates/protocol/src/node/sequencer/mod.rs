@@ -253,7 +253,7 @@ impl Sequencer {
         self.sessions.cut_closed(shared.now, began);
         let number = cut.number;
         for (rpc, owed) in owed {
-            match owed.pay(role, &self.metadata, &self.sessions) {
+            match owed.pay(role, &self.metadata) {
                 it @ (Response::Joined { .. } | Response::Stopping(_)) => {
                     self.unsettled_joins.push_back((number, rpc, it))
                 }
@@ -271,8 +271,17 @@ impl Sequencer {
         while let Some((_, rpc, mut response)) =
             self.unsettled_joins.pop_front_if(|(cut, ..)| *cut <= settled)
         {
-            if let Response::Joined { writer_id, incarnation, ref mut clock_ms, .. } = response {
+            if let Response::Joined {
+                writer_id,
+                incarnation,
+                ref mut oldest_standing,
+                ref mut clock_ms,
+                ..
+            } = response
+            {
                 self.sessions.welcome(shared.now, Session { writer_id, incarnation });
+                // Dropping a table leaves as many stale locks as a change of map does, which is too many for the combiner.
+                *oldest_standing = self.sessions.standing().first().copied().unwrap_or(incarnation);
                 *clock_ms = shared.now.as_millis() as u64 + 1;
             }
             shared.respond(rpc, &response);

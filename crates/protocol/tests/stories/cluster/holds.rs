@@ -295,3 +295,39 @@ stories! {
     L4: an_update_that_has_missed_one_lock_keeps_no_other,
     L5: no_refusal_tells_of_a_cut_that_has_yet_to_close,
 }
+
+/// The client has the locks of all records, and none of its posts arrives.
+fn all_locked() -> Story {
+    let mut story = story_of(5, RECORDS);
+    let is_post = |it: &Message| matches!(&it.body, Body::Verbs(_, verbs) if farline_verbs::outbox::parse(verbs).flatten().any(|it| it.region == layout::INBOXES));
+    story.rig.hold(is_post);
+    (0..RECORDS).for_each(|id| story.submit(&[(id, ADD, 1)]));
+    story.rig.run(20);
+    assert!((0..RECORDS).all(|id| story.lock_word(id) != Lock::FREE));
+    story
+}
+
+#[test]
+fn the_locks_that_the_drop_of_a_table_leaves_behind_do_not_go_to_the_combiner() {
+    let Story { mut rig, .. } = all_locked();
+    let other = rig.create(1);
+    rig.command(farline_protocol::wire::message::Command::Drop(other.table));
+    rig.release();
+    (0..RECORDS).for_each(|_| rig.await_commit());
+    let sequencer = rig.witnesses()[0];
+    assert_eq!(rig.activity(sequencer).totals.updates_combined, 0);
+}
+
+#[test]
+fn a_writer_that_joins_later_frees_no_lock_that_stands() {
+    let mut story = all_locked();
+    let holder = story.lock_word(story.id).holder();
+    story.rig.wire.retain(|it| ![it.from, it.to].contains(&rig::CLIENT));
+    story.rig.release();
+    story.rig.client = ClientEngine::new(1);
+    story.rig.client.introduce(story.rig.configuration.addresses());
+    story.rig.describe();
+    story.begin(ADD, 1);
+    assert_eq!(story.outcome_within(300), None);
+    assert_eq!(story.lock_word(story.id).holder(), holder);
+}

@@ -163,7 +163,7 @@ impl Client {
                 description,
                 writer_id: WRITER_ID,
                 incarnation: Incarnation(5),
-                first_of_epoch: FIRST_OF_EPOCH,
+                oldest_standing: FIRST_OF_EPOCH,
                 session_outcome: self.session_outcome.clone(),
                 clock_ms: self.now.as_millis() as u64,
             },

@@ -59,7 +59,7 @@ pub enum Owed {
 
 impl Owed {
     /// `metadata` is that after the cut which has just closed.
-    pub fn pay(self, role: &Role, metadata: &Metadata, sessions: &Sessions) -> Response {
+    pub fn pay(self, role: &Role, metadata: &Metadata) -> Response {
         match self {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
@@ -71,10 +71,10 @@ impl Owed {
                     description: ClientMetadata::new(&role.map, metadata),
                     writer_id,
                     incarnation,
-                    first_of_epoch: sessions.first_of_epoch(),
                     session_outcome: previous
                         .and_then(|previous| metadata.departed.session_outcome(previous)),
-                    // It is read as the response leaves.
+                    // These are read as the response leaves.
+                    oldest_standing: Incarnation(0),
                     clock_ms: 0,
                 }
             }

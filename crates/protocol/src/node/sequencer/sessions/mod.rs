@@ -54,7 +54,6 @@ pub struct Sessions {
     last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
-    first_of_epoch: Incarnation,
 }
 
 impl Sessions {
@@ -74,7 +73,6 @@ impl Sessions {
             last_closed_at: now,
             last_settled_at: now,
             is_throttled: false,
-            first_of_epoch: applier.metadata.next_incarnation,
         }
     }
 
@@ -101,10 +99,6 @@ impl Sessions {
 
     pub fn last_closed_at(&self) -> Time {
         self.last_closed_at
-    }
-
-    pub fn first_of_epoch(&self) -> Incarnation {
-        self.first_of_epoch
     }
 
     pub fn throttle(&mut self, is_full: bool) {
