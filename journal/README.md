@@ -25,6 +25,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
 - [saturated-machines.md](saturated-machines.md): four ways to keep one machine that is short of packets from slowing all, and why none is used.
 - [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
+- [rebuild.md](rebuild.md): spares that answer beside the cuts, the pace of a copy, and the locks that a drop leaves.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
 - [locks.md](locks.md): each update waits only for its own locks, a read may reserve them, and most refusals need no cut.
 - [one-trip-reads.md](one-trip-reads.md): agents follow version chains, reads leave their round early, and why the state is not asked for first.

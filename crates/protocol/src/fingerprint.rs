@@ -105,6 +105,7 @@ const FINGERPRINTS: &[&str] = &[
     "78d9d681fa7363e7",
     "abc150ea502dc3d1",
     "9bad5e887df118bf",
+    "cd68ac63991bd7f7",
 ];
 
 #[test]
