@@ -63,7 +63,7 @@ So a machine of the customer's needs about 7.5 GiB for workers, 12 for the table
 
 A first measurement showed a worker of 625 MiB among 16. It was a node of the temporary cluster, which is the command's child too.
 
-Hubs are only half solved. Contraction and the last step read a long row in pieces, but a move still reads it whole, and it lies with one worker.
+A hub's row is read in pieces, but still lies with one worker.
 
 ## Leiden
 
@@ -85,6 +85,20 @@ So the worst run has 99.1% of igraph's median, and 98.3% of its best. These smal
 Three parts of two workers ran astro-ph 18 times, while workers were killed or stopped and parts ended and restarted, 9 to 21 times a run. 17 runs gave a whole output with the printed modularity, from 0.7345 to 0.7421.
 In the other, a part ended before the group had begun, and a worker was killed five times while the rest waited for it, so its part gave up as it should.
 While looking into that we saw in the code that the others waited 3 s for a worker that died in the midst of a change. Reporting a death now reopens the change.
+
+## The cost of a loss
+
+Two parts of two workers read 6 million vertices and 30 million edges from two files. One part alone took 87 and 76 s for both files, so the bound of 1.5 times that and 15 s is 129 s at least.
+These are whole commands, once each, and all ended at a modularity of 0.7027 or 0.7028 with no table left. A fault meant for the writing came too late.
+
+| fault | during | seconds |
+| --- | --- | --: |
+| part 0 killed | reading; contracting | 107; 84 |
+| part 0 stopped | moving | 84 |
+| part 1 stopped | dealing | 85 |
+| part 1 killed | connecting | 76 |
+| the first worker killed | coming down | 57 |
+| the sequencer killed; stopped | moving; contracting | 57; 56 |
 
 ## The time left
 

@@ -67,6 +67,8 @@ Labels from a higher level were all low numbers. At full size four machines woul
 | Links are dealt in sorted runs | At full size a link takes about 4.5 bytes, where it took 7 (arithmetic). Sorting each window alone would have saved only one. |
 | Each field has a word of its own, and loads set only some | A label takes 11 bytes to read, and not 15 (arithmetic). |
 | A load has more in flight in a large cluster | Four steps would have taken 70 s for each pass over the table (arithmetic). With 2 MB for each worker a slow machine was set aside three times, so it is 1 MB. |
+| Blocks of 60,000 links on any large level | On four cores the clustering took 5 to 18% less in three pairs of runs. On a level of 5,000 vertices they collided for 17 to 23 sweeps, so that keeps small ones. |
+| A member watches the next eight | A lost part's second worker had been found in a change of its own. Eight small runs with a loss took 16.1 to 16.7 s, where they took 18.1 to 19.2. |
 | Lost partitions go to ranks that are far apart | They went to the lowest ranks, so 16 machines got an eighth more. Now each has 66 or 67 where it had 64. |
 
 The barrier was left alone. While all but a few of 512 workers waited at one, a machine sent 1 to 4 MB/s.
