@@ -84,3 +84,39 @@ Does every stage fill the links? One machine cannot say, since there the cores b
 | MB/s a machine | 30 | 58 | 40 | 19 | 40 | 43 |
 
 They did not. Each step of an exchange waited for the slowest machine, and was long enough for every writer to be evicted as idle and join again. At full size the steps are four times as large.
+
+At full size we had forecast 190 s for the dealing and 220 for level 0. The dealing took 238 s, and the first sweep alone ended at about 505 s, with two machines destroyed at 355 s and taken over at 372.
+Exchanges ran at 40 to 47 MB/s, loading the table at 17, and the sweep at 55 to 100. In its tail only the six machines that lost 35 to 60% of their time were still at work.
+
+## What would cure the wait for the slowest machines
+
+None of these was built.
+
+| option | what it would give |
+| --- | --- |
+| A sweep ends when nine in ten workers are through, and the rest stay awake | It is small: a counter in the store, read now and then. It gains only as far as the slow machines change, which they do from minute to minute. A cut sweep must not count as settled. |
+| Quick workers begin the next sweep at once | The first sweep sends no calls, so its barrier could simply go. The same limit holds. |
+| Slow machines give up partitions between sweeps | It alone helps against a machine that stays slow. Rows would have to pass from owner to heir, where a loss now deals them again from the input. |
+
+Exchanges and loads would gain nothing by any of them, since every write waits for the slowest holder.
+
+## Against NetworKit's PLM
+
+This is 2 million shuffled vertices and 29 million edges with power laws, on four cores of a crowded machine, with four workers, in turn. Both reach a modularity of 0.655.
+
+| blocks | clustering, s | PLM's | file to labels, s | PLM's |
+| --- | --- | --- | --- | --- |
+| 16,384 links | 23.6, 22.9 | 15.3, 14.7 | 35.2, 34.1 | 46.6, 52.1 |
+| 60,000 | 20.6, 21.8 | the same | 31.5, 33.4 | the same |
+| **by the level's size**, one run | 17.1 | 15.4 | 29.3 | 54.4 |
+
+Names that are small integers are now found by their value. Looking names up fell from 9% of a run's CPU to 5%.
+
+## Memory
+
+From one file, with 250,000 vertices and 1.25 million edges for each worker, these are the peaks in MiB.
+
+| workers | 2 | 4 | 16 | 32 |
+| --- | --: | --: | --: | --: |
+| the parent | 15 | 14 | 15 | 16 |
+| the largest worker | 97 | 106 | 110 | 128 |
