@@ -210,8 +210,9 @@ That machine could not settle it. By `perf`, the functions that changed take 0.7
 | `moves` | 4.01 | 79 / 183 | 30 | 64 | 33 | 6 | |
 | with bounds | 3.07 | 99 / 269 | 50 | 128 | 86 | 20 | 0.9 |
 
-The link has room, at 128 of 450 MB/s. The loss is in the commit stage, most likely because nearly every batch has some community that is new to the arbiter, and waits for its value.
-The sequencer has a petition a whole post before the ready line, so it could read the values ahead. That is the next thing to try.
+The link has room, at 128 of 450 MB/s. The loss is in the commit stage. The guess was that nearly every batch has some community that is new to the arbiter, and waits for its value.
+So commit `e5087c7d` reads the values while a batch is still being posted. On a later build, and the same two draws, that took the rate from 3.62 to 3.78 million, and the commit stage from 42 to 39 ms.
+It also has the sequencer parse and look up most petitions once more, which the simulator does not charge. So it is not in the store.
 
 ### The choices
 
