@@ -21,11 +21,15 @@ use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
 use lookups::{Lookup, Lookups};
+use std::collections::VecDeque;
 use values::{Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
 const LINE_BITS: u32 = 40;
 const PREFETCH_AHEAD: usize = 16;
+/// It makes so many entries before the node sees to its other work. To make all that a new epoch needs at once would have
+/// the node set aside as late, and the next sequencer would then fare no better.
+const ENTRIES_PER_STEP: usize = 2048;
 
 /// Why something cannot be decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +55,9 @@ pub struct Arbiter {
     values: Values,
     values_max: usize,
     lookups: Lookups,
+    /// The values that have been found lacking, and have no entry yet. Some may come twice.
+    wanted: VecDeque<Lookup>,
+    is_behind: bool,
     /// The last cut with a blind batch, which may have changed any value that is not here.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
@@ -67,6 +74,8 @@ impl Arbiter {
             values: Values::new(values_max),
             values_max,
             lookups: Lookups::default(),
+            wanted: VecDeque::new(),
+            is_behind: false,
             last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
@@ -88,7 +97,28 @@ impl Arbiter {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, settled: CutNumber) {
+        // Those that it has kept waiting must be looked at again, even if its last step asks for nothing.
+        let was_behind = self.is_behind;
+        self.await_some();
+        shared.wake = if was_behind || self.is_behind { shared.now } else { shared.wake };
         self.lookups.drive(shared, role, outbox, settled);
+    }
+
+    /// Whether it has yet to ask for some value that was found lacking before its last turn.
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    fn await_some(&mut self) {
+        for _ in 0..ENTRIES_PER_STEP {
+            let Some(lookup) = self.wanted.pop_front() else { break };
+            self.wanted.get(PREFETCH_AHEAD).inspect(|later| self.values.prefetch(later.key));
+            if matches!(self.values.find(lookup.key), Found::Nothing(_)) {
+                self.values.await_value(lookup.key);
+                self.lookups.held.push_back((self.last_blind, lookup));
+            }
+        }
+        self.is_behind = !self.wanted.is_empty();
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
@@ -204,8 +234,7 @@ impl Arbiter {
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
-                    self.values.await_value(key);
-                    self.lookups.held.push_back((self.last_blind, Lookup { key, place, span }));
+                    self.wanted.push_back(Lookup { key, place, span });
                 }
             }
         }

@@ -63,12 +63,27 @@ fn a_load_waits_for_no_value_but_a_test_after_it_waits_until_it_has_settled() {
     let test = petition([[(7, BELOW, 5)]]);
     arbiter.hear(&metadata, &load(5), CutNumber(3)).unwrap();
     assert_eq!(arbiter.hear(&metadata, &test, CutNumber(4)).unwrap_err(), Obstacle::Waits);
+    arbiter.await_some();
     assert_eq!(Vec::from_iter(arbiter.lookups.held.iter().map(|it| it.0)), [CutNumber(3)]);
     assert_eq!(arbiter.hear(&metadata, &load(4), CutNumber(4)).unwrap_err(), Obstacle::Waits);
     answer_lookups(&mut arbiter, 5);
     assert_eq!(arbiter.hear(&metadata, &test, CutNumber(5)).unwrap().refused, 1);
     arbiter.hear(&metadata, &load(4), CutNumber(5)).unwrap();
     assert_eq!(arbiter.hear(&metadata, &test, CutNumber(5)).unwrap().refused, 0);
+}
+
+#[test]
+fn many_new_counters_are_asked_for_in_steps_and_each_only_once() {
+    let (mut arbiter, metadata, count) = (Arbiter::new(100), metadata(), 3 * ENTRIES_PER_STEP);
+    let tests = petition((0..2 * count).map(|id| [((id % count) as u64, BELOW, 5)]));
+    assert_eq!(arbiter.prepare(&metadata, &tests), Err(Obstacle::Waits));
+    let steps = [(); 6].map(|()| {
+        arbiter.await_some();
+        (arbiter.lookups.held.len() / ENTRIES_PER_STEP, arbiter.is_behind())
+    });
+    assert_eq!(steps, [(1, true), (2, true), (3, true), (3, true), (3, true), (3, false)]);
+    answer_lookups(&mut arbiter, 5);
+    assert_eq!(arbiter.hear(&metadata, &tests, CutNumber(1)).unwrap().refused, 2 * count as u64);
 }
 
 #[test]
@@ -83,6 +98,7 @@ fn a_damaged_petition_ends_no_node_and_has_nothing_read_outside_its_table() {
         }
         let Some(petition) = Petition::from_words(&words) else { continue };
         _ = arbiter.prepare(&metadata, &petition);
+        arbiter.await_some();
         assert!(arbiter.lookups.held.iter().all(|(_, it)| shape().has(it.place) && it.span.word() < 12));
         answer_lookups(&mut arbiter, 1);
         heard += usize::from(arbiter.hear(&metadata, &petition, CutNumber(1)).is_ok());

@@ -140,7 +140,7 @@ impl Sessions {
             }
         }
         // B5: the petitions and the combiner take turns at the bounded counters.
-        if !draft.combiner.has_decided_on_bounded() {
+        if !draft.combiner.has_decided_on_bounded() && !draft.arbiter.is_behind() {
             draft.arbiter.note_progress(draft.cut.number, draft.cut.settled);
             draft.combiner.give_turn();
         }

@@ -14,6 +14,8 @@ pub struct Watched {
     has_rejoined: bool,
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
+    /// Whether its next petition had to wait when it was last looked at.
+    pub(super) awaits_arbiter: bool,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -43,6 +45,7 @@ impl Watched {
             previous,
             has_rejoined: previous.is_some(),
             has_guarded: false,
+            awaits_arbiter: false,
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
