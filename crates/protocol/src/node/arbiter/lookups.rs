@@ -56,20 +56,17 @@ impl Lookups {
         self.unsent.clear();
     }
 
-    /// Tells each key, with its value.
-    pub fn on_response(
-        &mut self,
-        now: Time,
-        label: Label,
-        words: Option<&[u64]>,
-        mut tell: impl FnMut(u64, u64),
-    ) {
-        let Some(lookups) = self.sent.remove(&label.serial) else { return };
-        if let Some(words) = words {
-            lookups.iter().zip(words).for_each(|(lookup, &word)| tell(lookup.key, lookup.span.get_in(word)));
-        } else {
+    pub fn are_under_way(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    /// Those of a request that has ended. If it has failed, they are kept to be sent again.
+    pub fn take_answered(&mut self, now: Time, label: Label, is_answered: bool) -> Vec<Lookup> {
+        let mut lookups = self.sent.remove(&label.serial).unwrap_or_default();
+        if !is_answered {
             self.next_try = if self.failed.is_empty() { now + RETRY_INTERVAL } else { self.next_try };
-            self.failed.extend(lookups);
+            self.failed.append(&mut lookups);
         }
+        lookups
     }
 }

@@ -26,7 +26,6 @@ use values::{Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
 const LINE_BITS: u32 = 40;
-const PREFETCH_AHEAD: usize = 16;
 /// It makes so many entries before the node sees to its other work. To make all that a new epoch needs at once would have
 /// the node set aside as late, and the next sequencer would then fare no better.
 const ENTRIES_PER_STEP: usize = 2048;
@@ -109,10 +108,14 @@ impl Arbiter {
         self.is_behind
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.lookups.are_under_way()
+    }
+
     fn await_some(&mut self) {
-        for _ in 0..ENTRIES_PER_STEP {
+        for index in 0..ENTRIES_PER_STEP {
+            self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
-            self.wanted.get(PREFETCH_AHEAD).inspect(|later| self.values.prefetch(later.key));
             if matches!(self.values.find(lookup.key), Found::Nothing(_)) {
                 self.values.await_value(lookup.key);
                 self.lookups.held.push_back((self.last_blind, lookup));
@@ -122,7 +125,11 @@ impl Arbiter {
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
-        self.lookups.on_response(shared.now, label, words, |key, value| self.values.learn(key, value));
+        let answered = self.lookups.take_answered(shared.now, label, words.is_some());
+        for (index, (lookup, &word)) in answered.iter().zip(words.unwrap_or_default()).enumerate() {
+            self.values.prefetch_if_due(index, answered[index..].iter().map(|it| it.key));
+            self.values.learn(lookup.key, lookup.span.get_in(word));
+        }
     }
 
     /// Finds the values that a petition needs, and has those read that are lacking.
@@ -222,9 +229,8 @@ impl Arbiter {
 
     fn find_cells(&mut self, metadata: &Metadata, is_blind: bool) -> Result<(), Obstacle> {
         self.cells.clear();
-        self.keys.iter().take(PREFETCH_AHEAD).for_each(|&key| self.values.prefetch(key));
         for (index, &key) in self.keys.iter().enumerate() {
-            self.keys.get(index + PREFETCH_AHEAD).inspect(|&&later| self.values.prefetch(later));
+            self.values.prefetch_if_due(index, self.keys[index..].iter().copied());
             match self.values.find(key) {
                 Found::Cell(cell) => self.cells.push(cell),
                 Found::Awaited => {}

@@ -17,6 +17,8 @@ const IS_KNOWN: u64 = 1 << KEY_BITS;
 const IS_USED: u64 = 2 << KEY_BITS;
 /// About the most entries of one segment, which take a millisecond or two to rebuild.
 const SEGMENT_ENTRIES: usize = 1 << 16;
+/// Entries are prefetched in bursts of this many, since only misses in the TLB that are close together overlap.
+const PREFETCH_BURST: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Entry {
@@ -143,11 +145,14 @@ impl Values {
         (((hash >> 32) * self.segments.len() as u64) >> 32) as usize
     }
 
+    /// To be called before each key of a list, with its `index` and the keys from there on.
     #[inline]
-    pub fn prefetch(&self, key: u64) {
-        let hash = hash(key);
-        let segment = &self.segments[self.segment_of(hash)];
-        prefetch_all(&segment.entries[segment.home(hash)..][..1]);
+    pub fn prefetch_if_due(&self, index: usize, keys: impl Iterator<Item = u64>) {
+        let count = if index.is_multiple_of(PREFETCH_BURST) { PREFETCH_BURST } else { 0 };
+        for hash in keys.take(count).map(hash) {
+            let segment = &self.segments[self.segment_of(hash)];
+            prefetch_all(&segment.entries[segment.home(hash)..][..1]);
+        }
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use super::room::Turns;
 use crate::model::activity::Totals;
 use crate::model::bounded::Ruling;
-use crate::model::ids::BatchNumber;
+use crate::model::ids::{BatchNumber, CutNumber};
 use crate::node::arbiter::{Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
 use crate::wire::inbox::{Posted, Session};
@@ -57,6 +57,13 @@ pub fn take(
         }
     }
     taken
+}
+
+/// Whether to pass over a petition that had to wait as this `cut` was drafted. Where no cut is open, one is drafted at every
+/// response, and to look each time would take far longer than to hear it.
+pub fn still_waits(draft: &Draft, cut: CutNumber) -> bool {
+    let is_same_draft = draft.cut.number == cut && draft.cut.advances.is_empty();
+    draft.arbiter.is_behind() || (is_same_draft && draft.arbiter.is_reading())
 }
 
 /// One that has to wait has its values read meanwhile.

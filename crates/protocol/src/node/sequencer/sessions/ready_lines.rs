@@ -54,7 +54,9 @@ impl Sessions {
             if !(is_news || (watched.is_put_off && !is_old)) {
                 continue;
             }
-            if !self.room.may_name(writer_id) || (watched.awaits_arbiter && draft.arbiter.is_behind()) {
+            if !self.room.may_name(writer_id)
+                || watched.waited_in.is_some_and(|cut| petitions::still_waits(draft, cut))
+            {
                 watched.is_put_off = true;
                 continue;
             }
@@ -76,8 +78,8 @@ impl Sessions {
             let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
             let Taken { last: batch, obstacle, has_guarded } =
                 petitions::take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
-            watched.awaits_arbiter = obstacle.is_some();
-            watched.is_put_off |= watched.awaits_arbiter;
+            watched.waited_in = obstacle.map(|_| draft.cut.number);
+            watched.is_put_off |= obstacle.is_some();
             watched.has_guarded |= has_guarded;
             silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));
             if batch > last_batch {

@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::Incarnation;
+use crate::model::ids::{CutNumber, Incarnation};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ pub struct Watched {
     has_rejoined: bool,
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
-    /// Whether its next petition had to wait when it was last looked at.
-    pub(super) awaits_arbiter: bool,
+    /// The cut for which its next petition was last looked at, if that had to wait.
+    pub(super) waited_in: Option<CutNumber>,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -45,7 +45,7 @@ impl Watched {
             previous,
             has_rejoined: previous.is_some(),
             has_guarded: false,
-            awaits_arbiter: false,
+            waited_in: None,
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
