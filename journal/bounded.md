@@ -229,3 +229,6 @@ It also has the sequencer parse and look up most petitions once more, which the 
 
 - A forwarded fetch that was refused never gave its room back, so a writer stopped forwarding after 455 of them. The first 280 seeds missed it, since few sessions last that long. One then stalled, and the count is now asserted.
 - B7's test at first looked for a drawn seed that did harm, and an unrelated change of timing left it with none. B3 did harm in 1 drawn run of 20, and B5 in 2. With a script of their own it is 5 and 20, and B7 is now tested on the entries themselves.
+- A client that tested 32 million counters once each, 131,000 at a time, had the map change ten times in 40 s on four busy cores, and never with ordinary counters. A member was set aside as late each time, and each new sequencer began with no values.
+  With new entries made in steps of 2,048, it changed six times. `perf` then put half of the sequencer's thread in the table's lookups, since waiting batches were looked at again at every response. They now are once a cut, or when no value is being read.
+  A change of map still discards every value, even if the sequencer stays.
