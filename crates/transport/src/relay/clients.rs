@@ -81,6 +81,8 @@ impl Clients {
         self.busy.extend(poller.ready().filter_map(|token| self.idle.remove_entry(&token)));
         self.busy.retain(|&token, client| {
             let turned = client.turn(token, poller.found(&client.connection), uplinks, bridges, counters);
+            // What comes from another relay has passed between machines, as has what the agent serves.
+            counters.wire_bytes += if client.is_relay { client.connection.take_wire_bytes() } else { 0 };
             goes_on(&mut client.connection, turned, counters)
         });
     }
