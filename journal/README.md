@@ -56,6 +56,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [bounded.md](bounded.md): why size limits run at a fifth of the rate of `moves`, and five designs on paper, of which none is built.
 - [counting.md](counting.md): the walls of 256 and 1,000 machines, and each kind of traffic that grows faster than the cluster.
 - [large-clusters.md](large-clusters.md): what founding, connecting and a change of map are spared among hundreds of machines, and the storm of monitors.
+- [steady-traffic.md](steady-traffic.md): what meets on the witnesses, planes against a grid, a tree for cuts, and why loading buried 256 machines.
 
 **Evidence**
 
