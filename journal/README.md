@@ -45,6 +45,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [measured-runs.md](measured-runs.md): every run behind the figures of docs/performance.md, and the earlier ones.
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
 - [columns.md](columns.md): forms, calls that take many rows, a quicker load, and the speed of every interface.
+- [growth.md](growth.md): tables that grow while they are in use, and what that costs.
 - [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
@@ -79,7 +80,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [surviving-job.md](surviving-job.md): community detection that outlives its machines, in bounded memory, and Leiden.
 - [groups-of-workers.md](groups-of-workers.md): the fence, finding losses, cheap waiting, and updates that happen once.
 - [small-machines.md](small-machines.md): the test command on two cores, and what was tried without root.
-- [python.md](python.md): the Python package's speed, and its handling of Ctrl-C and forks.
+- [python.md](python.md): the Python package's speed, and its handling of Ctrl-C, forks, pickles and asyncio.
 - [watching.md](watching.md): figures for operators, when no node sees an operation go by.
 - [tls.md](tls.md): TLS with no certificate authority, and its cost.
 - [versions.md](versions.md): refusing another build, and a test that notices when the version must change.

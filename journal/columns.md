@@ -76,3 +76,18 @@ Items a second, and in brackets for each second of the worker's own CPU.
 - For each second of CPU, Python's large calls reach 71% to 103% of Rust's rate, but for three: `read_each` has 37%, a read at a snapshot 65%, and one large update 68%.
   `read_each` copies its records twice, which is the first thing to look at.
 - Eight Python threads with a client each read large sets 2.5 times as fast as one. Those that share a client still take turns, and gain nothing on large sets.
+
+## A load's clients, kept busy
+
+`farline load` used little over half of four cores. Its clients waited for each other after every 8 MiB, and four updates in flight did not cover a commit.
+These are seconds for a million records of 96 bytes from NumPy, with five nodes on the same four cores of a crowded machine. They are medians of 5 or 7 alternating runs, in which b1e808a7 took 2.15 to 2.26.
+
+| Change, on top of those above | Before | After |
+| --- | --: | --: |
+| A thread and a queue for each client, and no copy of rows that are laid out as records | 1.14 | 1.01 |
+| Eight updates in flight | 1.01 | 0.89 |
+| Prefetching the holds of a large update, and making an edit where it is stored | 0.85 | 0.82 |
+
+In all that is 2.6 times the rate of b1e808a7. A later series gave 2.1 times, and 2.8 times for five million records. The aim was three.
+Sixteen in flight gave another 8%, and was left out because it lengthens everybody's cuts. Sorting the rows by shard gave nothing. Smaller updates, and pieces of 2 or 32 MiB, were slower.
+The rest of the profile is flat: a record is twelve steps in the client, and twelve edits on each of three nodes. An edit that sets a run of words is what is left to try.

@@ -56,3 +56,19 @@ the one that it gets holds only a number. That reuses the Rust client's loop, an
 
 **The crate is in the workspace but not among its default members.** It shares the lock file, and a plain
 `cargo build` needs no Python.
+
+## Pickles and asyncio
+
+A table pickles as its entry, so a copy needs no connection and can never name another table. Opening it by name would. A snapshot must be readable by itself, so its copy has the cluster's name, and the copies in a process share one client.
+They were tried with joblib, Dask and Ray. A table, a field and a snapshot together take 659 bytes and 0.14 ms, and a copy's first read 7 ms.
+
+For asyncio, the loop could poll the client itself. But submitting may wait, for room or for news of a table, and a loop that polls each millisecond adds that to every trip. So a thread does both.
+A cancelled update cannot simply be dropped, since it may have happened. It is ended as at its deadline, through the side door, so cancelling waits neither for that thread nor for a node.
+
+On four cores of a crowded machine, beside five nodes, in a development build and one run each:
+
+| A second | Blocking | One task | 1,000 tasks |
+| --- | --: | --: | --: |
+| Reads of one record | 3,800 | 2,000 | 20,000 |
+| Updates of one record | 740 | 460 | 16,000 |
+| Records, in one read of a million | 2.4 million | 2.6 million | |
