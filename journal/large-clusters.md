@@ -55,3 +55,17 @@ Spreading out the proposers' turns by 10 ms each had not helped, since the harm 
 | Handshakes and pings | 32,570 | 17,473 |
 
 It costs time where most machines are lost: the first deputy that is left may begin only after 12 s. And more than a few members that really take no new links are no longer set aside.
+
+## The busiest machine
+
+`--workers 8 --phases moving,crash --patience 5`, with all of this and also with the grid of relays and the tree for cuts. Cells are thousands of messages, and MB. Moving and the crash are counted for 4 s.
+
+| Phase | 64 | 256 | 1,000 |
+|---|--:|--:|--:|
+| Founding | 0.8, 0.8 in 0.13 s | 3.1, 14 in 0.58 s | 12, 90 in 2.3 s |
+| Connecting | 2.1, 0.2 in 0.29 s | 3.0, 0.6 in 0.33 s | 11, 51 in 0.37 s |
+| Moving | 144, 5.9 | 47, 9.0 | no result |
+| The sequencer's machine crashes | 149, 7.2 | 51, 13 | no result |
+| Longest wait in that | 0.33 s | 0.53 s | no result |
+
+The runs of 8,000 workers take 16 GB, and had not finished their first 4 s of moving after five minutes. With two workers on each of 1,000 members, and before the grid and the tree, the crash cost 256 thousand messages and 103 MB, and the longest wait was 2.1 s.
