@@ -88,7 +88,7 @@ impl Network {
             link.outward.clear();
             // What a relay has taken goes on without its endpoint.
             if link.purpose != Purpose::ToRelay {
-                link.queues.clone().into_iter().for_each(|queue| self.queues[queue].revoke(&mut self.links));
+                link.queues.clone().into_iter().for_each(|it| self.queues[it].lose_on(&mut self.links, id));
             }
         }
     }

@@ -118,6 +118,11 @@ impl Queue {
         }
     }
 
+    /// Loses all that has been sent on `link`. If that is its gateway's, its own relay cannot know, and goes on waiting.
+    pub fn lose_on(&mut self, links: &mut Links, link: LinkId) {
+        if self.onward == Some(link) { self.service = Service::default() } else { self.revoke(links) }
+    }
+
     /// Nothing that it carries will touch memory from now on.
     pub fn revoke(&mut self, links: &mut Links) {
         for uplink in self.uplink.into_iter().chain(self.onward) {
