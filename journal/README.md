@@ -24,6 +24,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
 - [saturated-machines.md](saturated-machines.md): four ways to keep one machine that is short of packets from slowing all, and why none is used.
+- [two-billion.md](two-billion.md): what the job costs at its full size, stage by stage.
 - [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
 - [rebuild.md](rebuild.md): spares that answer beside the cuts, the pace of a copy, and the locks that a drop leaves.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
@@ -329,6 +330,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [A path that could not be looked at passed for absent, and an older checkpoint was restored](bugs/bug-new-unreadable-path-passes-for-absent.md)
 - [`farline up` ended a running cluster that an older build had started](bugs/bug-new-up-ends-an-older-builds-cluster.md)
 - [`farline up` ended a running cluster that it took for a copy](bugs/bug-new-up-takes-a-move-for-a-copy.md)
+- [A job that met a fault left a table behind](bugs/bug-new-job-leaves-a-table.md)
 - [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
 
 ## Older words

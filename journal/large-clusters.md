@@ -64,8 +64,8 @@ It costs time where most machines are lost: the first deputy that is left may be
 |---|--:|--:|--:|
 | Founding | 0.8, 0.8 in 0.13 s | 3.1, 14 in 0.58 s | 12, 90 in 2.3 s |
 | Connecting | 2.1, 0.2 in 0.29 s | 3.0, 0.6 in 0.33 s | 11, 51 in 0.37 s |
-| Moving | 144, 5.9 | 47, 9.0 | no result |
+| Moving | 144, 5.9 | 47, 9.0 | 109, 52 |
 | The sequencer's machine crashes | 149, 7.2 | 51, 13 | no result |
 | Longest wait in that | 0.33 s | 0.53 s | no result |
 
-The runs of 8,000 workers take 16 GB, and had not finished their first 4 s of moving after five minutes. With two workers on each of 1,000 members, and before the grid and the tree, the crash cost 256 thousand messages and 103 MB, and the longest wait was 2.1 s.
+With 8,000 workers moving, the longest wait was 0.67 s. That run takes 18 GB, and was stopped in the crash after thirteen minutes. With two workers on each of 1,000 members, and before the grid and the tree, the crash cost 256 thousand messages and 103 MB, and the longest wait was 2.1 s.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In two of five draws of 64 machines, one machine halved the rate of all, for 15 s and for five minutes ([sixty-four.md](sixty-four.md)). It had lost 40 to 70% of its time to its host.
+On two draws of 64 machines, one machine halved the rate of all, for 15 s and for five minutes ([sixty-four.md](sixty-four.md)). It had lost 40 to 70% of its time to its host.
 Its counters show that it was short of packets and not of bytes. It handled 7,800 packets a second each way with 7 MB/s out, while the others handled 8,700 with 63.
 Every relay offers it 55 writes a second whatever it can take, so its queue grows until the writers' windows are full. Reads and cuts go round it, and posts cannot.
 

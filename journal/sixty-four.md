@@ -65,6 +65,7 @@ The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not ru
 - **One machine seems to have held every post up.** It lost 39% of its time to its host, had little idle, and answered the sequencer in 176 ms when the next worst took 60. Reads and cuts went round it, but posts cannot.
   It was never set aside in those five minutes. The detector now counts a delay by its share of a move ([steady-witnesses.md](steady-witnesses.md)), which suits hiccups, but a steady delay should add up without limit. No wrong guess of this work cost more.
 - Another machine fell behind while the table was first touched, and was replaced. That rebuild ran through the first 170 s, and made all four changes of map. Several machines' workers waited 4.4 s across one of them.
+  A closer look at the logs later corrected both of these points: see [saturated-machines.md](saturated-machines.md) and [rebuild.md](rebuild.md).
 - Part 0 loaded its share in 191 s, and the last part took another 100 s. The run in which two machines were to be destroyed was given up while it was still loading, so that question is open.
 
 ## Fourth to sixth looks: a saturated machine, and the inside of a cut
@@ -98,6 +99,33 @@ The links carried 70 to 90 MB/s in the first level's sweeps, and 20 to 40 in all
 
 Does the rate of 128 million records now hold at 2 billion, what does a rebuild of 24 GB cost under that load, and does the sequencer's link bound `bounded`?
 
+The build was `a78bf5e7`. The median machine lost 13% of its time, and the worst eight 33 to 61%. `bounded` was not run.
+
+**The first 300 s made 4.75 M moves a second**, with two changes of map, both for the roles. Over the whole 390 s the stages were 8, 11, **96** and 48 ms. So this was the third draw in which posts waited for a slow machine.
+We did not record which member answered last. One that had lost 47% of its time answered a probe in 147 ms.
+
+The sequencer's machine and another were destroyed at 309 s. The median machine's longest wait was 2.6 s, and the worst 3.5. The rate was about 90% while the shards were copied, and there were three copies after 31 s.
+But from 327 to 340 s the rate fell to between 0.2 and 2 M, and updates waited for up to 12.9 s. [rebuild.md](rebuild.md) has the cause. No answer was wrong.
+
 ## The job at its full size
 
 Does `louvain` find the communities of 2 billion vertices within 20 minutes and 32 GiB a machine, with two machines destroyed midway?
+
+It finished, but in 28 minutes and 18 s. The build was `a78bf5e7`. Two machines were destroyed 375 s after the start, in the first sweep, and the others had taken over 17 s later.
+
+| Stage | Forecast, s | Measured |
+|---|--:|--:|
+| Generating | 15 | 20 |
+| Dealing | 190 | 239 |
+| The first level's sweeps, with the loss | 320 | 382 |
+| Contracting | 110 | 318 |
+| The second level | 45 | 84 |
+| Coming down | 50 | 142 |
+| Connecting | 180 | 487 |
+| Writing | 25 | 27 |
+
+- It made 2.6 billion moves and 110 billion reads, and reported 12.3 million communities at a modularity of 0.70200. The separate count was cut off after 240 s, so nothing confirms that figure.
+- Its own `seconds` were 1,575, where its last stage was logged at 1,652. We did not look into why.
+- Shares are fixed, so each stage waits for the slowest machines' workers. In the tail of a sweep the median link carried 17 MB/s.
+- The map changed about 120 times, mostly as one slow member after another was set aside and came back. That was before a large cluster's returns were spaced out.
+- The first machine's memory peaked at 22 GiB, in connecting.

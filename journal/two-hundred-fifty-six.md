@@ -12,3 +12,12 @@ Rivals proposed, etcd fell silent, and no map opened for 127 s, until the client
 ## Second look
 
 Relays now form a grid, cuts go by a tree ([steady-traffic.md](steady-traffic.md)), and few members become monitors. Does that carry real machines through loading, and at what rate?
+
+It does. At `e7aaa413`, 128 million records were loaded in 8 s. The median machine lost 6% of its time, and the worst eight 17 to 38%. We do not know what the first look's machines lost, so the draw may have helped.
+
+With a window of 4,096, it made 4.55 M moves a second for 120 s, with no change of map, and 16% of the tries were refused. A move took 277 / 497 ms, and a read 101 / 221. The stages were 14, 34, 93 and **137** ms.
+The simulator had said 7.2 M and a p99 of 331. Machines were 68% busy, and sent 6,000 packets and 30 MB a second.
+
+A window of 8,192 made 6.3 M for 20 s. Then one machine was cut off from 51 others. It was set aside within 6 s, and some well machines' workers waited for 5.5 s.
+About 8 s later the sequencer's machine and another were destroyed, 2 to 3 s apart. The map changed ten more times in 31 s, five of them because there "may be room for more replicas".
+The rate stayed near 1.5 M for the 17 s that were left, and updates waited for up to 12.1 s. Three copies were back after 12 s, and no answer was wrong. We have not traced those waits.
