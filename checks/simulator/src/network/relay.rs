@@ -7,6 +7,7 @@ use super::{LinkEvent, Network};
 use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_transport::ALIVE_INTERVAL;
+use farline_transport::backlog::Backlog;
 use farline_transport::cadence::Cadence;
 use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use farline_verbs::Fault;
@@ -31,6 +32,10 @@ struct Uplink {
     unsent: Vec<Outward>,
     unsent_words: usize,
     cadence: Cadence,
+    backlog: Backlog,
+    /// How many requests it has taken, and how many responses. These are taken to come in order.
+    requests: u64,
+    responses: u64,
 }
 
 #[derive(Debug)]
@@ -69,7 +74,12 @@ impl Network {
             unsent: Vec::new(),
             unsent_words: 0,
             cadence: Cadence::new(stage.instant()),
+            backlog: Backlog::default(),
+            requests: 0,
+            responses: 0,
         });
+        uplink.requests += 1;
+        uplink.backlog.note_request(uplink.requests);
         uplink.cadence.is_pressing |= request.is_pressing;
         let frame = Outward::Request(request);
         uplink.unsent_words += frame.words();
@@ -94,7 +104,14 @@ impl Network {
         id: QueueId,
         outcome: Result<Vec<u64>, Fault>,
     ) {
-        let node = self.links[uplink].caller;
+        let Link { caller: node, address, .. } = self.links[uplink];
+        if let Some(own) = self.relay(node).uplinks.get_mut(&address).filter(|it| it.link == uplink) {
+            own.responses += 1;
+            if own.backlog.note_response(own.responses, stage.instant()) {
+                self.relay(node).uplinks_due = Time::ZERO;
+                self.wake_relay(stage, node, stage.now);
+            }
+        }
         let queue = &mut self.queues[id];
         if !queue.is_revoked {
             queue.set_forwarded(&mut self.links, queue.forwarded - 1);
@@ -156,12 +173,13 @@ impl Network {
         }
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
-        let instant = stage.instant();
+        let (instant, uplinks) = (stage.instant(), relay.uplinks.len());
         for (&address, uplink) in relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty()) {
             let due = uplink.cadence.due(instant + (sweep - now), relay.uplink_pacer.round_trip());
-            let due = now + due.saturating_duration_since(instant);
+            let due = now + uplink.backlog.put_off(instant, due, uplinks).saturating_duration_since(instant);
             if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
                 uplink.unsent_words = 0;
+                uplink.backlog.note_write(instant);
                 if uplink.cadence.write(instant, sweep == now) {
                     // A real relay hears this a round trip later, with the responses.
                     uplink.cadence.callers =

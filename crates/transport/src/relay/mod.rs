@@ -8,6 +8,7 @@
 //!
 //! Its thread also runs the [bridges](bridge) that other machines have asked for, and [knocks] where those lead.
 
+pub mod backlog;
 pub mod bridge;
 pub mod cadence;
 mod clients;

@@ -1,6 +1,7 @@
 //! The relay's side towards the agents: one uplink to each, and the sweeps in which they are written.
 
 use super::UNSENT_BYTES_MAX;
+use super::backlog::Backlog;
 use super::cadence::Cadence;
 use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
 use crate::AgentCounters;
@@ -44,6 +45,7 @@ pub struct Uplink {
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
     cadence: Cadence,
+    backlog: Backlog,
 }
 
 impl Uplinks {
@@ -60,9 +62,9 @@ impl Uplinks {
 
     /// Passes responses back.
     pub fn turn(&mut self, poller: &Poller, looked: Instant, clients: &mut impl Askers) {
-        let outstanding = self.outstanding();
+        let (outstanding, now) = (self.outstanding(), Instant::now());
         for (&address, uplink) in &mut self.open {
-            let turned = uplink.turn(poller.found(uplink.link.connection()), looked, clients);
+            let turned = uplink.turn(poller.found(uplink.link.connection()), [looked, now], clients);
             if let Err(fault) = turned.and_then(|()| self.finder.watch(&uplink.link, true, looked)) {
                 self.failed.push((address, fault));
             }
@@ -85,20 +87,21 @@ impl Uplinks {
     pub fn send(&mut self, counters: &mut AgentCounters) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
-        let is_sweep = delay.is_zero();
+        let (is_sweep, uplinks) = (delay.is_zero(), self.open.len());
         let is_idle = self.open.is_empty() && !self.finder.table.is_searching();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let delay =
-                uplink.cadence.due(now + delay, self.pacer.round_trip()).saturating_duration_since(now);
+            let due = uplink.cadence.due(now + delay, self.pacer.round_trip());
+            let delay = uplink.backlog.put_off(now, due, uplinks).saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 if uplink.cadence.write(now, is_sweep) {
                     uplink.link.outbound().push(frame::header(frame::CALLERS, 0, self.name), &[]);
                 }
                 uplink.link.send();
+                uplink.backlog.note_write(now);
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
@@ -139,6 +142,7 @@ impl Uplink {
             requests_forwarded: 0,
             queue: None,
             cadence: Cadence::new(Instant::now()),
+            backlog: Backlog::default(),
         }
     }
 
@@ -150,13 +154,16 @@ impl Uplink {
         self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
         self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
         self.cadence.is_pressing |= header.tag & Tag::PRESSING != 0;
+        if header.kind == Header::REQUEST {
+            self.backlog.note_request(self.requests_forwarded);
+        }
     }
 
     /// Passes responses back. An error breaks the uplink.
     fn turn(
         &mut self,
         readiness: Readiness,
-        looked: Instant,
+        [looked, now]: [Instant; 2],
         clients: &mut impl Askers,
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
@@ -168,6 +175,7 @@ impl Uplink {
             }
             let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
             let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
+            self.backlog.note_response(header.tag, now);
             clients.answer(asker, Some((Header { tag, ..header }, body)));
             Ok(())
         })?;
@@ -202,7 +210,7 @@ mod tests {
         while !uplink.askers.is_empty() {
             let looked = Instant::now();
             let readiness = wait_for([uplink.link.interest()].into_iter(), WATCH_INTERVAL).next().unwrap();
-            uplink.turn(readiness, looked, &mut Clients::new()).unwrap();
+            uplink.turn(readiness, [looked; 2], &mut Clients::new()).unwrap();
         }
     }
 
