@@ -121,6 +121,11 @@ pub struct Petition {
 }
 
 impl Petition {
+    /// Whether it only changes counters, and so gets no ruling.
+    pub fn is_blind(&self) -> bool {
+        self.asked.is_empty() && self.runs.iter().all(|run| run.guard_bits() == 0)
+    }
+
     /// No words stand for a petition with nothing in it.
     pub fn to_words(&self) -> Vec<u64> {
         if self.runs.is_empty() {

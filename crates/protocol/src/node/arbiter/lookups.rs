@@ -1,5 +1,6 @@
-//! READs from their primaries the values that the arbiter lacks. By B4, any serving replica has those.
+//! READs from their primaries the values that the arbiter lacks.
 
+use crate::model::ids::CutNumber;
 use crate::model::slot;
 use crate::model::table::Place;
 use crate::model::update::Span;
@@ -10,6 +11,7 @@ use crate::wire::layout;
 use crate::wire::tags::{self, Label};
 use crate::{HashMap, Time};
 use farline_verbs::Outbox;
+use std::collections::VecDeque;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Lookup {
@@ -20,7 +22,9 @@ pub struct Lookup {
 
 #[derive(Debug, Default)]
 pub struct Lookups {
-    pub unsent: Vec<Lookup>,
+    /// Each waits for this cut to settle.
+    pub held: VecDeque<(CutNumber, Lookup)>,
+    unsent: Vec<Lookup>,
     /// Those whose requests have failed, and when to send them again.
     failed: Vec<Lookup>,
     next_try: Time,
@@ -30,7 +34,10 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, settled: CutNumber) {
+        while let Some((_, lookup)) = self.held.pop_front_if(|(cut, _)| *cut <= settled) {
+            self.unsent.push(lookup);
+        }
         if !self.failed.is_empty() && shared.is_due(self.next_try) {
             self.unsent.append(&mut self.failed);
         }

@@ -2,9 +2,11 @@
 //!
 //! B1: it hears each batch's petition as the batch goes in a cut, and so sees every change to them in the order in which
 //! the replicas will apply it. `values` has what that comes to. Each epoch starts with none, and a batch that needs one
-//! waits while `lookups` reads it.
+//! waits while `lookups` reads it. A *blind* batch, which neither tests nor fetches, needs none. So a load costs no memory here.
 
 mod lookups;
+#[cfg(test)]
+mod tests;
 mod values;
 
 use crate::HashMap;
@@ -49,6 +51,8 @@ pub struct Arbiter {
     values: Values,
     values_max: usize,
     lookups: Lookups,
+    /// The last cut with a blind batch, which may have changed any value that is not here.
+    last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
     fields: Vec<(TableId, Span)>,
     field_numbers: HashMap<(TableId, Span), u64>,
@@ -63,6 +67,7 @@ impl Arbiter {
             values: Values::new(values_max),
             values_max,
             lookups: Lookups::default(),
+            last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
             keys: Vec::new(),
@@ -82,8 +87,8 @@ impl Arbiter {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
-        self.lookups.drive(shared, role, outbox);
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, settled: CutNumber) {
+        self.lookups.drive(shared, role, outbox, settled);
     }
 
     pub fn on_response(&mut self, shared: &Shared, label: Label, words: Option<&[u64]>) {
@@ -99,12 +104,20 @@ impl Arbiter {
         for RunCounter { table, span, lines } in petition.runs.iter().flat_map(|run| &run.counters) {
             self.add_keys(*table, *span, lines.numbers())?;
         }
-        self.find_cells(metadata)
+        self.find_cells(metadata, petition.is_blind())
     }
 
-    /// Decides the updates of a batch that goes in the cut which is being drafted, or else none of them.
-    pub fn hear(&mut self, metadata: &Metadata, petition: &Petition) -> Result<Heard, Obstacle> {
+    /// Decides the updates of a batch that goes in this `cut`, or else none of them.
+    pub fn hear(
+        &mut self,
+        metadata: &Metadata,
+        petition: &Petition,
+        cut: CutNumber,
+    ) -> Result<Heard, Obstacle> {
         self.prepare(metadata, petition)?;
+        if petition.is_blind() && Rule::B4.holds() {
+            self.last_blind = cut;
+        }
         let (asked, mut cells) = self.cells.split_at(petition.asked.len());
         let (mut heard, mut bits) = (Heard::default(), 0);
         heard.ruling.unreported = petition.unreported;
@@ -146,7 +159,7 @@ impl Arbiter {
         for Counter { table, line, span } in own.clone().map(|step| Counter::at(step.place, step.span)) {
             self.add_keys(table, span, [line].into_iter())?;
         }
-        self.find_cells(metadata)?;
+        self.find_cells(metadata, false)?;
         let terms = own.zip(&self.cells).map(|(&Step { span, action, operand, .. }, &cell)| Term {
             cell,
             span,
@@ -177,7 +190,7 @@ impl Arbiter {
         if fit { Ok(()) } else { Err(Obstacle::Malformed) }
     }
 
-    fn find_cells(&mut self, metadata: &Metadata) -> Result<(), Obstacle> {
+    fn find_cells(&mut self, metadata: &Metadata, is_blind: bool) -> Result<(), Obstacle> {
         self.cells.clear();
         self.keys.iter().take(PREFETCH_AHEAD).for_each(|&key| self.values.prefetch(key));
         for (index, &key) in self.keys.iter().enumerate() {
@@ -185,13 +198,14 @@ impl Arbiter {
             match self.values.find(key) {
                 Found::Cell(cell) => self.cells.push(cell),
                 Found::Awaited => {}
-                Found::Nothing => {
+                Found::Nothing(cell) if is_blind => self.cells.push(cell),
+                Found::Nothing(_) => {
                     let (table, span) = self.fields[(key >> LINE_BITS) as usize - 1];
                     let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
                     self.values.await_value(key);
-                    self.lookups.unsent.push(Lookup { key, place, span });
+                    self.lookups.held.push_back((self.last_blind, Lookup { key, place, span }));
                 }
             }
         }
@@ -200,7 +214,6 @@ impl Arbiter {
 }
 
 fn place_at(metadata: &Metadata, table: TableId, offset: u64) -> Option<Place> {
-    let shape = Some(metadata.tables.get(&table)?.shape).filter(|shape| offset < shape.reserved_bytes())?;
-    let place = Place { offset, table, shard: shape.occupant(offset).0, record_bytes: shape.record_bytes };
-    shape.has(place).then_some(place)
+    let shape = metadata.tables.get(&table)?.shape;
+    Some(Place { offset, table, shard: shape.shard_of(offset)?, record_bytes: shape.record_bytes })
 }

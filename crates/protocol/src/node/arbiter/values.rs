@@ -114,7 +114,8 @@ pub enum Found {
     /// Its value is in this cell, until the next call of [`Values::await_value`].
     Cell(usize),
     Awaited,
-    Nothing,
+    /// The cell is a vacant one, so what is put there is lost.
+    Nothing(usize),
 }
 
 #[derive(Debug)]
@@ -156,7 +157,7 @@ impl Values {
         let position = self.segments[index].search(hash, key);
         let entry = &mut self.segments[index].entries[position];
         if entry.flagged_key == 0 {
-            return Found::Nothing;
+            return Found::Nothing(index << 32 | position);
         }
         entry.flagged_key |= IS_USED;
         if entry.flagged_key & IS_KNOWN == 0 { Found::Awaited } else { Found::Cell(index << 32 | position) }
@@ -212,7 +213,7 @@ mod tests {
         for cut in 4..100 {
             values.clock.advance(CutNumber(cut), CutNumber(cut - 4));
             for key in (1..=PER_CUT).map(|it| (cut - 4) * PER_CUT + it) {
-                assert_eq!(values.find(key), Found::Nothing);
+                assert!(matches!(values.find(key), Found::Nothing(_)));
                 values.await_value(key);
                 values.learn(key, !key);
             }

@@ -181,7 +181,7 @@ impl Sequencer {
         let (standing, running) = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, standing, running);
-        self.arbiter.drive(shared, role, outbox);
+        self.arbiter.drive(shared, role, outbox, self.settled.unwrap_or(role.map.began));
         if self.open.is_none() && self.combiner.has_ready_batch() {
             shared.wake = shared.wake.min(self.next_draft.max(shared.now));
         }

@@ -63,7 +63,7 @@ pub fn take(
 fn hear(draft: &mut Draft, words: &[u64], may_be_heard: bool) -> Result<Heard, Obstacle> {
     let petition = Petition::from_words(words).ok_or(Obstacle::Malformed)?;
     if may_be_heard {
-        draft.arbiter.hear(draft.metadata, &petition)
+        draft.arbiter.hear(draft.metadata, &petition, draft.cut.number)
     } else {
         draft.arbiter.prepare(draft.metadata, &petition).and(Err(Obstacle::Waits))
     }
