@@ -472,11 +472,10 @@ mod without {
         c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
         b1_only_what_happens_is_counted: B1 in bounded(RACING_SEEDS),
         b2_refused_entries_change_nothing: B2 in bounded(RACING_SEEDS),
-        b3_no_decision_on_a_copy_in_doubt: B3 in bounded(RACING_SEEDS),
+        b3_no_decision_on_a_copy_in_doubt: B3 in script(include_str!("trading.ron")),
         b4_values_kept_until_settled: B4 in bounded(HICCUPING_SEEDS),
-        b5_petitions_wait_for_the_combiner: B5 in bounded(RACING_SEEDS),
+        b5_petitions_wait_for_the_combiner: B5 in script(include_str!("trading.ron")),
         b6_rulings_outlast_a_session: B6 in bounded(RACING_SEEDS),
-        b7_entries_keep_their_order: B7 in bounded(RACING_SEEDS),
     }
 }
 

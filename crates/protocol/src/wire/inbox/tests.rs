@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::map::{Map, Placement};
+use crate::model::bounded::Guard;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::slot;
 use crate::model::table::{Place, Shape};
@@ -21,9 +22,6 @@ const SHAPES: [Shape; 3] = [
 
 /// What the one holder gets, behind the heading.
 fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place]) -> Vec<u64> {
-    let member = crate::fingerprint::member();
-    let placement = Placement { holders: [MemberIndex(0)][..].into(), ..Placement::default() };
-    let map = Map { shards: vec![placement], ..Map::first(77, Epoch(2), vec![member]) };
     changes.clear();
     for &(place, span, change, operand) in edits {
         let record = changes.record(place);
@@ -33,6 +31,13 @@ fn post(changes: &mut Changes, posts: &mut Posts, edits: &[Edit], freed: &[Place
         let record = changes.record(place);
         changes.free_lock(record);
     }
+    encode(changes, posts)
+}
+
+fn encode(changes: &Changes, posts: &mut Posts) -> Vec<u64> {
+    let member = crate::fingerprint::member();
+    let placement = Placement { holders: [MemberIndex(0)][..].into(), ..Placement::default() };
+    let map = Map { shards: vec![placement], ..Map::first(77, Epoch(2), vec![member]) };
     posts.encode(&map, Incarnation(1), BatchNumber(1), changes, Enclosures::default());
     posts.bytes(MemberIndex(0)).as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect()
 }
@@ -97,6 +102,49 @@ fn entries_and_their_copies_in_the_log_do_what_the_edits_would() {
         assert_eq!(applied, expected);
         assert_eq!(unlocked, freed.iter().map(|place| (place.table, place.offset)).collect());
     }
+}
+
+/// In how many of 200 batches the entries do something else than the edits of the updates that are not refused.
+fn guarded_batches_that_go_wrong() -> usize {
+    let (mut random, mut changes, mut posts) =
+        (fastrand::Rng::with_seed(3), Changes::default(), Posts::default());
+    let is_refused = |guard: Guard| guard.0 % 3 == 1;
+    let goes_wrong = |_: &usize| {
+        let (mut expected, mut applied) = (BTreeMap::new(), BTreeMap::new());
+        changes.clear();
+        for ((place, span, change, operand), number) in draw(&mut random).into_iter().zip(1..) {
+            let guard = if random.bool() { Guard(number) } else { Guard::NONE };
+            let change = if random.bool() { Change::AddInteger } else { change };
+            // Fields never overlap.
+            let span = Span::new(8 * span.word(), 8);
+            let record = changes.guarded_record(place, guard);
+            changes.edit(record, span, change, operand);
+            if !is_refused(guard) {
+                change.apply(
+                    span,
+                    operand,
+                    expected.entry((place.table, place.offset)).or_insert(vec![7; 688]),
+                );
+            }
+        }
+        let (words, range) = find(&encode(&changes, &mut posts));
+        let bytes = words.as_bytes();
+        for group in groups(bytes, range) {
+            for entry in group.entries(bytes).filter(|&entry| !is_refused(group.guard(bytes, entry))) {
+                let slot = applied.entry((group.table, entry.offset)).or_insert(vec![7; 688]);
+                edits::apply(group.pattern(bytes).edits(512), bytes, entry.operands, slot);
+            }
+        }
+        applied != expected
+    };
+    (0..200).filter(goes_wrong).count()
+}
+
+#[test]
+fn guarded_entries_of_one_record_take_effect_in_the_order_of_their_updates() {
+    assert_eq!(guarded_batches_that_go_wrong(), 0);
+    #[cfg(feature = "sabotage")]
+    assert!(farline_verbs::rules::Rule::B7.without(guarded_batches_that_go_wrong) > 100);
 }
 
 #[test]
