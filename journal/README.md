@@ -49,7 +49,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
 - [entries.md](entries.md): posts that name a pattern of edits once, and what is left of the applier's time.
 - [guarded-entries.md](guarded-entries.md): sending the post with the lock, which is modelled and has not been measured.
-- [bounded.md](bounded.md): why size limits run at a fifth of the rate of `moves`, and five designs on paper, of which none is built.
+- [bounded.md](bounded.md): why size limits ran at a fifth of the rate of `moves`, five designs, and the bounded counters that run at four fifths.
 - [counting.md](counting.md): the walls of 256 and 1,000 machines, and each kind of traffic that grows faster than the cluster.
 
 **Evidence**

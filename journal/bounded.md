@@ -1,9 +1,10 @@
 # Size limits
 
 `bounded` is `moves` on condition that the target community is below its size limit, with the popular ones nearly full. The aim is
-half the rate of `moves`, the slowest 1% within 50 ms, and a rate that grows with the machines. **Today it makes about a fifth of
-the rate of `moves`, and more machines cannot help.** This entry has the workload, the measurements, and five designs compared on paper.
-**None of those designs is built.** Every figure given for one is arithmetic, not a measurement.
+half the rate of `moves`, the slowest 1% within 50 ms, and a rate that grows with the machines. With a plain field it made about a fifth of the
+rate of `moves`, and more machines could not help. **With a bounded counter, which is design 4 below, it makes about four fifths.**
+This entry has the workload, the first measurements, five designs compared on paper, and then [what building one showed](#what-was-built).
+Up to that section, it speaks of the store as it was before, and every figure for a design is arithmetic.
 
 ## The problem
 
@@ -178,3 +179,52 @@ Each community has a rank, which is a hash of its id and *k*.
 **Race 4 and 5.** They share the guarded entries, which are much of the work, and differ in just what paper cannot settle: whether the sequencer's link or the further cuts cost more.
 Build 4 first, since it is simpler and plainly right. Race them on one machine and on 16 and 64, each beside `moves`, which must not get slower. For 5, first count
 how many moves fall in the third row and how often they wait, which a small model with no cluster can do. Choose 4 unless its ceiling shows at the sizes that matter.
+
+## What was built
+
+Design 4, as [the design](../docs/design.md#bounded-counters) has it. Design 5 was not built, since 4's ceiling did not show on 64 simulated machines.
+
+### The numbers
+
+Four cores of a machine that was busy with other work, 5 nodes, 2 workers, 4 million records, 4 s a run. Each line is one run, so the ratios say more than the rates.
+
+| build | workload | thousands a second | CPU a move, µs | p99, ms | bytes a move |
+| --- | --- | --: | --: | --: | --: |
+| before | `moves` | 309 | 9.6 | 22 | 969 |
+| before | `bounded` | 92 | 32.1 | 82 | 2,226 |
+| first version | `moves` | 300 | 9.9 | 22 | 975 |
+| first version | `bounded` | 246 | 12.3 | 26 | 1,152 |
+| with blind batches | `moves` | 369 | 8.5 | 17 | 969 |
+| with blind batches | `bounded` | 283 | 11.4 | 23 | 1,148 |
+| with blind batches | `tickets` | 1,177 | 2.1 | 13 | 5 |
+
+With six nodes, and the sequencer killed after 3 s of 8, `tickets` gave 8.0 million values, each once and with none skipped. The longest wait was 362 ms. `bounded` had 115,000 refusals checked through the same fault, and no violation.
+
+**What it costs elsewhere.** In three more alternating pairs, `moves` took 8.1 to 9.1 µs before and 9.3 to 9.4 after, and `contended` with a window of 2,000 took 8.2 to 8.8 before and 6.6 to 10.2 after.
+That machine could not settle it. By `perf`, the functions that changed take 0.7% more of the CPU in `moves`, in forming and grouping a batch, and none has grown in `contended`.
+
+**On 64 simulated machines** (`farline-measure moves --draws 2`, altered so that each move changes two bounded counters, and one in twelve is refused). The simulator charges nothing for the arbiter's own time.
+
+| | M moves/s | move p50 / p99, ms | mean commit stage, ms | the sequencer's MB/s | of those, posts | cuts | reading values |
+| --- | --: | --- | --: | --: | --: | --: | --: |
+| `moves` | 4.01 | 79 / 183 | 30 | 64 | 33 | 6 | |
+| with bounds | 3.07 | 99 / 269 | 50 | 128 | 86 | 20 | 0.9 |
+
+The link has room, at 128 of 450 MB/s. The loss is in the commit stage, most likely because nearly every batch has some community that is new to the arbiter, and waits for its value.
+The sequencer has a petition a whole post before the ready line, so it could read the values ahead. That is the next thing to try.
+
+### The choices
+
+| question | chosen | instead of |
+| --- | --- | --- |
+| How does the arbiter learn a value? | It READs it, and the batch waits. A counter that is in use then costs nothing more. | A hint that the writer reads in its locking trip, as planned above. That adds two reads to every move, and the combiner and stale hints would need the READ anyway. Reading whole pages warms a dense table sooner, but communities are scattered among the vertices, so 99% would be wasted. |
+| What does a load cost? | A batch that neither tests nor fetches waits for no value, and takes no memory. A later READ waits until its cut has settled. | The first version read and kept every counter that was changed. Two billion records would have gone through its table, and pushed out those in use. |
+| How are refusals named? | A bit for each guarded update, up to the last refusal. The worst case is known, and the applier needs no search. | A list of gaps. At one refusal in ten it is about as long, and at worst eight times as long. |
+| How does a writer get its ruling? | Nodes leave it in the batch's own place, and the writer READs it locally. | The ring of outcomes, which takes eight bytes a refusal and two polls of the sequencer. |
+| What does the combiner do? | It asks the arbiter directly, in turns with the petitions. | Guarded entries, like a writer. By B3 a hot plain field beside a bound would then take one update a cut. |
+| How is a fetched value returned? | On a receipt. | A new kind of `Outcome`, which would break every program that matches on it, and allow one fetch an update. |
+
+### What went wrong
+
+- A forwarded fetch that was refused never gave its room back, so a writer stopped forwarding after 455 of them. The first 280 seeds missed it, since few sessions last that long. One then stalled, and the count is now asserted.
+- B7's test at first looked for a drawn seed that did harm, and an unrelated change of timing left it with none. B3 did harm in 1 drawn run of 20, and B5 in 2. With a script of their own it is 5 and 20, and B7 is now tested on the entries themselves.

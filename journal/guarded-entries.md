@@ -1,7 +1,7 @@
 # Guarded entries
 
 On 64 machines a move waits about 27 ms for its lock, and only then is posted. If its entries were applied unless its cut named it, the post could travel with the lock,
-with no hint from the caller. [Bounded counters](bounded.md) want the same entries. **The store does not use them, and they have not been raced.**
+with no hint from the caller. [Bounded counters](bounded.md) use such entries. **Locks do not, and that has not been raced.** With locks reserved beside the read, a move on 64 simulated machines waits 8 ms of its 85 for them, which bounds the gain.
 
 [`model/guarded`](../model/guarded/README.md) checks five rules, with nine mutants. Commit `275a7825` has a writer, a sequencer and an applier for updates that the writer names. The simulator's first 200 seeds pass with it. No other test has been run.
 
