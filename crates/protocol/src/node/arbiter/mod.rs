@@ -21,6 +21,7 @@ use crate::wire::tags::Label;
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Outbox};
 use lookups::{Lookup, Lookups};
+use std::collections::hash_map::Entry;
 use values::{Found, KEY_BITS, Values};
 
 /// A counter's key has the number of its field above that of its line.
@@ -51,6 +52,8 @@ pub struct Arbiter {
     values: Values,
     values_max: usize,
     lookups: Lookups,
+    /// Whether it has lacked a value since this was last cleared.
+    pub has_lacked: bool,
     /// The last cut with a blind batch, which may have changed any value that is not here.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
@@ -67,6 +70,7 @@ impl Arbiter {
             values: Values::new(values_max),
             values_max,
             lookups: Lookups::default(),
+            has_lacked: false,
             last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
@@ -99,10 +103,10 @@ impl Arbiter {
     pub fn prepare(&mut self, metadata: &Metadata, petition: &Petition) -> Result<(), Obstacle> {
         self.keys.clear();
         for &Counter { table, line, span } in &petition.asked {
-            self.add_keys(table, span, [line].into_iter())?;
+            self.add_keys(metadata, table, span, [line].into_iter())?;
         }
         for RunCounter { table, span, lines } in petition.runs.iter().flat_map(|run| &run.counters) {
-            self.add_keys(*table, *span, lines.numbers())?;
+            self.add_keys(metadata, *table, *span, lines.numbers())?;
         }
         self.find_cells(metadata, petition.is_blind())
     }
@@ -157,7 +161,7 @@ impl Arbiter {
         let own = steps.iter().filter(|step| step.action.is_bounded());
         self.keys.clear();
         for Counter { table, line, span } in own.clone().map(|step| Counter::at(step.place, step.span)) {
-            self.add_keys(table, span, [line].into_iter())?;
+            self.add_keys(metadata, table, span, [line].into_iter())?;
         }
         self.find_cells(metadata, false)?;
         let terms = own.zip(&self.cells).map(|(&Step { span, action, operand, .. }, &cell)| Term {
@@ -176,14 +180,19 @@ impl Arbiter {
 
     fn add_keys(
         &mut self,
+        metadata: &Metadata,
         table: TableId,
         span: Span,
         lines: impl Iterator<Item = u64>,
     ) -> Result<(), Obstacle> {
-        let field = *self.field_numbers.entry((table, span)).or_insert_with(|| {
-            self.fields.push((table, span));
-            self.fields.len() as u64
-        });
+        let field = match self.field_numbers.entry((table, span)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) if is_bounded(metadata, table, span) => {
+                self.fields.push((table, span));
+                *new.insert(self.fields.len() as u64)
+            }
+            Entry::Vacant(_) => return Err(Obstacle::Malformed),
+        };
         let mut all_bits = 0;
         self.keys.extend(lines.inspect(|line| all_bits |= line).map(|line| field << LINE_BITS | line));
         let fit = all_bits >> LINE_BITS == 0 && field >> (KEY_BITS - LINE_BITS) == 0;
@@ -201,9 +210,9 @@ impl Arbiter {
                 Found::Nothing(cell) if is_blind => self.cells.push(cell),
                 Found::Nothing(_) => {
                     let (table, span) = self.fields[(key >> LINE_BITS) as usize - 1];
-                    let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES);
-                    let place =
-                        place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
+                    let place = place_at(metadata, table, key % (1 << LINE_BITS) * LINE_BYTES)
+                        .ok_or(Obstacle::Malformed)?;
+                    self.has_lacked = true;
                     self.values.await_value(key);
                     self.lookups.held.push_back((self.last_blind, Lookup { key, place, span }));
                 }
@@ -211,6 +220,14 @@ impl Arbiter {
         }
         if self.cells.len() == self.keys.len() { Ok(()) } else { Err(Obstacle::Waits) }
     }
+}
+
+fn is_bounded(metadata: &Metadata, table: TableId, span: Span) -> bool {
+    let mut fields =
+        metadata.tables.get(&table).into_iter().flat_map(|entry| entry.spec.schema.bounded_fields());
+    fields.any(|(field, offset)| {
+        (offset, field.kind.bytes()) == (8 * span.word() + span.shift() as usize / 8, span.bytes())
+    })
 }
 
 fn place_at(metadata: &Metadata, table: TableId, offset: u64) -> Option<Place> {

@@ -157,6 +157,7 @@ impl Sessions {
                 if has_lock { Eviction::SilentWithLock } else { Eviction::Silent },
             );
         }
+        self.foresee_petitions(draft);
         for holder in draft.combiner.holders_waited_for_since(self.running.checked_sub(PATIENCE)) {
             draft
                 .metadata

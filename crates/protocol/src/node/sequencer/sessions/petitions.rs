@@ -1,5 +1,6 @@
 //! Takes a writer's ready batches into a cut as far as their petitions can be heard, with what they forward.
 
+use super::Sessions;
 use super::room::Turns;
 use crate::model::activity::Totals;
 use crate::model::bounded::Ruling;
@@ -57,6 +58,24 @@ pub fn take(
         }
     }
     taken
+}
+
+impl Sessions {
+    /// While the arbiter keeps lacking values, has it read those of the batches that are still being posted. Such a
+    /// petition may be torn, which at worst has other values read.
+    pub(super) fn foresee_petitions(&mut self, draft: &mut Draft) {
+        if !std::mem::take(&mut draft.arbiter.has_lacked) {
+            return;
+        }
+        for (&writer_id, watched) in &mut self.writers {
+            let writer = Session { writer_id, incarnation: watched.incarnation };
+            watched.foreseen = watched.foreseen.max(draft.metadata.sessions[&writer_id].1.last_batch);
+            while let Some(posted) = Posted::find(&self.inboxes, writer, watched.foreseen.next()) {
+                watched.foreseen = watched.foreseen.next();
+                _ = hear(draft, &posted.petition(&self.inboxes), false);
+            }
+        }
+    }
 }
 
 /// One that has to wait has its values read meanwhile.

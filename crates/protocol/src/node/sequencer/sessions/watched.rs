@@ -2,7 +2,7 @@
 
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::Incarnation;
+use crate::model::ids::{BatchNumber, Incarnation};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ pub struct Watched {
     has_rejoined: bool,
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
+    /// The last of its batches whose petition has been looked at ahead.
+    pub(super) foreseen: BatchNumber,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -43,6 +45,7 @@ impl Watched {
             previous,
             has_rejoined: previous.is_some(),
             has_guarded: false,
+            foreseen: BatchNumber(0),
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
