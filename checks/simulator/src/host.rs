@@ -45,7 +45,7 @@ impl Host {
             machine: format!("{machine:?}"),
             pid: 0,
             network: 1,
-            memory_bytes: 1 << 30,
+            memory_bytes: 32 << 30,
             draining: false,
         };
         let id = stage.spawn(machine, Some(memory.clone()));

@@ -126,7 +126,7 @@ pub const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 pub const MARGIN: Duration = Duration::from_millis(3);
 /// Where responses take long but hardly vary, one is overdue when it takes this much longer than is usual.
 pub const STEADY_MARGIN: Duration = Duration::from_millis(25);
-/// A copy's READs shrink when they take longer than this. A member that is copying may respond so much later.
+/// A copy's READs shrink when their bytes take longer than this. A member that is copying may respond so much later.
 pub const COPY_READ_TIME: Duration = Duration::from_millis(50);
 /// A member is late when its responses have been overdue for this long, beyond what is common.
 /// Where all machines respond erratically it takes longer, and only [`SILENCE_LIMIT`] is certain.

@@ -42,7 +42,7 @@ pub enum Rule {
     C6,
     /// A replica serves no state that it passed over.
     C7,
-    /// A cut is stored only when each spare has every record whole that it changes there.
+    /// A batch goes in a cut only when each spare has every record whole that it changes there.
     C8,
     /// No cut is made while the witnesses of an earlier map may still serve reads.
     C9,

@@ -132,6 +132,7 @@ impl Fleet {
             founders: self.machines.count,
             recent_history_bytes: scaled(usual.recent_history_bytes),
             log_bytes: scaled(usual.log_bytes),
+            copy_bytes: scaled(usual.copy_bytes),
             ..usual
         };
         for machine in (0..self.machines.count).map(site::machine) {

@@ -6,6 +6,7 @@ use super::{Fleet, Machines, ledger};
 use crate::Violation;
 use crate::diary::{Counts, Detail, Listener};
 use farline_protocol::model::stages::StageTimes;
+use farline_protocol::model::table::TableSpec;
 use hdrhistogram::Histogram;
 use std::fmt;
 use std::time::Duration;
@@ -72,8 +73,15 @@ pub struct Figures {
 }
 
 impl MovesSetup {
-    /// A fleet that has been `idle` for so long, and whose load has just begun.
-    pub(super) fn start(&self, seed: u64, detail: Detail, idle: Duration) -> Result<Fleet, Violation> {
+    /// A fleet that has been `idle` for so long, and whose load has just begun. If it `will_copy` shards, a table that
+    /// nobody uses makes up for the vertices which share a record.
+    pub(super) fn start(
+        &self,
+        seed: u64,
+        detail: Detail,
+        idle: Duration,
+        will_copy: bool,
+    ) -> Result<Fleet, Violation> {
         let scale = self.scale.min(self.window);
         let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
         let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
@@ -81,7 +89,10 @@ impl MovesSetup {
             Machines { count: self.members.into(), scale, budget_percent: self.budget, is_calm: self.calm };
         let mut fleet = Fleet::new(seed, machines, detail);
         fleet.found()?;
-        fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
+        let records = vertices.min(RECORDS_PER_VISIT * visits);
+        let ballast = TableSpec { name: "ballast".into(), ..ledger::spec(vertices - records) };
+        let ballast = Some(ballast).filter(|it| will_copy && it.record_count > 0);
+        fleet.create(ballast.into_iter().chain([ledger::spec(records)]).collect(), vertices)?;
         fleet.add_movers(usize::from(self.workers) * machines.count);
         fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
@@ -92,7 +103,7 @@ impl MovesSetup {
     /// Runs one draw on the calling thread, and checks every answer.
     pub fn measure(&self, seed: u64, detail: Detail) -> Result<Figures, Violation> {
         tracing::subscriber::with_default(Listener, || {
-            let mut fleet = self.start(seed, detail, IDLE * u32::from(self.members.div_ceil(128)))?;
+            let mut fleet = self.start(seed, detail, IDLE * u32::from(self.members.div_ceil(128)), false)?;
             fleet.run_for(WARM_UP)?;
             let before = fleet.take_figures(0);
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;

@@ -44,13 +44,20 @@ pub struct Moment {
     pub trailing: usize,
     /// How many of its shards are under-replicated.
     pub short_shards: usize,
+    /// The most that any member has left to copy, as in the real run.
+    pub uncopied_bytes: u64,
 }
 
 impl TimelineSetup {
     /// Runs one draw on the calling thread, and checks every answer.
     pub fn follow(&self, seed: u64, detail: Detail, mut take: impl FnMut(Moment)) -> Result<(), Violation> {
         tracing::subscriber::with_default(Listener, || {
-            let mut fleet = self.moves.start(seed, detail, Duration::from_secs(self.idle))?;
+            let mut fleet = self.moves.start(
+                seed,
+                detail,
+                Duration::from_secs(self.idle),
+                self.destroy_after.is_some(),
+            )?;
             let (step, mut at) = (Duration::from_millis(self.step), Duration::ZERO);
             let mut doom = self.destroy_after.map(Duration::from_secs);
             while at < Duration::from_secs(self.moves.seconds.into()) {
@@ -62,6 +69,7 @@ impl TimelineSetup {
                 let cuts_before = fleet.cuts();
                 fleet.run_for(step)?;
                 at += step;
+                let uncopied = fleet.hosts.values_mut().map(|it| it.node.activity().rebuild_left_bytes).max();
                 let (tally, map) = (std::mem::take(&mut fleet.tally), fleet.map());
                 take(Moment {
                     at,
@@ -72,6 +80,7 @@ impl TimelineSetup {
                     epoch: map.epoch,
                     trailing: map.members.len() - map.active().count(),
                     short_shards: map.short_shards(),
+                    uncopied_bytes: uncopied.unwrap_or(0) * u64::from(fleet.machines.scale),
                 });
             }
             fleet.audit()
@@ -105,7 +114,7 @@ impl Fleet {
 impl Moment {
     /// What goes above a table of these.
     pub const HEADING: &str =
-        "      s   M moves/s   longest wait ms   cuts   epoch   trailing   short shards";
+        "      s   M moves/s   longest wait ms   cuts   epoch   trailing   short shards   most MB to copy";
 }
 
 impl fmt::Display for Moment {
@@ -113,6 +122,10 @@ impl fmt::Display for Moment {
         let Moment { cuts, trailing, short_shards, .. } = self;
         let (at, rate) = (self.at.as_secs_f64(), self.moves_per_second / 1e6);
         let (wait, epoch) = (self.longest_wait.as_millis(), self.epoch.0);
-        write!(formatter, "{at:7.2}{rate:12.2}{wait:18}{cuts:7}{epoch:8}{trailing:11}{short_shards:15}")
+        write!(
+            formatter,
+            "{at:7.2}{rate:12.2}{wait:18}{cuts:7}{epoch:8}{trailing:11}{short_shards:15}{:18}",
+            self.uncopied_bytes / 1_000_000
+        )
     }
 }

@@ -10,7 +10,7 @@ use crate::model::table::Shape;
 use serde::{Deserialize, Serialize};
 
 /// A slot's place in the order in which shards are copied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     /// Its shard.
     pub shard: ShardId,

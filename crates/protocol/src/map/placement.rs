@@ -389,7 +389,7 @@ impl Loads {
         suits: impl Fn(&Member, Load) -> bool,
     ) -> Option<MemberIndex> {
         let Placement { keepers, followers, .. } = map.placement(shard);
-        // Every cut waits for the spares.
+        // Every update waits for the spares.
         let is_spare = map.placement(shard).serving().len() < COPIES;
         let is_log_needed = followers.iter().any(|it| it.counts && !map.is_active(it.member));
         self.lightest(map, others, |index, load| {

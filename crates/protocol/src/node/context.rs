@@ -32,7 +32,7 @@ pub mod purpose {
     pub const ADDRESS_SPACE: u8 = 10;
     pub const IMAGE: u8 = 11;
     pub const RESCUE: u8 = 12;
-    pub const FORESIGHT: u8 = 13;
+    pub const IMAGING: u8 = 13;
     pub const CONFIRMATION: u8 = 14;
     pub const CLOCK: u8 = 15;
     pub const LOOKUP: u8 = 20;
@@ -89,6 +89,8 @@ pub struct Settings {
     pub apply_step_records: usize,
     /// About how many values of bounded counters the node keeps while it is the sequencer. Each takes 24 bytes.
     pub bounded_values: usize,
+    /// How much of a shard one READ copies, where trips are short and the link is quick.
+    pub copy_bytes: u64,
     /// Into how many lanes the applier divides the records.
     pub applier_lanes: usize,
     /// Who runs the lanes of a large cut side by side. With none, they run one after another.
@@ -114,8 +116,9 @@ impl Default for Settings {
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,
-            apply_step_records: 1 << 13,
+            apply_step_records: 1 << 14,
             bounded_values: 24 << 20,
+            copy_bytes: 512 << 10,
             applier_lanes: 1,
             thread_pool: None,
         }

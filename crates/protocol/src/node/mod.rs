@@ -324,7 +324,7 @@ impl Node {
             Request::Apply(cut) => return Ok(replica.take_cut(shared, cut, Some(rpc))),
             Request::Preview(cut) => replica.preview(cut),
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
-            Request::FetchImages(cut) => return Ok(replica.fetch_images(rpc, cut)),
+            Request::FetchImages(question) => return Ok(replica.fetch_images(shared.now, rpc, question)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
             Request::ListDoubted { epoch, after } => replica.list_doubted(epoch, after),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),

@@ -9,6 +9,7 @@ use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
+use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::log::{Image, LogRequest, LogResponse};
 use crate::wire::remnants::Remnants;
 use crate::wire::snapshot::Snapshot;
@@ -99,9 +100,8 @@ pub enum Request {
     Preview(CutMessage),
     /// From a follower: some of the log.
     Log(LogRequest),
-    /// From the sequencer to a spare: get an image of each record that this cut changes, and respond only then.
-    /// The cut comes without its events, and may never be made. Asking twice does no harm.
-    FetchImages(CutMessage),
+    /// From the sequencer to a spare: get an image of each record that these batches change, and respond only then.
+    FetchImages(ImageQuestion),
     /// From the coordinator of a salvage: some of the member's images of one shard.
     ListImages {
         /// The epoch that has been proposed.
@@ -305,6 +305,8 @@ pub enum Response {
     Forgotten,
     /// Some images, in order. None means that there are no more.
     Images(Vec<Image>),
+    /// All the batches for which a spare has the images, and will keep them.
+    Imaged(Vec<Batches>),
     /// Some doubted records, in order. None means that there are no more.
     Doubted(Vec<SlotId>),
     /// The sequencer's clock, in milliseconds and rounded up.

@@ -13,6 +13,7 @@ pub(crate) mod checks;
 pub(crate) mod edits;
 pub(crate) mod fanout;
 pub(crate) mod heartbeat;
+pub mod imaging;
 pub(crate) mod inbox;
 pub(crate) mod petition;
 pub(crate) mod tags;

@@ -256,6 +256,11 @@ fn responses_to(asker: usize) -> Channel {
 /// Does an agent's work, in order.
 fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result<Vec<u64>, Fault> {
     let (registry, mut response) = (memory.registry(), Vec::new());
+    // A post ends with its heading.
+    let forwarding_words = match outbox::parse(body).flatten().filter(|verb| verb.region == INBOXES).last() {
+        Some(outbox::Verb { action: Action::Write { items, .. }, .. }) => items[4] as usize,
+        _ => 0,
+    };
     for verb in outbox::parse(body) {
         let verb = verb?;
         let region =
@@ -284,13 +289,14 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
             Action::Write { words, items } => {
                 for item in items.chunks(1 + words) {
                     let mut data = item[1..].to_vec();
-                    match (verb.region, &item[1..]) {
-                        (INBOXES, &[_, _, _, forwarding_words, ..]) => {
-                            let (entries, forwarding) = data.split_at_mut(words - forwarding_words as usize);
+                    match verb.region {
+                        INBOXES => {
+                            let (entries, forwarding) =
+                                data.split_at_mut(words.saturating_sub(forwarding_words));
                             vandal.damage(Channel::Entries, 0, entries);
                             vandal.damage(Channel::ForwardedUpdates, 0, forwarding);
                         }
-                        (CONTROL, _) => vandal.damage(Channel::Control, words as u64, &mut data),
+                        CONTROL => vandal.damage(Channel::Control, words as u64, &mut data),
                         _ => {}
                     }
                     region.write(check(item[0], words)?, &data);

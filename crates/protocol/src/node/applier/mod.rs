@@ -188,7 +188,7 @@ impl Applier {
     }
 
     /// Shows `visit` each entry with edits that this node has of the batches up to these.
-    pub fn for_each_change(&self, advances: &[Advance], visit: impl FnMut(&[u8], &Group, Entry)) {
+    fn for_each_change(&self, advances: &[Advance], visit: impl FnMut(&[u8], &Group, Entry)) {
         self.for_each_change_of(batches(&self.metadata, advances), visit);
     }
 

@@ -53,6 +53,8 @@ pub struct Combiner {
     posting: VecDeque<Posting>,
     last_batch: BatchNumber,
     closed_batch: BatchNumber,
+    /// The last batch that may go in a cut.
+    imaged: BatchNumber,
     occupancy: Occupancy,
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
@@ -72,6 +74,7 @@ impl Combiner {
             posting: VecDeque::new(),
             last_batch: BatchNumber(0),
             closed_batch: BatchNumber(0),
+            imaged: BatchNumber(0),
             occupancy: Occupancy::default(),
             is_behind: false,
             decides_until: Time::MAX,
@@ -132,14 +135,21 @@ impl Combiner {
         moment.map_or(Vec::new(), |moment| self.holdings.holders_waited_for_since(moment))
     }
 
+    /// C8: tells `pursue` its last batch that is in memory everywhere, and learns the last that may go in a cut.
+    pub fn pursue_images(&mut self, pursue: impl FnOnce(Session, BatchNumber) -> BatchNumber) {
+        if let Some(last) = self.posting.iter().take_while(|batch| batch.is_ready()).last() {
+            self.imaged = pursue(Session { writer_id: COMBINER_ID, incarnation: self.me }, last.number);
+        }
+    }
+
     pub fn has_ready_batch(&self) -> bool {
-        self.posting.front().is_some_and(Posting::is_ready)
+        self.posting.front().is_some_and(|batch| batch.number <= self.imaged)
     }
 
     /// The last batch that is in memory on every replica with all before it (R4), and their outcomes.
     pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided)> {
-        let mut taken = self.posting.pop_front_if(|batch| batch.is_ready())?;
-        while let Some(next) = self.posting.pop_front_if(|batch| batch.is_ready()) {
+        let mut taken = self.posting.pop_front_if(|batch| batch.number <= self.imaged)?;
+        while let Some(next) = self.posting.pop_front_if(|batch| batch.number <= self.imaged) {
             assert_eq!(next.number, taken.number.next(), "the combiner's batches become ready in order");
             taken.number = next.number;
             next.decided

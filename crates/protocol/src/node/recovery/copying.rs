@@ -1,4 +1,5 @@
-//! Copies a new replica's base from the serving ones, by one-sided READs behind the traffic.
+//! Copies a new replica's base from the serving ones, by one-sided READs behind the traffic. Only one is under way, and
+//! `pace` picks its size and its source.
 //!
 //! C6: the slots that a copy has are at least as new as some cut, and it takes more only from a replica that has
 //! applied that cut. Replay starts from there. Each slot's stamp says which of the cuts since it has had already.
@@ -9,28 +10,29 @@
 use super::follower::{Follower, Followers};
 use super::in_place::InPlace;
 use super::install::install;
+use super::pace::Pace;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
-use crate::model::ids::{CutNumber, ShardId};
+use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
-use crate::timing::{COPY_READ_TIME, RETRY_INTERVAL, SILENCE_LIMIT};
+use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT};
 use crate::wire::layout::{self, CONTROL, control};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Outbox};
 use std::time::Duration;
 
-/// One READ. Only one is under way, which leaves most of the link to the traffic.
-const CHUNK_BYTES: u64 = 512 << 10;
-/// A cut may have to wait behind that READ, for a spare's images. So on a slow link it shrinks, down to this.
-const CHUNK_BYTES_MIN: u64 = 64 << 10;
 /// How long a copy runs between two interludes. With a full log, updates wait for the next.
 const INTERLUDE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The parts of a READ's tags. A READ of one word goes just ahead of the slots, to time the trip.
+const SLOTS: usize = 0;
+const SCOUT: usize = 1;
 
 /// The consecutive slots that are being copied.
 #[derive(Debug)]
@@ -45,8 +47,12 @@ struct Run {
 #[derive(Debug)]
 pub struct Copier {
     run_slots: u64,
-    chunk_bytes: u64,
+    pace: Pace,
+    /// Of the last READ: whom it asked, when, and when its scout and its slots came.
+    source: MemberIndex,
     sent_at: Time,
+    scouted_at: Time,
+    answered_at: Time,
     run: Option<Run>,
     /// The READ that is under way.
     serial: Option<u32>,
@@ -54,7 +60,8 @@ pub struct Copier {
     response: Option<Option<Vec<u64>>>,
     next_try: Time,
     next_interlude: Time,
-    /// Each failure moves on to another serving replica.
+    /// Counts through the serving replicas. It moves on after a failure, and when the next is quicker.
+    turn: usize,
     failures: usize,
     /// Since when it has asked for the present shard in vain, and how many failures there had been by then.
     waiting_since: Option<(Time, usize)>,
@@ -68,13 +75,17 @@ impl Copier {
         let (waiting_since, postponed) = (None, Vec::new());
         Copier {
             run_slots,
-            chunk_bytes: CHUNK_BYTES,
+            pace: Pace::new(settings.copy_bytes),
+            source: MemberIndex(0),
             sent_at: Time::ZERO,
+            scouted_at: Time::ZERO,
+            answered_at: Time::ZERO,
             run: None,
             serial: None,
             response: None,
             next_try: Time::ZERO,
             next_interlude: Time::ZERO,
+            turn: 0,
             failures: 0,
             waiting_since,
             postponed,
@@ -85,6 +96,7 @@ impl Copier {
     pub fn restart(&mut self) {
         (self.run, self.serial, self.response, self.waiting_since) = (None, None, None, None);
         self.postponed.clear();
+        self.pace.forget_sources();
     }
 
     /// Whether some shard's slots do not come.
@@ -96,6 +108,7 @@ impl Copier {
     /// Moves on to the next source, or to the next shard if all of this one's have failed for long.
     fn on_failure(&mut self, now: Time, role: &Role, shard: ShardId) {
         self.failures += 1;
+        self.turn += 1;
         self.next_try = now + RETRY_INTERVAL;
         let sources = role.map.placement(shard).serving().len();
         let is_hopeless =
@@ -106,21 +119,11 @@ impl Copier {
         }
     }
 
-    /// Keeps the time that a READ `took` within what the failure detector allows for.
-    fn fit_chunks_to(&mut self, took: Duration) {
-        let bytes = if took > COPY_READ_TIME {
-            self.chunk_bytes / 2
-        } else if took < COPY_READ_TIME / 2 {
-            self.chunk_bytes * 2
-        } else {
-            self.chunk_bytes
-        };
-        self.chunk_bytes = bytes.clamp(CHUNK_BYTES_MIN, CHUNK_BYTES);
-    }
-
-    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
-        if self.serial.take_if(|serial| *serial == label.serial).is_some() {
-            self.response = Some(words.map(<[u64]>::to_vec));
+    pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
+        if self.serial == Some(label.serial) && label.part == SCOUT {
+            self.scouted_at = now;
+        } else if self.serial.take_if(|serial| *serial == label.serial).is_some() {
+            (self.response, self.answered_at) = (Some(words.map(<[u64]>::to_vec)), now);
         }
     }
 
@@ -147,7 +150,13 @@ impl Copier {
                 .take(shared, role.map.losses_but(&metadata.rescued), followers, (tables, in_place), response)
                 .is_some()
             {
-                self.fit_chunks_to(shared.now - self.sent_at);
+                self.pace.note(
+                    self.source,
+                    self.scouted_at - self.sent_at,
+                    self.answered_at - self.scouted_at,
+                );
+                let next = source_in_turn(role, shard, self.turn + 1);
+                self.turn += usize::from(self.pace.time_of(next) < self.pace.time_of(self.source));
                 self.waiting_since = None;
                 self.postponed.retain(|&other| other != shard);
             } else {
@@ -179,13 +188,13 @@ impl Copier {
             shared.wake = shared.now;
             return;
         };
-        // The primary has the readers to serve, so the others come first.
-        let sources = role.map.placement(end.shard).serving();
-        let source = sources[sources.len() - 1 - self.failures % sources.len()];
-        let tag = tags::tag(purpose::COPY, *self.serial.insert(shared.serials.take(purpose::COPY)), 0);
-        self.sent_at = shared.now;
+        self.source = source_in_turn(role, end.shard, self.turn);
+        (self.sent_at, self.scouted_at) = (shared.clock.now, shared.clock.now);
+        let (peer, key) = (role.peer(self.source), role.map.member_key());
+        let serial = *self.serial.insert(shared.serials.take(purpose::COPY));
+        outbox.request(peer, key, tags::tag(purpose::COPY, serial, SCOUT)).flush(CONTROL);
         let words = (slots_each * store.shape.slot_bytes() / 8) as usize;
-        let mut request = outbox.request(role.peer(source), role.map.member_key(), tag);
+        let mut request = outbox.request(peer, key, tags::tag(purpose::COPY, serial, SLOTS));
         request.read(CONTROL, 1, [control::APPLIED]).fence();
         request.read(layout::table_region(end.table), words, offsets.iter().copied());
     }
@@ -216,7 +225,7 @@ impl Copier {
             partial.min_by_key(|&(shard, follower)| (turn(shard), follower.has_yet_to_begin()))?;
         let (Store { shape, .. }, range) = follower.uncopied(tables).next()?;
         let slots_each =
-            self.run_slots.min((range.end - range.start).min(self.chunk_bytes) / shape.slot_bytes());
+            self.run_slots.min((range.end - range.start).min(self.pace.bytes).div_ceil(shape.slot_bytes()));
         let end =
             Position { shard, table: shape.table, offset: range.start + slots_each * shape.slot_bytes() };
         Some(Run { end, slots_each, offsets: vec![range.start] })
@@ -259,4 +268,10 @@ impl Copier {
         }
         Some(())
     }
+}
+
+/// The primary has the locks and the spares' fetches to serve, so the others come first.
+fn source_in_turn(role: &Role, shard: ShardId, turn: usize) -> MemberIndex {
+    let sources = role.map.placement(shard).serving();
+    sources[sources.len() - 1 - turn % sources.len()]
 }

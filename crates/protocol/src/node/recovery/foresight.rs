@@ -1,188 +1,238 @@
-//! While its sources are slow, a spare fetches a record as soon as a batch that changes it lies in its inbox.
+//! A spare goes through the batches in its inboxes before they are in any cut, and tells the sequencer for which of
+//! them it has the images (C8). It keeps those until it has applied the batch, or its writer's eviction.
 //!
-//! The cut that takes the batch then waits for one trip less. What is fetched stays true until that cut, since no cut of
-//! this epoch changes a record before the spare has been told of it (C8), and that takes the record from here.
-//! A batch may be half written, or never be in a cut. That only makes it fetch too much or too little.
+//! A batch's heading is the last of it that a spare is sent, so one that is found is whole, and need not be ready. But only
+//! the sequencer can say that one which is not found does not concern this node.
 
-use super::images::Images;
+use super::fetching::Fetcher;
+use super::images::{self, Images};
 use crate::Time;
 use crate::map::Position;
-use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
-use crate::model::limits::BATCHES_IN_FLIGHT;
-use crate::model::slot;
+use crate::model::ids::{BatchNumber, CutNumber, Incarnation, WriterId};
 use crate::node::applier::Applier;
-use crate::node::context::{Role, Shared, purpose};
-use crate::node::store::Tables;
-use crate::timing::{RETRY_INTERVAL, SLOW_CUT};
+use crate::node::context::{Role, RpcId, Shared};
+use crate::timing::DELAY_LIMIT;
+use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::inbox::{Posted, Session};
-use crate::wire::layout;
-use crate::wire::tags::{self, Label};
-use farline_verbs::{Outbox, Tag};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::wire::layout::PLACES;
+use crate::wire::message::Response;
+use farline_verbs::Outbox;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-/// The most that it keeps, or has asked for. Under a heavier load it is work that makes the cuts slow, and not distance.
-const KEPT_BYTES_MAX: u64 = 512 << 10;
-/// For so long it keeps a record that no cut has taken, and looks ahead after a fetch was slow.
-const MEMORY: Duration = Duration::from_secs(4);
+/// How often it looks for new batches, and for how long after the sequencer's last question.
+const LOOK_INTERVAL: Duration = Duration::from_millis(4);
+const LOOKING: Duration = Duration::from_secs(2);
+
+/// A batch that has been looked at.
+#[derive(Debug, Default)]
+struct Seen {
+    /// The records that it changes, of those for which this node is a spare.
+    records: Vec<Position>,
+    /// So many of the first are known to have an image.
+    imaged: usize,
+    /// What their images cost, at most.
+    bytes: u64,
+}
 
 #[derive(Debug)]
-struct Foreseen {
-    /// The request that fetches it. An earlier one may have read it before its last change.
-    serial: u32,
-    asked_at: Time,
-    bytes: u64,
-    slot: Option<Box<[u64]>>,
+struct Writer {
+    incarnation: Incarnation,
+    /// Its last batch that this node has applied, and those that follow.
+    applied: BatchNumber,
+    seen: VecDeque<Seen>,
+    /// Whether the next has been left until the sequencer asks for it.
+    is_left: bool,
+}
+
+impl Writer {
+    fn next_batch(&self) -> BatchNumber {
+        BatchNumber(self.applied.0 + self.seen.len() as u64 + 1)
+    }
+
+    /// The last batch that lacks no image, with all before it.
+    fn last_imaged(&mut self, fetcher: &Fetcher) -> BatchNumber {
+        let mut last = self.applied;
+        for Seen { records, imaged, .. } in &mut self.seen {
+            *imaged += records[*imaged..].iter().take_while(|&&at| !fetcher.lacks(at)).count();
+            if *imaged < records.len() {
+                break;
+            }
+            last = last.next();
+        }
+        last
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Foresight {
-    /// It looks at the inboxes until then.
-    until: Time,
+    pub fetcher: Fetcher,
+    /// Those that have a session after the cut that it has `followed`.
+    writers: BTreeMap<WriterId, Writer>,
+    followed: Option<CutNumber>,
+    /// The sum over all batches that it has seen.
+    bytes: u64,
+    /// Each with the moment at which it came.
+    questions: Vec<(RpcId, Time, ImageQuestion)>,
     next_look: Time,
-    /// The batches that it has looked at, and that were in no cut then.
-    seen: BTreeSet<(Incarnation, BatchNumber)>,
-    records: BTreeMap<Position, Foreseen>,
-    /// The records that each request under way reads, and the words of their slots.
-    requests: BTreeMap<u32, Vec<(Position, usize)>>,
+    looks_until: Time,
 }
 
 impl Foresight {
-    pub fn note_slow_fetch(&mut self, now: Time) {
-        self.until = now + MEMORY;
+    pub fn ask(&mut self, now: Time, rpc: RpcId, question: ImageQuestion) {
+        self.questions.push((rpc, now, question));
+        (self.next_look, self.looks_until) = (now, now + LOOKING);
     }
 
-    /// Must be called for every record that a cut changes. Returns its slot as it is before that cut, if that has come.
-    pub fn take(&mut self, at: Position) -> Option<Box<[u64]>> {
-        self.records.remove(&at)?.slot
+    /// Whether updates have long waited for it.
+    pub fn is_stalled(&self, now: Time) -> bool {
+        self.questions.first().is_some_and(|&(_, since, _)| now >= since + DELAY_LIMIT)
     }
 
-    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
-        let mut words = words.unwrap_or_default();
-        for (at, slot_words) in self.requests.remove(&label.serial).into_iter().flatten() {
-            let slot = words.split_off(..slot_words).filter(|slot| slot::stamp(slot).is_some());
-            if let Some(record) = self.records.get_mut(&at).filter(|it| it.serial == label.serial) {
-                record.slot = slot.map(Box::from);
-            }
-        }
+    /// The RPCs that it has yet to answer.
+    pub fn into_callers(self) -> impl Iterator<Item = RpcId> {
+        self.questions.into_iter().map(|(rpc, ..)| rpc)
     }
 
-    /// `missing` are the records that the next cut changes, and of which there is no image yet.
+    /// It takes on batches that it has not been asked for only up to `room_bytes` of images.
     pub fn drive(
         &mut self,
         shared: &mut Shared,
         role: &Role,
         applier: &Applier,
-        (images, missing): (&Images, &BTreeSet<Position>),
+        (images, room_bytes): (&mut Images, u64),
         outbox: &mut Outbox,
     ) {
-        if shared.now >= self.until {
-            return self.records.clear();
-        }
-        if !shared.is_due(self.next_look) {
-            return;
-        }
-        self.next_look = shared.now + RETRY_INTERVAL;
-        shared.is_due(self.next_look);
-        if self.records.values().any(|it| it.slot.is_none() && shared.now >= it.asked_at + SLOW_CUT) {
-            self.note_slow_fetch(shared.now);
-        }
-        self.records.retain(|_, record| shared.now < record.asked_at + MEMORY);
-        let mut room_bytes = KEPT_BYTES_MAX.saturating_sub(self.records.values().map(|it| it.bytes).sum());
-        let mut wanted = BTreeMap::<MemberIndex, BTreeSet<Position>>::new();
-        for posted in self.new_batches(applier) {
-            if room_bytes == 0 || posted.entry_bytes as u64 > KEPT_BYTES_MAX {
-                continue;
+        if role.spares.contains(&role.me) {
+            let has_applied = self.follow(applier, images);
+            let has_fetched = self.fetcher.take_responses(shared.now, applier, images);
+            let is_looking = shared.now < self.looks_until;
+            let is_due = is_looking && shared.is_due(self.next_look);
+            if is_due || has_applied {
+                self.look_at_ready(role, applier, images);
             }
-            posted.for_each_change(&applier.inboxes, |_, group, entry| {
-                let Some(at) = imaged(role, &applier.tables, group.table, entry.offset) else { return };
-                // One that an open cut changes has an image, or is missing. So this one stands still.
-                let is_known = images.is_current(role.map.began, at) || missing.contains(&at);
-                if room_bytes > 0
-                    && !is_known
-                    && !self.records.contains_key(&at)
-                    && wanted.entry(role.map.primary(at.shard)).or_default().insert(at)
-                {
-                    room_bytes = room_bytes.saturating_sub(slot_bytes(&applier.tables, at));
+            if is_due {
+                self.look_ahead(role, applier, images, room_bytes);
+                self.next_look = shared.now + LOOK_INTERVAL;
+                shared.is_due(self.next_look);
+            }
+            if is_due || has_applied || has_fetched {
+                self.answer(shared);
+            }
+            self.fetcher.ask(shared, role, &applier.tables, outbox);
+        }
+    }
+
+    /// Lets go of the batches that have been applied, or never will be. Returns whether there has been a cut.
+    fn follow(&mut self, Applier { metadata, .. }: &Applier, images: &mut Images) -> bool {
+        if self.followed.replace(metadata.cut) == Some(metadata.cut) {
+            return false;
+        }
+        self.writers.retain(|writer_id, writer| {
+            let session = metadata.sessions.get(writer_id).filter(|(it, _)| *it == writer.incarnation);
+            let last = session.map_or(writer.next_batch(), |(_, outcome)| outcome.last_batch);
+            let over = writer.seen.len().min((last.0 - writer.applied.0) as usize);
+            for Seen { records, bytes, .. } in writer.seen.drain(..over) {
+                self.bytes -= bytes;
+                records.into_iter().filter(|&at| images.release(at)).for_each(|at| self.fetcher.give_up(at));
+            }
+            writer.applied = last;
+            session.is_some()
+        });
+        for (&writer_id, &(incarnation, ref outcome)) in &metadata.sessions {
+            let new =
+                Writer { incarnation, applied: outcome.last_batch, seen: VecDeque::new(), is_left: false };
+            self.writers.entry(writer_id).or_insert(new);
+        }
+        true
+    }
+
+    fn look_at_ready(&mut self, role: &Role, applier: &Applier, images: &mut Images) {
+        for (.., ImageQuestion { ready, .. }) in &self.questions {
+            for &Batches { writer_id, incarnation, last } in ready {
+                let Some(writer) =
+                    self.writers.get_mut(&writer_id).filter(|it| it.incarnation == incarnation)
+                else {
+                    continue;
+                };
+                while writer.next_batch() <= last && writer.seen.len() < PLACES {
+                    let posted = Posted::find(
+                        &applier.inboxes,
+                        Session { writer_id, incarnation },
+                        writer.next_batch(),
+                    );
+                    // The sequencer reads ready lines between cuts, and then every member knows of every record (D1).
+                    let (seen, _) = posted.map(|it| look_at(role, applier, it)).unwrap_or_default();
+                    self.bytes += take_on(role, writer, seen, images, &mut self.fetcher);
                 }
+            }
+        }
+    }
+
+    fn look_ahead(&mut self, role: &Role, applier: &Applier, images: &mut Images, room_bytes: u64) {
+        for (&writer_id, writer) in &mut self.writers {
+            let session = Session { writer_id, incarnation: writer.incarnation };
+            while !writer.is_left
+                && writer.seen.len() < PLACES
+                && self.bytes < room_bytes
+                && let Some(posted) = Posted::find(&applier.inboxes, session, writer.next_batch())
+            {
+                match look_at(role, applier, posted) {
+                    (seen, false) if self.bytes + seen.bytes <= room_bytes => {
+                        self.bytes += take_on(role, writer, seen, images, &mut self.fetcher)
+                    }
+                    _ => writer.is_left = true,
+                }
+            }
+        }
+    }
+
+    fn answer(&mut self, shared: &mut Shared) {
+        let Foresight { writers, fetcher, questions, .. } = self;
+        questions.retain_mut(|(rpc, _, ImageQuestion { ready, .. })| {
+            // A writer is told that it has joined only when that has settled (D8), so one that is not here has been evicted.
+            ready.retain(|batches| {
+                let writer =
+                    writers.get_mut(&batches.writer_id).filter(|it| it.incarnation == batches.incarnation);
+                writer.is_some_and(|writer| writer.last_imaged(fetcher) < batches.last)
             });
-        }
-        for (member, slots) in wanted {
-            let (serial, slots) = (shared.serials.take(purpose::FORESIGHT), Vec::from_iter(slots));
-            read_slots(
-                outbox,
-                role,
-                (member, tags::tag(purpose::FORESIGHT, serial, 0)),
-                &applier.tables,
-                &slots,
-            );
-            for at in slots {
-                let bytes = slot_bytes(&applier.tables, at);
-                self.records.insert(at, Foreseen { serial, asked_at: shared.now, bytes, slot: None });
-                self.requests.entry(serial).or_default().push((at, bytes as usize / 8));
+            if ready.is_empty() {
+                let imaged = writers.iter_mut().filter_map(|(&writer_id, writer)| {
+                    let last = writer.last_imaged(fetcher);
+                    (last > writer.applied).then_some(Batches {
+                        writer_id,
+                        incarnation: writer.incarnation,
+                        last,
+                    })
+                });
+                shared.respond(*rpc, &Response::Imaged(imaged.collect()));
             }
-        }
+            !ready.is_empty()
+        });
     }
+}
 
-    fn new_batches(&mut self, applier: &Applier) -> Vec<Posted> {
-        let (before, mut new) = (std::mem::take(&mut self.seen), Vec::new());
-        for (&writer_id, &(incarnation, ref session_outcome)) in &applier.metadata.sessions {
-            let last = session_outcome.last_batch.0;
-            for batch in (last + 1..=last + BATCHES_IN_FLIGHT as u64).map(BatchNumber) {
-                if let Some(posted) =
-                    Posted::find(&applier.inboxes, Session { writer_id, incarnation }, batch)
-                {
-                    self.seen.insert((incarnation, batch));
-                    new.extend((!before.contains(&(incarnation, batch))).then_some(posted));
-                }
+/// Also returns whether the batch names a record that this node does not know of. It may be the last to hear of a new table.
+fn look_at(role: &Role, Applier { inboxes, tables, .. }: &Applier, posted: Posted) -> (Seen, bool) {
+    let (mut seen, mut has_strangers) = (Seen::default(), false);
+    posted.for_each_change(inboxes, |_, group, entry| {
+        match tables.get(group.table).and_then(|store| Some((store, store.bounds.shard_of(entry.offset)?))) {
+            Some((store, shard)) if role.duty(shard).is_spare() => {
+                seen.records.push(Position { shard, table: group.table, offset: entry.offset });
+                seen.bytes += images::cost_bytes(store.bounds.slot_words);
             }
+            Some(_) => {}
+            None => has_strangers = true,
         }
-        new
-    }
+    });
+    (seen, has_strangers)
 }
 
-/// The record that an entry changes, if this node must have an image of it.
-pub fn imaged(role: &Role, tables: &Tables, table: TableId, offset: u64) -> Option<Position> {
-    let shard = tables.get(table)?.bounds.shard_of(offset)?;
-    role.duty(shard).is_spare().then_some(Position { shard, table, offset })
-}
-
-/// Asks a member for these slots, of tables that exist.
-pub fn read_slots(
-    outbox: &mut Outbox,
-    role: &Role,
-    (member, tag): (MemberIndex, Tag),
-    tables: &Tables,
-    slots: &[Position],
-) {
-    let mut request = outbox.request(role.peer(member), role.map.member_key(), tag);
-    for of_table in slots.chunk_by(|one, other| one.table == other.table) {
-        let table = of_table[0].table;
-        let store = tables.get(table).expect("the tables exist");
-        let words = store.shape.slot_bytes() as usize / 8;
-        request.read(layout::table_region(table), words, of_table.iter().map(|at| at.offset));
-    }
-}
-
-fn slot_bytes(tables: &Tables, at: Position) -> u64 {
-    tables.get(at.table).map_or(0, |store| store.shape.slot_bytes())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::model::ids::ShardId;
-
-    /// A cut took the record while the first request was under way, so what that brings may be from before the cut.
-    #[test]
-    fn a_slot_is_taken_only_from_the_last_request_for_it() {
-        let (at, slot) = (Position::start_of(ShardId(0)), [0; 8]);
-        for answered in [1, 2] {
-            let mut foresight = Foresight::default();
-            foresight.requests.extend([1, 2].map(|serial| (serial, vec![(at, slot.len())])));
-            foresight.records.insert(at, Foreseen { serial: 2, asked_at: Time::ZERO, bytes: 64, slot: None });
-            foresight.on_response(tags::label(tags::tag(purpose::FORESIGHT, answered, 0)), Some(&slot));
-            assert_eq!(foresight.take(at).is_some(), answered == 2);
-        }
-    }
+/// Has the images for a writer's next batch fetched and kept, and returns what they cost.
+fn take_on(role: &Role, writer: &mut Writer, seen: Seen, images: &mut Images, fetcher: &mut Fetcher) -> u64 {
+    seen.records.iter().filter(|&&at| images.reserve(role.map.began, at)).for_each(|&at| fetcher.want(at));
+    let bytes = seen.bytes;
+    writer.seen.push_back(seen);
+    writer.is_left = false;
+    bytes
 }

@@ -1,7 +1,7 @@
 //! A spare's images: the whole slots of the records that it has logged changes to.
 //!
 //! C8: the log has only edits, which are of no use without a replica. So a spare has an image of each record before a
-//! cut that changes it can be stored, and applies the cut to that. Images outlast the node's time as a spare, as its
+//! cut that changes it can be made, and applies the cut to that. Images outlast the node's time as a spare, as its
 //! log does, and go when three complete replicas have their cuts, or with their table. They are read when no serving
 //! replica is left: for a member whose log has been condensed, or else by a salvage.
 //!
@@ -9,11 +9,12 @@
 //! to its own slot once room runs short (`in_place`).
 
 use super::in_place::InPlace;
+use crate::HashMap;
 use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::rescued::SlotId;
 use crate::model::slot;
-use crate::node::context::Shared;
+use crate::node::context::{Role, Shared};
 use crate::node::store::{Store, Tables};
 use crate::wire::edits::apply_runs;
 use crate::wire::log::{Chunk, Entry, Image};
@@ -36,10 +37,9 @@ struct Held {
     slot: Box<[u64]>,
 }
 
-impl Held {
-    fn cost_bytes(&self) -> u64 {
-        8 * self.slot.len() as u64 + OVERHEAD_BYTES
-    }
+/// What an image of a slot of so many words costs on the heap.
+pub fn cost_bytes(slot_words: usize) -> u64 {
+    8 * slot_words as u64 + OVERHEAD_BYTES
 }
 
 #[derive(Debug, Default)]
@@ -77,6 +77,8 @@ impl OfShard {
 pub struct Images {
     shards: BTreeMap<ShardId, OfShard>,
     pub in_place: InPlace,
+    /// How often each record is named by the batches of this epoch that it has seen and has yet to apply.
+    reserved: HashMap<Position, u32>,
     /// By how many bytes bursts have taken the log past its limit, before that could hold updates back.
     pub overshoot: u64,
 }
@@ -98,57 +100,76 @@ impl Images {
         self.shards.iter_mut().for_each(|(&shard, it)| it.rested_bytes = it.resting_bytes(rests(shard)));
     }
 
-    /// Keeps a record's image for the next `cut`, and returns whether there is one that is up to date. That is so if it
-    /// is no older than the epoch, which `began` after some cut, since this node has logged every change from then on.
-    pub fn keep_for(&mut self, cut: CutNumber, began: CutNumber, at: Position) -> bool {
-        if self.keep_in_place_for(cut, at) {
-            return true;
-        }
-        let held = self.shards.get_mut(&at.shard).and_then(|it| it.held.get_mut(&(at.table, at.offset)));
-        let Some(held) = held.filter(|held| held.as_of >= began) else { return false };
-        (held.as_of, held.needed_for) = (CutNumber(cut.0 - 1), cut);
-        true
+    /// Has a record's image kept until it is released. Returns whether one has to be fetched, and did not before.
+    pub fn reserve(&mut self, began: CutNumber, at: Position) -> bool {
+        let count = self.reserved.entry(at).or_default();
+        *count += 1;
+        *count == 1 && !self.is_current(began, at)
     }
 
-    /// Whether [`keep_for`](Self::keep_for) would find an image.
-    pub fn is_current(&self, began: CutNumber, at: Position) -> bool {
+    /// Returns whether that was the last reservation of it.
+    pub fn release(&mut self, at: Position) -> bool {
+        let count = self.reserved.get_mut(&at).expect("only a reserved image is released");
+        *count -= 1;
+        *count == 0 && self.reserved.remove(&at).is_some()
+    }
+
+    /// Notes at a seal that the reserved images are as of the last cut that has been `applied`. The epoch's tail may change
+    /// them, and a salvage needs the log from that date on.
+    pub fn date_reserved(&mut self, began: CutNumber, applied: CutNumber) {
+        for at in self.reserved.keys() {
+            let held = self.shards.get_mut(&at.shard).and_then(|it| it.held.get_mut(&(at.table, at.offset)));
+            held.filter(|held| held.as_of >= began).into_iter().for_each(|held| held.as_of = applied);
+        }
+    }
+
+    /// The batches that an epoch has left over will never be applied.
+    pub fn release_all(&mut self) {
+        self.reserved = HashMap::default();
+    }
+
+    /// Whether a record has an image that is up to date. That is so if it is no older than the epoch, which `began` after
+    /// some cut, since this node has logged every change from then on.
+    fn is_current(&self, began: CutNumber, at: Position) -> bool {
         let held = self.shards.get(&at.shard).and_then(|it| it.held.get(&(at.table, at.offset)));
         held.is_some_and(|held| held.as_of >= began)
             || self.in_place.present(at.shard).is_some_and(|term| term.has((at.table, at.offset)))
     }
 
-    fn keep_in_place_for(&mut self, cut: CutNumber, at: Position) -> bool {
-        let term = self.in_place.present_mut(at.shard).filter(|it| it.has((at.table, at.offset)));
-        term.map(|term| term.keep_for(cut)).is_some()
-    }
-
-    /// Takes a record's slot as it is just before `cut`.
-    pub fn insert(&mut self, cut: CutNumber, at: Position, slot: &[u64]) {
+    /// Takes a record's slot as it is after the last cut that this node has `applied`.
+    pub fn insert(&mut self, applied: CutNumber, at: Position, slot: &[u64]) {
+        let (id, needed_for) = ((at.table, at.offset), applied.next());
         // An image from an earlier epoch may have moved to the table while this was being fetched. It is as good, and a
         // second one on the heap would miss the later cuts.
-        if self.keep_in_place_for(cut, at) {
+        if self.in_place.present(at.shard).is_some_and(|term| term.has(id)) {
             return;
         }
-        let (shard, id) = (self.shards.entry(at.shard).or_default(), (at.table, at.offset));
-        let held = Held { as_of: CutNumber(cut.0 - 1), needed_for: cut, slot: slot.into() };
-        let cost_bytes = held.cost_bytes();
-        if shard.held.insert(id, held).is_none() {
-            shard.bytes += cost_bytes;
-            shard.queue.push_back((cut, id));
+        let shard = self.shards.entry(at.shard).or_default();
+        if shard.held.insert(id, Held { as_of: applied, needed_for, slot: slot.into() }).is_none() {
+            shard.bytes += cost_bytes(slot.len());
+            shard.queue.push_back((needed_for, id));
         }
     }
 
     /// Applies a part of the cut that has just been logged.
-    pub fn apply(&mut self, tables: &Tables, shard: ShardId, chunk: &Chunk) {
-        self.in_place.present(shard).inspect(|term| term.apply(tables, chunk));
+    pub fn apply(&mut self, role: &Role, tables: &Tables, shard: ShardId, chunk: &Chunk) {
+        if !role.duty(shard).is_spare() {
+            return;
+        }
+        if let Some(term) = self.in_place.present_mut(shard).filter(|term| !term.is_empty()) {
+            term.keep_for(chunk.cut);
+            term.apply(tables, chunk);
+        }
         let Some(OfShard { held, .. }) = self.shards.get_mut(&shard) else { return };
         for Entry { table, offset, edits, .. } in chunk.entries() {
-            let held = held.get_mut(&(table, offset)).filter(|held| held.as_of.next() == chunk.cut);
+            let held = held
+                .get_mut(&(table, offset))
+                .filter(|held| (role.map.began..chunk.cut).contains(&held.as_of));
             // The cut may also have dropped the table.
             if let Some((held, store)) = held.zip(tables.get(table)) {
                 apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut held.slot);
                 slot::set_stamp(&mut held.slot, chunk.cut.0);
-                held.as_of = chunk.cut;
+                (held.as_of, held.needed_for) = (chunk.cut, chunk.cut);
             }
         }
     }
@@ -156,24 +177,32 @@ impl Images {
     /// Marks those that nobody needs for [`drop_some`](Self::drop_some).
     pub fn trim(&mut self, floors: &Floors) {
         self.shards.iter_mut().for_each(|(&shard, it)| it.floor = floors.of(shard).max(it.floor));
+        for at in self.reserved.keys() {
+            self.in_place
+                .present_mut(at.shard)
+                .into_iter()
+                .for_each(|term| term.keep_for(floors.of(at.shard).next()));
+        }
         self.in_place.trim(floors);
     }
 
     /// Drops some that the floor has passed, or whose table is gone. A shard without room has a floor that stands still.
     pub fn drop_some(&mut self, shared: &mut Shared, tables: &Tables) {
         let mut steps = 0;
-        self.shards.retain(|_, shard| {
+        self.shards.retain(|&shard_id, shard| {
             if shard.table_changes != tables.changes && steps < STEP {
                 steps += shard.queue.len();
                 shard.follow(tables);
             }
             let OfShard { held, queue, floor, bytes, .. } = shard;
-            while let Some((_, id @ (table, _))) = queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP)
+            while let Some((_, id @ (table, offset))) =
+                queue.pop_front_if(|(cut, _)| cut <= floor && steps < STEP)
             {
                 steps += 1;
-                match held[&id].needed_for {
+                let is_reserved = self.reserved.contains_key(&Position { shard: shard_id, table, offset });
+                match held[&id].needed_for.max(if is_reserved { floor.next() } else { *floor }) {
                     cut if cut > *floor && tables.get(table).is_some() => queue.push_back((cut, id)),
-                    _ => *bytes -= held.remove(&id).map_or(0, |held| held.cost_bytes()),
+                    _ => *bytes -= held.remove(&id).map_or(0, |held| cost_bytes(held.slot.len())),
                 }
             }
             !held.is_empty()
@@ -202,7 +231,7 @@ impl Images {
             {
                 steps += 1;
                 term.keep_for(image.needed_for);
-                *bytes -= image.cost_bytes();
+                *bytes -= cost_bytes(image.slot.len());
                 held.remove(&id);
                 queue.pop_back();
             }
@@ -240,7 +269,7 @@ impl Images {
         {
             sources.iter_mut().for_each(|source| _ = source.next_if_eq(&id));
             let image = self.get(tables, Position { shard, table, offset });
-            bytes += image.as_ref().map_or(0, |image| 8 * image.slot.len() as u64 + OVERHEAD_BYTES);
+            bytes += image.as_ref().map_or(0, |image| cost_bytes(image.slot.len()));
             listed.extend(image);
         }
         listed

@@ -4,19 +4,20 @@
 //! `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
 //! applied the last cut before that map.
 //!
-//! A spare has no base. So it keeps `images` of the records that change, which it gets by `fetching` or `foresight`, and from which a
+//! A spare has no base. So it keeps `images` of the records that change, which it finds by `foresight` and gets by `fetching`, and from which a
 //! salvage can make a base, once they have been `handed` to a stand-in. A spare that is also the new replica keeps them
 //! `in_place`.
 
 mod copying;
-pub mod fetching;
+mod fetching;
 mod follower;
-mod foresight;
+pub mod foresight;
 pub mod handed;
 pub mod images;
 mod in_place;
 mod install;
 pub mod log;
+mod pace;
 mod replay;
 mod search;
 
@@ -128,9 +129,9 @@ impl Recovery {
         !self.followers.keys().any(|&shard| role.duty(shard).serves)
     }
 
-    pub fn on_response(&mut self, label: Label, words: Option<&[u64]>) {
+    pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
         match label.purpose {
-            purpose::COPY => self.copier.on_response(label, words),
+            purpose::COPY => self.copier.on_response(now, label, words),
             _ => self.replayer.on_response(label, words),
         }
     }

@@ -58,6 +58,7 @@ impl Membership {
             self.finish_cuts(shared)?;
         }
         self.applier.end_epoch();
+        self.images.release_all();
         if self.role.is_active && ending.is_some_and(|ending| ending.leaps) {
             self.leap();
         }
@@ -78,7 +79,9 @@ impl Replica {
         }
         let Some(membership) = &mut self.membership else { return Ok(()) };
         if let Some(serving) = membership.serving.take() {
-            for rpc in serving.awaiting.into_iter().map(|(rpc, _)| rpc).chain(serving.awaiting_images) {
+            for rpc in
+                serving.awaiting.into_iter().map(|(rpc, _)| rpc).chain(serving.foresight.into_callers())
+            {
                 shared.respond(rpc, &not_now("the node has been sealed"));
             }
             if let Some(sequencer) = serving.sequencer {
@@ -88,7 +91,9 @@ impl Replica {
         }
         membership.applier.grants_keys = false;
         membership.applier.tail.stop_after_this_cut();
-        membership.finish_cuts(shared)
+        membership.finish_cuts(shared)?;
+        membership.images.date_reserved(membership.role.map.began, membership.applier.metadata.cut);
+        Ok(())
     }
 
     /// Stops taking part in the epoch `base`, for the sake of a later one.

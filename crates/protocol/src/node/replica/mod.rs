@@ -21,7 +21,7 @@ use crate::model::table::Place;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
-use crate::node::recovery::fetching::Fetcher;
+use crate::node::recovery::foresight::Foresight;
 use crate::node::recovery::handed::Handed;
 use crate::node::recovery::images::Images;
 use crate::node::recovery::log::Log;
@@ -47,11 +47,7 @@ struct Serving {
     sequencer: Option<Sequencer>,
     /// The sequencer's RPCs, each of which gets its response when its cut has been applied.
     awaiting: Vec<(RpcId, CutNumber)>,
-    fetcher: Fetcher,
-    /// The cut for which it is to fetch images, once it has applied the one before.
-    next_to_image: Option<Cut>,
-    /// The RPCs that get their response when that is done.
-    awaiting_images: Vec<RpcId>,
+    foresight: Foresight,
 }
 
 /// What a node has while the map includes it.
@@ -102,7 +98,9 @@ impl Membership {
             let cut = self.applier.metadata.cut;
             let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
             let chunks = Vec::from_iter(chunks);
-            chunks.iter().for_each(|(shard, chunk)| self.images.apply(&self.applier.tables, *shard, chunk));
+            chunks.iter().for_each(|(shard, chunk)| {
+                self.images.apply(&self.role, &self.applier.tables, *shard, chunk)
+            });
             self.images.in_place.advance(cut);
             self.log.append(&self.role, cut, chunks.into_iter());
         }
@@ -183,10 +181,10 @@ impl Replica {
         inventory
     }
 
-    /// Whether a replica that is to be brought up to date here makes no progress, or a cut waits for images.
+    /// Whether a replica that is to be brought up to date here makes no progress, or updates wait for images.
     pub fn is_stalled(&self, now: Time) -> bool {
         self.membership.as_ref().is_some_and(|Membership { recovery, serving, .. }| {
-            recovery.is_stalled(now) || serving.as_ref().is_some_and(|it| it.fetcher.is_stalled(now))
+            recovery.is_stalled(now) || serving.as_ref().is_some_and(|it| it.foresight.is_stalled(now))
         })
     }
 
@@ -355,10 +353,10 @@ impl Replica {
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
         if let purpose::COPY | purpose::LOG = label.purpose {
-            self.membership.iter_mut().for_each(|membership| membership.recovery.on_response(label, words));
-        } else if let purpose::IMAGE | purpose::FORESIGHT = label.purpose {
+            self.membership.iter_mut().for_each(|it| it.recovery.on_response(shared.clock.now, label, words));
+        } else if label.purpose == purpose::IMAGE {
             let serving = self.membership.iter_mut().flat_map(|membership| &mut membership.serving);
-            serving.for_each(|serving| serving.fetcher.on_response(label, words));
+            serving.for_each(|serving| serving.foresight.fetcher.on_response(label, words));
         } else if let Some(sequencer) = self.sequencer() {
             sequencer.on_response(shared, label, words);
         }
@@ -371,18 +369,14 @@ impl Replica {
         let has_finished_a_cut = membership.step(shared)?;
         // Well before half, at which members are replaced for the sake of the log.
         let is_room_short = membership.log_bytes() >= self.settings.log_bytes / 4;
+        let room_ahead_bytes = if membership.log_bytes() < self.settings.log_bytes / 2 {
+            self.settings.log_bytes / 16
+        } else {
+            0
+        };
         let Membership { role, applier, images, recovery, serving, .. } = membership;
-        if let Some(Serving { sequencer, awaiting, fetcher, next_to_image, awaiting_images }) = serving {
-            if let Some(cut) = next_to_image.take_if(|cut| cut.number <= applier.metadata.cut.next())
-                && !fetcher.begin(shared.now, role, applier, images, &cut)
-            {
-                let refusal = not_now("that cut does not follow from what the node has applied");
-                awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &refusal));
-            }
-            fetcher.drive(shared, role, applier, images, outbox);
-            if next_to_image.is_none() && fetcher.is_done() {
-                awaiting_images.drain(..).for_each(|rpc| shared.respond(rpc, &Response::Done));
-            }
+        if let Some(Serving { sequencer, awaiting, foresight }) = serving {
+            foresight.drive(shared, role, applier, (images, room_ahead_bytes), outbox);
             for (rpc, _) in awaiting.extract_if(.., |(_, cut)| *cut <= applier.metadata.cut) {
                 shared.respond(rpc, &Response::Done);
             }
@@ -422,13 +416,7 @@ impl Replica {
         let sequencer = opened
             .map(|it| Sequencer::new(shared, role, it, applier, &self.memory, &self.settings))
             .transpose()?;
-        *serving = Some(Serving {
-            sequencer,
-            awaiting: Vec::new(),
-            fetcher: Fetcher::default(),
-            next_to_image: None,
-            awaiting_images: Vec::new(),
-        });
+        *serving = Some(Serving { sequencer, awaiting: Vec::new(), foresight: Foresight::default() });
         self.memory.grant(role.map.member_key());
         self.memory.grant(role.map.reader_key());
         shared.wake = shared.now;

@@ -1,31 +1,26 @@
 //! What a member is asked because it is a spare, or has been one, or is to stand in for a shard that is salvaged (C8).
 
 use super::{Membership, Replica, not_now};
+use crate::Time;
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::table::Place;
 use crate::node::context::RpcId;
 use crate::node::recovery::handed::Handed;
+use crate::wire::imaging::ImageQuestion;
 use crate::wire::log::Image;
-use crate::wire::message::{CutMessage, Response};
+use crate::wire::message::Response;
 
 impl Replica {
-    /// Gets an image of each record that the next cut changes. `None` means that the response comes then.
-    pub fn fetch_images(&mut self, rpc: RpcId, message: CutMessage) -> Option<Response> {
-        let Some(Membership { applier, serving: Some(serving), .. }) =
-            self.under(message.cluster, message.epoch)
-        else {
-            return Some(not_now("the node is not serving in that epoch"));
+    /// Gets an image of each record that some batches change. `None` means that the response comes then.
+    pub fn fetch_images(&mut self, now: Time, rpc: RpcId, question: ImageQuestion) -> Option<Response> {
+        let spare =
+            self.under(question.cluster, question.epoch).filter(|it| it.role.spares.contains(&it.role.me));
+        let Some(serving) = spare.and_then(|it| it.serving.as_mut()) else {
+            return Some(not_now("the node is not serving as a spare in that epoch"));
         };
-        if message.cut.number > applier.tail.latest().map_or(applier.metadata.cut, |cut| cut.number).next() {
-            return Some(not_now("that cut does not follow from what the node has applied"));
-        }
-        // A copy of an earlier request may come late.
-        if serving.next_to_image.as_ref().is_none_or(|next| next.number < message.cut.number) {
-            serving.next_to_image = Some(message.cut);
-        }
-        serving.awaiting_images.push(rpc);
+        serving.foresight.ask(now, rpc, question);
         None
     }
 

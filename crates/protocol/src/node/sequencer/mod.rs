@@ -1,11 +1,12 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time. Only a crowd of writers waits for a timer (`policy`).
 //!
-//! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, `commands` carries
-//! out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
+//! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
+//! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
 
 mod acknowledgements;
 mod commands;
 mod draft;
+mod imaging;
 mod policy;
 mod sessions;
 mod spreading;
@@ -39,6 +40,8 @@ use std::sync::Arc;
 
 #[derive(Debug)]
 struct OpenCut {
+    /// With the wait for the spares, and without.
+    began: Time,
     made: Time,
     owed: Vec<(RpcId, Owed)>,
 }
@@ -122,8 +125,11 @@ impl Sequencer {
         commands::is_in_use(shared, &self.metadata, cluster)
     }
 
-    /// Why updates wait, if a cut has been open for longer than any should.
+    /// Why updates wait, if a cut has been open for longer than any should, or a spare has not answered for as long.
     pub fn stall(&self, now: Time) -> Option<String> {
+        if self.sessions.imaging.awaited_since().is_some_and(|since| now > since + SILENCE_LIMIT) {
+            return Some("a spare has yet to get the records that updates change".into());
+        }
         self.open
             .as_ref()
             .filter(|open| now > open.made + SILENCE_LIMIT)
@@ -151,6 +157,7 @@ impl Sequencer {
         match label.purpose {
             purpose::POST | purpose::LOCK => self.combiner.on_response(shared, label, words),
             purpose::LOOKUP => self.arbiter.on_response(shared, label, words),
+            purpose::IMAGING => self.sessions.imaging.on_response(shared.now, label, words),
             purpose::ADDRESS_SPACE | purpose::CONFIRMATION => self.commands.on_response(shared, label, words),
             _ => self.spreading.on_response(shared, label, words),
         }
@@ -165,6 +172,7 @@ impl Sequencer {
         self.settle(shared, role);
         self.close(shared, role, applier);
         self.settle(shared, role);
+        self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
         }
@@ -182,6 +190,8 @@ impl Sequencer {
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, standing, running);
         self.arbiter.drive(shared, role, outbox);
+        self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
+        self.sessions.imaging.drive(shared, role, outbox);
         if self.open.is_none() && self.combiner.has_ready_batch() {
             shared.wake = shared.wake.min(self.next_draft.max(shared.now));
         }
@@ -212,12 +222,15 @@ impl Sequencer {
         // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;
-        (has_work || (self.sessions.count() > 0 && shared.is_due(idle_until))).then(|| {
+        // An idle cut would only be in the way of the batches that a spare is about to answer for.
+        let may_idle = self.sessions.count() > 0 && self.sessions.imaging.awaited_since().is_none();
+        (has_work || (may_idle && shared.is_due(idle_until))).then(|| {
             self.metadata.cut = cut.number;
             self.next_draft = shared.now + least_cut_interval(self.sessions.count());
-            shared.strain.note_cut_made(shared.now);
+            let began = self.sessions.imaging.take_beginning(shared.now);
+            shared.strain.note_cut_made(began);
             self.spreading.open(shared, role, cut);
-            OpenCut { made: shared.now, owed }
+            OpenCut { began, made: shared.now, owed }
         })
     }
 
@@ -225,7 +238,7 @@ impl Sequencer {
     fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
         let is_first = self.settled.is_none();
         let Some(cut) = self.spreading.close(role, applier, is_first) else { return };
-        let OpenCut { made, owed } = self.open.take().expect("only the open cut closes");
+        let OpenCut { began, made, owed } = self.open.take().expect("only the open cut closes");
         shared.totals.cuts.note(shared.now - made);
         shared.strain.note_cut_closed(shared.now);
         shared.cut_delays.charge(shared.clock.now);
@@ -237,7 +250,7 @@ impl Sequencer {
         self.control.store(control::CLOSED, cut.number.0);
         self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
-        self.sessions.cut_closed(shared.now, made);
+        self.sessions.cut_closed(shared.now, began);
         let number = cut.number;
         for (rpc, owed) in owed {
             match owed.pay(role, &self.metadata, &self.sessions) {

@@ -1,4 +1,4 @@
-//! How often cuts are made for a crowd of writers. No promise depends on any of these values.
+//! How often cuts are made for a crowd of writers, and how often spares are asked. No promise depends on any of these values.
 //!
 //! A cut reads the line of every writer and costs messages to every member, however little is in it. Cuts that follow each
 //! other at once therefore take all the time that the nodes can get, and starve the light clients that share their cores.
@@ -15,4 +15,9 @@ const INTERVAL_MAX: Duration = Duration::from_millis(20);
 /// From the beginning of one cut to that of the next.
 pub fn least_cut_interval(writers: usize) -> Duration {
     (INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32).min(INTERVAL_MAX)
+}
+
+/// From one question to each of so many spares to the next. They then cost the sequencer no more messages than the cuts do.
+pub fn least_question_interval(spares: usize) -> Duration {
+    Duration::from_micros(250) * spares as u32
 }

@@ -4,7 +4,7 @@ use super::changes::Changes;
 use super::entries::GroupHeading;
 use super::grouping::Grouping;
 use super::posted::HEADING_BYTES;
-use crate::map::Map;
+use crate::map::{Map, Placement};
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES};
 use farline_verbs::WorkRequest;
@@ -29,6 +29,8 @@ pub struct Enclosures<'a> {
 #[derive(Debug, Default)]
 pub struct Posts {
     by_member: Vec<Vec<u8>>,
+    /// By member: whether it is a spare of any shard.
+    are_spares: Vec<bool>,
     grouping: Grouping,
     pattern: Vec<u8>,
     entry: Vec<u8>,
@@ -47,6 +49,9 @@ impl Posts {
         enclosures: Enclosures,
     ) {
         assert!(batch.0 > 0, "batches are numbered from 1");
+        self.are_spares.clear();
+        self.are_spares.resize(map.members.len(), false);
+        map.shards.iter().flat_map(Placement::spares).for_each(|spare| self.are_spares[spare.index()] = true);
         self.by_member.resize_with(map.members.len(), Vec::new);
         self.by_member.iter_mut().for_each(|bytes| {
             bytes.clear();
@@ -78,7 +83,7 @@ impl Posts {
     }
 
     fn encode_groups(&mut self, map: &Map, changes: &Changes) {
-        let Posts { by_member, grouping, pattern, entry, concerned, group_starts } = self;
+        let Posts { by_member, grouping, pattern, entry, concerned, group_starts, .. } = self;
         group_starts.resize(by_member.len(), 0);
         for group in grouping.sort(changes) {
             let (heading, stride) = (group.describe(pattern), group.stride());
@@ -150,6 +155,14 @@ impl Posts {
             // With the word in which a ruling will have its length, since that stays in the small place.
             bytes = &bytes[..HEADING_BYTES + 8];
         }
-        request.write_bytes(INBOXES, layout::batch_offset(writer_id, batch), bytes).flush(CONTROL);
+        let place = layout::batch_offset(writer_id, batch);
+        // C8: a spare answers for a batch that it finds, so that must be whole by then.
+        if self.are_spares[member.index()] {
+            request
+                .write_bytes(INBOXES, place + HEADING_BYTES as u64, &bytes[HEADING_BYTES..])
+                .flush(CONTROL);
+            bytes = &bytes[..HEADING_BYTES];
+        }
+        request.write_bytes(INBOXES, place, bytes).flush(CONTROL);
     }
 }

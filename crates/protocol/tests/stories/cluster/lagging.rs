@@ -3,10 +3,10 @@
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Token};
-use farline_protocol::model::ids::Incarnation;
+use farline_protocol::model::ids::{Incarnation, MemberIndex};
 use farline_protocol::model::limits::{COMBINER_ID, LAGGING_CUTS_MAX};
 use farline_protocol::model::metadata::{Event, Pin};
-use farline_protocol::model::slot::Ring;
+use farline_protocol::model::slot::{self, Ring};
 use farline_protocol::model::update::{Action, Change, Collation, Comparison, Span, Step};
 use farline_protocol::wire::layout::{CONTROL, LARGE_PLACES, PLACES, control};
 use farline_protocol::wire::message::Command;
@@ -133,7 +133,7 @@ fn a_read_goes_round_a_dead_member_before_the_map_has_changed() {
 }
 
 #[test]
-fn a_spare_that_lags_fetches_its_images_when_it_has_caught_up() {
+fn a_spare_that_lags_holds_no_update_up_and_has_every_image_when_it_has_caught_up() {
     let Story { mut rig, table, others, .. } = story_of(6, RECORDS);
     rig.cut_off_from_store.clear();
     rig.freeze(others[2]);
@@ -146,9 +146,16 @@ fn a_spare_that_lags_fetches_its_images_when_it_has_caught_up() {
     rig.add(table);
     let before = rig.delivered.len();
     rig.begin_adding(table, 0..RECORDS);
-    assert!(!is_done_within(&mut rig, 50));
-    rig.release();
+    assert!(is_done_within(&mut rig, 50));
     rig.await_commit();
+    rig.release();
+    rig.run(5);
+    let map = std::sync::Arc::clone(rig.map());
+    let is_spare = |it: &MemberIndex| map.members[it.index()].address.port() == spare;
+    let places = (0..RECORDS).map(|id| table.place(id));
+    let imaged = Vec::from_iter(places.filter(|it| map.placement(it.shard()).spares().iter().any(is_spare)));
+    let count = |&place| rig.hosts[&spare].node.image(place).map(|image| image[slot::position(0)]);
+    assert!(!imaged.is_empty() && imaged.iter().map(count).all(|count| count == Some(5)));
     let asked = rig.delivered[before..].iter().filter(|(_, it)| matches!(it, Request::FetchImages(_)));
     assert_eq!(asked.count(), 5, "each of the spares is asked once");
     rig.assert_reads(table, 5);

@@ -82,3 +82,23 @@ fn a_salvage_in_the_middle_keeps_every_update() {
     crash_and_salvage(&mut rig, &[1, 2], 4);
     assert_eq!(rig.read_at(traffic.table, 0..RECORDS, None), Ok(traffic.counts));
 }
+
+/// How long node 4 takes to copy 32 MiB, if it hears from these nodes only every 80 ms.
+fn copying_ms(late: &'static [u16]) -> u64 {
+    let mut rig = Rig::new(4);
+    rig.create(1 << 18);
+    rig.crash(3);
+    rig.run_until(2000, |rig| rig.activity(4).rebuild_left_bytes > 0);
+    rig.cut_off_from_store = Vec::from_iter(1..=4);
+    rig.run_until(60_000, |rig| {
+        let is_held = !rig.now_ms.is_multiple_of(80);
+        rig.hold(move |message| is_held && message.to == 4 && late.contains(&message.from));
+        rig.activity(4).rebuild_left_bytes == 0
+    })
+}
+
+#[test]
+fn a_copy_leaves_a_late_source_and_asks_for_more_at_a_time_if_both_are_late() {
+    assert!(copying_ms(&[1]).max(copying_ms(&[2])) < 300);
+    assert!(copying_ms(&[1, 2]) < 2500);
+}

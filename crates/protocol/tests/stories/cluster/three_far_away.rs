@@ -37,8 +37,12 @@ fn a_cut_takes_two_trips_to_the_far_member_though_it_changes_records_that_no_spa
         rig.begin_adding(table, first..first + 256);
         let is_sent = |it: &Message| matches!(it.request(), Some(Request::FetchImages(_)));
         rig.run_until(FAILOVER_MS, |rig| rig.wire.iter().any(is_sent));
+        // Other cuts close meanwhile. The one that takes the update counts it as it is made.
+        let committed = rig.activity(sequencer).totals.updates_committed;
+        let mut took_ms =
+            rig.run_until(FAILOVER_MS, |rig| rig.activity(sequencer).totals.updates_committed > committed);
         let closed = rig.activity(sequencer).totals.cuts;
-        let took_ms = rig.run_until(FAILOVER_MS, |rig| rig.activity(sequencer).totals.cuts != closed);
+        took_ms += rig.run_until(FAILOVER_MS, |rig| rig.activity(sequencer).totals.cuts != closed);
         rig.await_commit();
         // The first shows the spares that they are slow to get records.
         assert!(first == 0 || took_ms < 5 * LAG_MS / 2, "a cut took {took_ms} ms");

@@ -10,6 +10,7 @@ mod settling;
 mod watched;
 
 use super::draft::Draft;
+use super::imaging::Imaging;
 use crate::Time;
 use crate::model::activity::Eviction;
 use crate::model::ids::{CutNumber, Incarnation, WriterId};
@@ -35,6 +36,7 @@ pub struct Sessions {
     control: Arc<Region>,
     inboxes: Arc<Region>,
     writers: BTreeMap<WriterId, Watched>,
+    pub imaging: Imaging,
     room: Room,
     settling: Settling,
     evictions: Evictions,
@@ -58,6 +60,7 @@ impl Sessions {
             control: Arc::clone(&applier.control),
             inboxes: Arc::clone(&applier.inboxes),
             writers: BTreeMap::new(),
+            imaging: Imaging::new(role),
             room: Room::new(role.map.active().count()),
             settling: Settling::default(),
             evictions: Evictions::default(),
@@ -196,7 +199,9 @@ impl Sessions {
     }
 
     pub fn cut_settled(&mut self, now: Time) {
-        self.running += (now - self.last_settled_at).min(CUT_TIME_MAX);
+        // No writer is to blame for its locks while a spare holds its batches up.
+        let until = self.imaging.awaited_since().map_or(now, |since| now.min(since + CUT_TIME_MAX));
+        self.running += until.saturating_sub(self.last_settled_at).min(CUT_TIME_MAX);
         self.last_settled_at = now;
     }
 
@@ -226,6 +231,7 @@ impl Sessions {
     pub fn evict(&mut self, shared: &mut Shared, draft: &mut Draft, writer_id: WriterId, reason: Eviction) {
         if let Some(Watched { incarnation, .. }) = self.writers.remove(&writer_id) {
             self.evictions.note(shared, incarnation, draft.cut.number, reason);
+            self.imaging.forget(writer_id);
             draft.combiner.abandon(incarnation);
             draft.record(Event::Evict(writer_id));
             self.leaving.push_back((draft.cut.number, incarnation));

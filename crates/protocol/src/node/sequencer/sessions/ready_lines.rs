@@ -4,7 +4,7 @@ use super::Sessions;
 use super::petitions::{self, Taken};
 use crate::Time;
 use crate::model::activity::{Statistics, Totals};
-use crate::model::ids::WriterId;
+use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event};
 use crate::model::stages::StageTimes;
@@ -65,7 +65,11 @@ impl Sessions {
             let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
             let (last_batch, has_taken_more) =
                 (session_outcome.last_batch, outcomes_taken > session_outcome.outcomes_taken);
-            let batches = (writer, last_batch.0 + 1..=ready.min(last_batch.0 + most));
+            let wanted = BatchNumber(ready.min(last_batch.0 + most));
+            // A full log holds no batch back that the spares have been asked for, since they keep its images meanwhile.
+            let imaged = if watched.is_put_off { wanted } else { self.imaging.pursue(writer, wanted) };
+            watched.is_put_off |= imaged < wanted;
+            let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
             let Taken { last: batch, obstacle, has_guarded } =
                 petitions::take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
             watched.is_put_off |= obstacle.is_some();

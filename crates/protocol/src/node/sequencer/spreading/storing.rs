@@ -1,7 +1,6 @@
 //! Makes a cut safe from loss, so that it may be applied.
 //!
-//! The spares get the records that it changes (C8), a cut that is too large for the configuration store is shown to every
-//! active member, and then the witnesses store it (C2).
+//! A cut that is too large for the configuration store is shown to every active member, and then the witnesses store it (C2).
 
 use crate::Time;
 use crate::map::COPIES;
@@ -20,7 +19,6 @@ use smallvec::SmallVec;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
     #[default]
-    FetchImages,
     Preview,
     Store,
 }
@@ -41,15 +39,9 @@ pub struct Storing {
 impl Storing {
     pub fn new(shared: &mut Shared, role: &Role, cut: &Cut) -> Storing {
         let mut storing = Storing::default();
-        // C8: once a single witness has the cut, it may become the last of its epoch, and be acknowledged.
-        if !role.spares.is_empty() && !cut.advances.is_empty() && Rule::C8.holds() {
-            let cut = Cut { advances: cut.advances.clone(), rulings: Vec::new(), events: Vec::new(), ..*cut };
-            // This node asks itself like any other.
-            storing.ask(
-                shared,
-                Request::FetchImages(CutMessage::new(&role.map, cut)),
-                role.spares.iter().copied(),
-            );
+        if role.map.makes_cuts() && !cut.fits_in_store() {
+            let others = role.map.active().filter(|&member| member != role.me);
+            storing.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone())), others);
         }
         storing
     }
@@ -86,9 +78,6 @@ impl Storing {
         cut: &Cut,
         keeps_up: impl Fn(MemberIndex) -> bool,
     ) -> bool {
-        if self.phase == Phase::FetchImages && self.undone == 0 {
-            self.preview(shared, role, cut);
-        }
         let is_new = self.phase == Phase::Preview && self.undone == 0;
         if is_new {
             self.store(shared, role, applier, cut);
@@ -123,15 +112,6 @@ impl Storing {
         self.unsent.clear();
         self.unsent.extend(members.map(|member| (member, shared.now)));
         self.undone = self.unsent.len();
-    }
-
-    /// Has every active member keep the cut's events, if the configuration store could not.
-    fn preview(&mut self, shared: &mut Shared, role: &Role, cut: &Cut) {
-        self.phase = Phase::Preview;
-        if role.map.makes_cuts() && !cut.fits_in_store() {
-            let others = role.map.active().filter(|&member| member != role.me);
-            self.ask(shared, Request::Preview(CutMessage::new(&role.map, cut.clone())), others);
-        }
     }
 
     /// Has the witnesses store the cut. One that only repeats the last may need the configuration store's word instead (C9).

@@ -1,0 +1,72 @@
+//! How much a copy asks for in one READ, and of which serving replica. No right answer depends on this.
+//!
+//! A READ's time is its *trip*, which costs nobody else anything, and the *transfer* of its bytes, behind which other traffic
+//! waits. Only a long transfer is a reason to ask for less. A long trip is one to ask for more, or to ask another.
+
+use crate::model::ids::MemberIndex;
+use crate::timing::COPY_READ_TIME;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A READ shrinks to this share of its usual size, and grows to so many times that.
+const SHRINKING_MAX: u64 = 8;
+const GROWTH_MAX: u64 = 4;
+/// What a source is expected to take until it has been tried.
+const UNTRIED: Duration = Duration::from_millis(20);
+
+#[derive(Debug)]
+pub struct Pace {
+    usual_bytes: u64,
+    /// The size of the next READ.
+    pub bytes: u64,
+    /// How long each source has lately taken over one of the usual size.
+    times: BTreeMap<MemberIndex, Duration>,
+}
+
+impl Pace {
+    pub fn new(usual_bytes: u64) -> Pace {
+        Pace { usual_bytes, bytes: usual_bytes, times: BTreeMap::new() }
+    }
+
+    /// A new map numbers the members anew.
+    pub fn forget_sources(&mut self) {
+        self.times.clear();
+    }
+
+    /// Keeps the transfers within what the failure detector allows for. Beyond the usual size they leave the link idle for
+    /// half of the time.
+    pub fn note(&mut self, source: MemberIndex, trip: Duration, transfer: Duration) {
+        let usual = trip + transfer.mul_f64(self.usual_bytes as f64 / self.bytes as f64);
+        self.times.insert(source, (3 * self.time_of(source) + usual) / 4);
+        let allowed =
+            |bytes| if bytes > self.usual_bytes { COPY_READ_TIME.min(trip) } else { COPY_READ_TIME };
+        if transfer > allowed(self.bytes) {
+            self.bytes = (self.bytes / 2).max(self.usual_bytes / SHRINKING_MAX);
+        } else if 2 * transfer < allowed(2 * self.bytes) {
+            self.bytes = (2 * self.bytes).min(GROWTH_MAX * self.usual_bytes);
+        }
+    }
+
+    pub fn time_of(&self, source: MemberIndex) -> Duration {
+        self.times.get(&source).copied().unwrap_or(UNTRIED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_shrink_on_a_slow_link_and_grow_on_a_long_one() {
+        for (trip_ms, kib_per_ms, expected_kib) in
+            [(2, 100, 512), (2, 4, 128), (2, 1, 64), (15, 100, 1024), (175, 100, 2048)]
+        {
+            let mut pace = Pace::new(512 << 10);
+            for _ in 0..8 {
+                let transfer = Duration::from_millis(pace.bytes >> 10) / kib_per_ms;
+                pace.note(MemberIndex(0), Duration::from_millis(trip_ms), transfer);
+            }
+            assert_eq!(pace.bytes >> 10, expected_kib, "{trip_ms} ms and {kib_per_ms} KiB/ms");
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! C8: a batch goes in a cut only once every spare has said that it has an image of each record which that changes there.
+//!
+//! The sequencer keeps asking the spares beside the loop of cuts, so a batch that they have yet to answer for holds up no
+//! other. A spare answers for all that lies whole in its inboxes, which under load is often before that is ready.
+
+use super::policy::least_question_interval;
+use crate::Time;
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
+use crate::node::context::{Role, Shared, purpose};
+use crate::timing::RETRY_INTERVAL;
+use crate::wire::imaging::{Batches, ImageQuestion};
+use crate::wire::inbox::Session;
+use crate::wire::message::{self, Request, Response};
+use crate::wire::tags::{self, Label};
+use farline_verbs::Outbox;
+use farline_verbs::rules::Rule;
+
+#[derive(Debug)]
+struct Spare {
+    member: MemberIndex,
+    /// The question that is under way.
+    serial: Option<u32>,
+    /// When it was first asked since it last answered.
+    asked_at: Option<Time>,
+    has_news: bool,
+    next_question: Time,
+}
+
+#[derive(Debug)]
+struct Progress {
+    incarnation: Incarnation,
+    /// The last batch that the spares are asked for.
+    wanted: BatchNumber,
+    /// The last that each has answered for.
+    imaged: Vec<BatchNumber>,
+}
+
+#[derive(Debug)]
+pub struct Imaging {
+    spares: Vec<Spare>,
+    /// By writer id.
+    writers: Vec<Option<Progress>>,
+    /// Whether a further batch is wanted since the last turn.
+    has_news: bool,
+    /// The longest that an answer has taken since the last cut was made.
+    longest_wait: Time,
+}
+
+impl Imaging {
+    pub fn new(role: &Role) -> Imaging {
+        let spare = |&member| Spare {
+            member,
+            serial: None,
+            asked_at: None,
+            has_news: false,
+            next_question: Time::ZERO,
+        };
+        let spares = role.spares.iter().filter(|_| Rule::C8.holds()).map(spare).collect();
+        Imaging { spares, writers: Vec::new(), has_news: false, longest_wait: Time::ZERO }
+    }
+
+    /// Has the spares asked for a writer's batches up to one that is `ready`. Returns the last that may go in a cut, of
+    /// all that they have been asked for.
+    pub fn pursue(&mut self, Session { writer_id, incarnation }: Session, ready: BatchNumber) -> BatchNumber {
+        if self.spares.is_empty() {
+            return ready;
+        }
+        self.writers.resize_with(self.writers.len().max(writer_id.index() + 1), || None);
+        let new = || Progress {
+            incarnation,
+            wanted: BatchNumber(0),
+            imaged: vec![BatchNumber(0); self.spares.len()],
+        };
+        let Progress { wanted, imaged, .. } = self.writers[writer_id.index()].get_or_insert_with(new);
+        self.has_news |= ready > *wanted;
+        *wanted = ready.max(*wanted);
+        imaged.iter().copied().fold(*wanted, BatchNumber::min)
+    }
+
+    /// The writer has been evicted.
+    pub fn forget(&mut self, writer_id: WriterId) {
+        self.writers.get_mut(writer_id.index()).and_then(Option::take);
+    }
+
+    /// Since when some spare has owed an answer.
+    pub fn awaited_since(&self) -> Option<Time> {
+        self.spares.iter().filter_map(|spare| spare.asked_at).min()
+    }
+
+    /// When work began on a cut that is made `now`. An overloaded spare shows in no other way.
+    pub fn take_beginning(&mut self, now: Time) -> Time {
+        let began = now.saturating_sub(std::mem::take(&mut self.longest_wait));
+        self.awaited_since().map_or(began, |since| since.min(began))
+    }
+
+    pub fn on_response(&mut self, now: Time, label: Label, words: Option<&[u64]>) {
+        let Some(spare) = self.spares.get_mut(label.part).filter(|it| it.serial == Some(label.serial)) else {
+            return;
+        };
+        spare.serial = None;
+        let Some(Ok(Response::Imaged(answer))) = words.map(message::decode) else {
+            (spare.has_news, spare.next_question) = (true, now + RETRY_INTERVAL);
+            return;
+        };
+        self.longest_wait = self.longest_wait.max(now - spare.asked_at.take().unwrap_or(now));
+        for Batches { writer_id, incarnation, last } in answer {
+            let progress = self.writers.get_mut(writer_id.index()).and_then(Option::as_mut);
+            if let Some(Progress { imaged, .. }) = progress.filter(|it| it.incarnation == incarnation) {
+                imaged[label.part] = last.max(imaged[label.part]);
+            }
+        }
+    }
+
+    /// A spare that has answered for all that is wanted is asked too, since its answer is for the next batches.
+    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        let has_news = std::mem::take(&mut self.has_news);
+        let interval = least_question_interval(self.spares.len());
+        for (index, spare) in self.spares.iter_mut().enumerate() {
+            spare.has_news |= has_news;
+            if !spare.has_news || spare.serial.is_some() || !shared.is_due(spare.next_question) {
+                continue;
+            }
+            let unanswered = |(writer_id, progress): (u16, &Option<Progress>)| {
+                let &Progress { incarnation, wanted, ref imaged } = progress.as_ref()?;
+                (wanted > imaged[index]).then_some(Batches {
+                    writer_id: WriterId(writer_id),
+                    incarnation,
+                    last: wanted,
+                })
+            };
+            let ready = (0..).zip(&self.writers).filter_map(unanswered).collect();
+            let question = ImageQuestion { cluster: role.map.cluster, epoch: role.map.epoch, ready };
+            let tag = tags::tag(
+                purpose::IMAGING,
+                *spare.serial.insert(shared.serials.take(purpose::IMAGING)),
+                index,
+            );
+            outbox.priority_rpc(
+                role.peer(spare.member),
+                tag,
+                &message::encode(&Request::FetchImages(question)),
+            );
+            spare.asked_at.get_or_insert(shared.now);
+            (spare.has_news, spare.next_question) = (false, shared.now + interval);
+        }
+    }
+}
