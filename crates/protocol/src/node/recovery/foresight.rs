@@ -11,7 +11,6 @@ use crate::map::Position;
 use crate::model::ids::{BatchNumber, CutNumber, Incarnation, WriterId};
 use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared};
-use crate::timing::DELAY_LIMIT;
 use crate::wire::imaging::{Batches, ImageQuestion};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::PLACES;
@@ -72,26 +71,20 @@ pub struct Foresight {
     followed: Option<CutNumber>,
     /// The sum over all batches that it has seen.
     bytes: u64,
-    /// Each with the moment at which it came.
-    questions: Vec<(RpcId, Time, ImageQuestion)>,
+    questions: Vec<(RpcId, ImageQuestion)>,
     next_look: Time,
     looks_until: Time,
 }
 
 impl Foresight {
     pub fn ask(&mut self, now: Time, rpc: RpcId, question: ImageQuestion) {
-        self.questions.push((rpc, now, question));
+        self.questions.push((rpc, question));
         (self.next_look, self.looks_until) = (now, now + LOOKING);
-    }
-
-    /// Whether updates have long waited for it.
-    pub fn is_stalled(&self, now: Time) -> bool {
-        self.questions.first().is_some_and(|&(_, since, _)| now >= since + DELAY_LIMIT)
     }
 
     /// The RPCs that it has yet to answer.
     pub fn into_callers(self) -> impl Iterator<Item = RpcId> {
-        self.questions.into_iter().map(|(rpc, ..)| rpc)
+        self.questions.into_iter().map(|(rpc, _)| rpc)
     }
 
     /// It takes on batches that it has not been asked for only up to `room_bytes` of images.
@@ -109,10 +102,10 @@ impl Foresight {
             let is_looking = shared.now < self.looks_until;
             let is_due = is_looking && shared.is_due(self.next_look);
             if is_due || has_applied {
-                self.look_at_ready(role, applier, images);
+                self.look_at_ready(shared.now, role, applier, images);
             }
             if is_due {
-                self.look_ahead(role, applier, images, room_bytes);
+                self.look_ahead(shared.now, role, applier, images, room_bytes);
                 self.next_look = shared.now + LOOK_INTERVAL;
                 shared.is_due(self.next_look);
             }
@@ -147,8 +140,8 @@ impl Foresight {
         true
     }
 
-    fn look_at_ready(&mut self, role: &Role, applier: &Applier, images: &mut Images) {
-        for (.., ImageQuestion { ready, .. }) in &self.questions {
+    fn look_at_ready(&mut self, now: Time, role: &Role, applier: &Applier, images: &mut Images) {
+        for (_, ImageQuestion { ready, .. }) in &self.questions {
             for &Batches { writer_id, incarnation, last } in ready {
                 let Some(writer) =
                     self.writers.get_mut(&writer_id).filter(|it| it.incarnation == incarnation)
@@ -163,13 +156,20 @@ impl Foresight {
                     );
                     // The sequencer reads ready lines between cuts, and then every member knows of every record (D1).
                     let (seen, _) = posted.map(|it| look_at(role, applier, it)).unwrap_or_default();
-                    self.bytes += take_on(role, writer, seen, images, &mut self.fetcher);
+                    self.bytes += take_on(now, role, writer, seen, images, &mut self.fetcher);
                 }
             }
         }
     }
 
-    fn look_ahead(&mut self, role: &Role, applier: &Applier, images: &mut Images, room_bytes: u64) {
+    fn look_ahead(
+        &mut self,
+        now: Time,
+        role: &Role,
+        applier: &Applier,
+        images: &mut Images,
+        room_bytes: u64,
+    ) {
         for (&writer_id, writer) in &mut self.writers {
             let session = Session { writer_id, incarnation: writer.incarnation };
             while !writer.is_left
@@ -179,7 +179,7 @@ impl Foresight {
             {
                 match look_at(role, applier, posted) {
                     (seen, false) if self.bytes + seen.bytes <= room_bytes => {
-                        self.bytes += take_on(role, writer, seen, images, &mut self.fetcher)
+                        self.bytes += take_on(now, role, writer, seen, images, &mut self.fetcher)
                     }
                     _ => writer.is_left = true,
                 }
@@ -189,7 +189,7 @@ impl Foresight {
 
     fn answer(&mut self, shared: &mut Shared) {
         let Foresight { writers, fetcher, questions, .. } = self;
-        questions.retain_mut(|(rpc, _, ImageQuestion { ready, .. })| {
+        questions.retain_mut(|(rpc, ImageQuestion { ready, .. })| {
             // A writer is told that it has joined only when that has settled (D8), so one that is not here has been evicted.
             ready.retain(|batches| {
                 let writer =
@@ -229,8 +229,18 @@ fn look_at(role: &Role, Applier { inboxes, tables, .. }: &Applier, posted: Poste
 }
 
 /// Has the images for a writer's next batch fetched and kept, and returns what they cost.
-fn take_on(role: &Role, writer: &mut Writer, seen: Seen, images: &mut Images, fetcher: &mut Fetcher) -> u64 {
-    seen.records.iter().filter(|&&at| images.reserve(role.map.began, at)).for_each(|&at| fetcher.want(at));
+fn take_on(
+    now: Time,
+    role: &Role,
+    writer: &mut Writer,
+    seen: Seen,
+    images: &mut Images,
+    fetcher: &mut Fetcher,
+) -> u64 {
+    seen.records
+        .iter()
+        .filter(|&&at| images.reserve(role.map.began, at))
+        .for_each(|&at| fetcher.want(now, at));
     let bytes = seen.bytes;
     writer.seen.push_back(seen);
     writer.is_left = false;

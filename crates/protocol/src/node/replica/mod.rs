@@ -184,7 +184,8 @@ impl Replica {
     /// Whether a replica that is to be brought up to date here makes no progress, or updates wait for images.
     pub fn is_stalled(&self, now: Time) -> bool {
         self.membership.as_ref().is_some_and(|Membership { recovery, serving, .. }| {
-            recovery.is_stalled(now) || serving.as_ref().is_some_and(|it| it.foresight.is_stalled(now))
+            recovery.is_stalled(now)
+                || serving.as_ref().is_some_and(|it| it.foresight.fetcher.is_stalled(now))
         })
     }
 
