@@ -11,6 +11,9 @@ use std::cmp::Reverse;
 /// replicas which have moved give their memory back as it goes.
 const MOVED_BYTES_MAX: u64 = 2 << 30;
 
+/// In a large cluster, a spare takes on further shards until it holds one for so many of its own.
+const REPLICAS_PER_SPARED_SHARD: usize = 8;
+
 /// What the next map is drawn from.
 #[derive(Debug)]
 pub struct Succession<'a> {
@@ -309,6 +312,10 @@ struct Load {
     incoming: usize,
     /// How many shards are posted to it.
     held: usize,
+    /// Of how many of those it is a spare.
+    spared: usize,
+    /// Whether it is a witness of a large cluster, whose machine has enough to do.
+    is_busy: bool,
     /// Whether it is to step aside as soon as it can, and so gets only what no other can take.
     is_late: bool,
 }
@@ -316,6 +323,8 @@ struct Load {
 struct Loads {
     members: Vec<Load>,
     fair_share: usize,
+    /// Every update waits for the last of the spares, so one is given so many shards before another is given any.
+    shards_per_spare: usize,
     active: Vec<MemberIndex>,
     random: fastrand::Rng,
 }
@@ -358,9 +367,12 @@ impl Loads {
                 load.moves_left = load.moves_left.saturating_sub(1);
             }
         }
+        let (fair_share, is_large) = (total / staying.len().max(1), map.is_large());
+        map.witnesses().iter().for_each(|witness| members[witness.index()].is_busy = is_large);
         Loads {
             members,
-            fair_share: total / staying.len().max(1),
+            fair_share,
+            shards_per_spare: if is_large { (fair_share / REPLICAS_PER_SPARED_SHARD).max(1) } else { 1 },
             active: map.active().collect(),
             random: fastrand::Rng::with_seed(map.cluster ^ u64::from(map.epoch.0)),
         }
@@ -404,6 +416,7 @@ impl Loads {
                 is_keeper,
                 load.is_late,
                 is_spare && map.standings[index.index()].lateness_ms > 0,
+                is_spare && load.is_busy,
                 load.incoming,
                 load.replicas,
             ))
@@ -534,6 +547,7 @@ impl Loads {
     /// C1: gives a shard spares until it has three holders. A follower is the best, since it needs the log anyway,
     /// and then a `former` holder, so that the log stays in one place.
     fn add_spares(&mut self, map: &mut Map, shard: ShardId, former: &[MemberIndex]) {
+        let shards_per_spare = self.shards_per_spare;
         while map.placement(shard).holders.len() < COPIES {
             let Placement { holders, followers, .. } = map.placement(shard);
             let burden = |member: MemberIndex, load: Load| {
@@ -545,12 +559,15 @@ impl Loads {
                     Reverse(former.contains(&member)),
                     map.standings[member.index()].is_full,
                     map.standings[member.index()].lateness_ms,
+                    load.is_busy,
+                    load.spared.is_multiple_of(shards_per_spare),
                     load.held,
                 ))
             };
             let Some(spare) = self.lightest(map, holders, burden) else { return };
             map.shards[shard.index()].holders.push(spare);
             self.members[spare.index()].held += 1;
+            self.members[spare.index()].spared += 1;
         }
     }
 }

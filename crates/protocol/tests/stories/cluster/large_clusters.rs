@@ -94,3 +94,15 @@ fn all_writers_that_wait_join_in_one_cut() {
         rig.delivered.iter().any(|(_, it)| matches!(it, Request::Apply(it) if it.cut.events.len() == 600))
     );
 }
+
+#[test]
+fn a_member_that_trails_has_few_spares_and_no_witness_is_one() {
+    let mut rig = Rig::with_many_shards(32);
+    let (table, witnesses) = (rig.create(1024), rig.witnesses());
+    let late = (1..).find(|node| !witnesses.contains(node)).unwrap();
+    rig.freeze(late);
+    rig.add(table);
+    let spares = std::collections::BTreeSet::from_iter(rig.map().shards.iter().flat_map(|it| it.spares()));
+    assert!((8..=10).contains(&spares.len()), "there are {} spares", spares.len());
+    assert!(rig.map().witnesses().iter().all(|witness| !spares.contains(witness)));
+}
