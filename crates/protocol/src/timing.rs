@@ -155,6 +155,10 @@ pub const PROBATION: Duration = Duration::from_millis(500);
 pub const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
 /// The member then trails for at least this long.
 pub const PROBATION_AFTER_RELAPSE: Duration = Duration::from_secs(7);
+/// A member that could not take its messages trails for this long. It then has few, so only another try shows whether it can.
+pub const PROBATION_AFTER_DRAG: Duration = Duration::from_secs(30);
+/// The share of its rate that a large cluster loses while a member trails.
+pub const TRAILING_COST: f64 = 0.25;
 /// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
 /// need to join again and to redo their work.
 pub const CUTS_TO_SETTLE: u32 = 16;

@@ -43,6 +43,7 @@ impl FailureDetector {
             let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
             let evidence = late_with_probes.contains(&index).then_some("probes");
             let evidence = evidence.or(late_with_cuts.contains(&index).then_some("cuts"));
+            let evidence = evidence.or(observed.drag.is_over_limit().then_some("its queue"));
             let evidence =
                 evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
             let evidence = evidence.or((observed.probed.refusing() >= DELAY_LIMIT).then_some("refusals"));

@@ -2,9 +2,10 @@
 //!
 //! The three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
 //! This file probes, and keeps what has been `observed` of each node. `judging` gives the verdicts, by the clock of `rounds`
-//! if the monitor is overloaded. `links` finds the links that are down, and `pace` times the members that trail.
+//! if the monitor is overloaded. `links` finds the links that are down, `drag` the members that are saturated, and `pace` times the members that trail.
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
+mod drag;
 mod judging;
 mod links;
 mod observed;
@@ -47,6 +48,7 @@ pub struct FailureDetector {
     pub usual: Duration,
     is_probing: bool,
     can_move_roles: bool,
+    is_large: bool,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
     /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
@@ -92,6 +94,7 @@ impl FailureDetector {
         }
         let mut detector = FailureDetector {
             can_move_roles: map.machines_of(map.active()) >= CAST_MACHINES_MIN,
+            is_large: map.is_large(),
             map,
             nodes: Vec::new(),
             broken_links: Vec::new(),
@@ -146,6 +149,7 @@ impl FailureDetector {
         let Some(index) = self.nodes.iter().position(|observed| observed.probe == Some(label.serial)) else {
             return;
         };
+        let (interval, may_drag) = (self.probe_interval(), self.may_drag(index));
         let observed = &mut self.nodes[index];
         observed.probe = None;
         observed.is_refusing = response.as_ref().is_err_and(Fault::is_refusal);
@@ -171,7 +175,16 @@ impl FailureDetector {
                 self.probes.gauges[index].respond(shared.clock.now);
                 // Touching fresh memory and copying slow a node only while they last.
                 if !status.is_prefaulting && status.inventory.copies.is_empty() {
-                    observed.mean.note(self.probes.gauges[index].response_time(shared.clock.now));
+                    let took = self.probes.gauges[index].response_time(shared.clock.now);
+                    observed.mean.note(took);
+                    if may_drag {
+                        observed.drag.note(
+                            took,
+                            interval,
+                            self.usual + self.probes.spread,
+                            self.probes.other_waits,
+                        );
+                    }
                 }
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
@@ -233,8 +246,23 @@ impl FailureDetector {
 
     /// Whether a round of probes is due. A large cluster has them less often, and so does a busy one.
     pub fn is_due(&self, now: Time) -> bool {
-        let interval = (PROBE_SPACING * self.nodes.len() as u32).clamp(PROBE_INTERVAL, PROBE_INTERVAL_MAX);
-        !self.is_probing || now >= self.rounds.sent_at + rest_after(self.usual, interval)
+        !self.is_probing || now >= self.rounds.sent_at + self.probe_interval()
+    }
+
+    fn probe_interval(&self) -> Duration {
+        rest_after(
+            self.usual,
+            (PROBE_SPACING * self.nodes.len() as u32).clamp(PROBE_INTERVAL, PROBE_INTERVAL_MAX),
+        )
+    }
+
+    /// Whether a node's slowness would be its own. A witness may be slow for its role, and any member under overload.
+    fn may_drag(&self, node: usize) -> bool {
+        let member = MemberIndex(node as u16);
+        let is_ordinary = node < self.map.members.len()
+            && self.map.is_active(member)
+            && !self.map.witnesses().contains(&member);
+        is_ordinary && self.is_large
     }
 
     /// Probes every node that owes no response yet. It must have judged just before.

@@ -1,10 +1,11 @@
 //! What a monitor knows and makes of one other node.
 
+use super::drag::Drag;
 use super::pace::Pace;
 use super::rounds::Probed;
 use crate::Time;
 use crate::map::Member;
-use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_RELAPSE};
+use crate::timing::{DELAY_LIMIT, DELAY_MEMORY, PROBATION, PROBATION_AFTER_DRAG, PROBATION_AFTER_RELAPSE};
 use crate::wire::message::Status;
 use std::time::Duration;
 
@@ -61,6 +62,7 @@ pub struct Observed {
     pub response_time: Duration,
     pub mean: Mean,
     pub pace: Pace,
+    pub(super) drag: Drag,
     /// Whether its last response showed an older map, and it has not been told of this one since.
     pub needs_news: bool,
     /// When it was last late, or stopped being active.
@@ -92,6 +94,7 @@ impl Observed {
             response_time: Duration::ZERO,
             mean: Mean::default(),
             pace: Pace::default(),
+            drag: Drag::default(),
             needs_news: false,
             late_at: None,
             probation_ends: Time::ZERO,
@@ -131,7 +134,8 @@ impl Observed {
     /// costs the others about a second, so after one such failure it is tried seldom.
     pub(super) fn begin_probation(&mut self, now: Time, has_relapsed: bool) {
         self.late_at = Some(now);
-        self.probation_ends = now + if has_relapsed { PROBATION_AFTER_RELAPSE } else { PROBATION };
+        let usual = if has_relapsed { PROBATION_AFTER_RELAPSE } else { PROBATION };
+        self.probation_ends = now + if self.drag.take_blame() { PROBATION_AFTER_DRAG } else { usual };
     }
 
     /// A node on probation is held to a limit that any machine passes now and then. So one finding puts the end off
