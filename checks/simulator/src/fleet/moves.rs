@@ -85,6 +85,12 @@ impl MovesSetup {
         fleet.add_movers(usize::from(self.workers) * machines.count);
         fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
+        let map = fleet.map().clone();
+        let machine = |it: &farline_protocol::model::ids::MemberIndex| {
+            crate::network::paths::machine_of(map.members[it.index()].address)
+        };
+        fleet.network.grid.witnesses = map.witnesses().iter().map(machine).collect();
+        fleet.network.grid.count = self.members;
         fleet.set_window(window as usize, Duration::ZERO);
         Ok(fleet)
     }

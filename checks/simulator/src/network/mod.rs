@@ -8,6 +8,7 @@
 mod bridges;
 mod damage;
 mod endpoint;
+mod grid;
 mod link;
 pub mod meter;
 mod metering;
@@ -52,11 +53,15 @@ pub enum LinkEvent {
     DetectStalls(LinkId),
     /// A node's relay may have something to write.
     Relay(ProcessId),
+    Sweep(Machine, usize),
+    Hop(u64),
 }
 
 #[derive(Debug, Default)]
 pub struct Network {
     pub paths: Paths,
+    pub grid: grid::Grid,
+    last_arrivals: std::collections::BTreeMap<(Machine, Machine), Time>,
     /// It counts only on a site.
     pub meter: Meter,
     /// The kind of each call that it has yet to see answered, and when that was made.
@@ -126,6 +131,13 @@ impl Network {
 
     fn reply(&mut self, stage: &mut Stage, id: LinkId, frame: Homeward) {
         let link = &mut self.links[id];
+        let ends = link.ends(stage);
+        if link.purpose == Purpose::Uplink
+            && matches!(frame, Homeward::Response(..))
+            && self.grid.carries(ends)
+        {
+            return self.pass_on(stage, ends[1], id, grid::Parcel::Home(frame));
+        }
         let is_gathered = stage.site.is_some() && link.callee_wrote == stage.now;
         let [near, far] = link.ends(stage);
         let left = charge(stage, [far, near], &mut link.callee_wrote, &frame);
@@ -147,6 +159,8 @@ impl Network {
             LinkEvent::Homeward(id) => self.carry_homeward(stage, id),
             LinkEvent::CheckSilence(id) => self.check_silence(stage, id),
             LinkEvent::DetectStalls(id) => self.detect_stalls(stage, id),
+            LinkEvent::Sweep(at, class) => self.sweep(stage, at, class),
+            LinkEvent::Hop(serial) => self.arrive(stage, serial),
             LinkEvent::Relay(node) => self.turn_relay(stage, node),
         };
         if !could_go_on {

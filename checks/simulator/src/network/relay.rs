@@ -64,6 +64,8 @@ impl Network {
         let address = queue.address;
         let link = relay.uplinks.get(&address).map(|uplink| uplink.link);
         let link = link.unwrap_or_else(|| self.open(stage, Purpose::Uplink, node, address));
+        let ends = self.links[link].ends(stage);
+        let has_two_hops = self.grid.carries(ends);
         let uplink = self.relay(node).uplinks.entry(address).or_insert_with(|| Uplink {
             link,
             unsent: Vec::new(),
@@ -72,8 +74,12 @@ impl Network {
         });
         uplink.cadence.is_pressing |= request.is_pressing;
         let frame = Outward::Request(request);
-        uplink.unsent_words += frame.words();
-        uplink.unsent.push(frame);
+        if has_two_hops {
+            self.pass_on(stage, ends[0], link, super::grid::Parcel::Out(frame));
+        } else {
+            uplink.unsent_words += frame.words();
+            uplink.unsent.push(frame);
+        }
         self.watch(stage, link);
         if self.queues[id].uplink.replace(link).is_none() {
             let is_shared = self.links[link].queues.iter().any(|&other| !self.queues[other].is_broken);

@@ -68,6 +68,9 @@ impl Cadence {
     pub fn due(&self, sweep: Instant, round_trip: Option<Duration>) -> Instant {
         let per_caller =
             round_trip.map_or(GAP_PER_CALLER, |it| GAP_PER_CALLER.min(it / CALLERS_PER_ROUND_TRIP));
+        static X: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| std::env::var("XGAP").map_or(100, |it| it.parse().unwrap()));
+        let per_caller = per_caller * *X / 100;
         let further_callers = self.callers.min(CALLERS_MAX).saturating_sub(UNPACED_CALLERS_MAX);
         let gap = (per_caller * further_callers as u32).min(GAP_MAX);
         // A write between two sweeps must not cost it the second, since every read in that waits for the witnesses.

@@ -14,5 +14,7 @@ const INTERVAL_MAX: Duration = Duration::from_millis(20);
 
 /// From the beginning of one cut to that of the next.
 pub fn least_cut_interval(writers: usize) -> Duration {
-    (INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32).min(INTERVAL_MAX)
+    (INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32)
+        .min(INTERVAL_MAX)
+        .max(Duration::from_millis(std::env::var("XCUT").map_or(0, |it| it.parse().unwrap())))
 }
