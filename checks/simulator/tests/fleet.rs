@@ -11,6 +11,7 @@ const SMALL: MovesSetup = MovesSetup {
     scale: 8,
     seconds: 2,
     calm: false,
+    budget: 100,
     unreserved: false,
 };
 

@@ -57,7 +57,8 @@ fn moves(setup: MovesSetup, seeds: impl Iterator<Item = u64>, show: Detail) -> R
     })?;
     println!();
     all.counts.iter().for_each(|(what, times)| println!("{times:>14}  {what}"));
-    println!("\nreads, {}\nmoves, {}", all.stages.read_means(), all.stages.update_means());
+    println!("\n{}\n{:.0} cuts a second, of {:.1} ms", all.traffic, all.cuts_per_second(), all.cut_ms());
+    println!("reads, {}\nmoves, {}", all.stages.read_means(), all.stages.update_means());
     println!("\n    {}\n all{all}", Figures::HEADING);
     Ok(())
 }

@@ -15,6 +15,7 @@ mod mover;
 pub mod moves;
 mod site;
 pub mod timeline;
+mod traffic;
 
 pub use site::Site;
 

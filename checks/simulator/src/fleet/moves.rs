@@ -1,6 +1,7 @@
 //! Measures `moves` on a fleet: its rate, its waits, and how often the map changes.
 
 use super::mover::Tally;
+use super::traffic::Traffic;
 use super::{Fleet, Machines, ledger};
 use crate::Violation;
 use crate::diary::{Counts, Detail, Listener};
@@ -36,6 +37,9 @@ pub struct MovesSetup {
     /// For how many simulated seconds a draw is measured.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
     pub seconds: u32,
+    /// Each machine's budget of messages and bytes, in percent of what four cores were measured to have.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+    pub budget: u32,
     // It shows what the machines' hiccups cost. It is off because real machines have them (journal/simulated-weather.md).
     /// No machine is ever late.
     #[arg(long)]
@@ -54,7 +58,10 @@ pub struct Figures {
     /// The real moves that the committed ones stand for.
     moves: u64,
     /// What passed between machines.
-    bytes: u64,
+    pub traffic: Traffic,
+    /// How many cuts closed, and how long they took together.
+    cuts: u64,
+    cut_seconds: f64,
     /// Where the operations spent their time.
     pub stages: StageTimes,
     /// How often the map changed while it was measured.
@@ -70,7 +77,7 @@ impl MovesSetup {
         let (window, vertices) = (self.window / scale, (self.records / u64::from(scale)).max(1000));
         let visits = u64::from(window) * u64::from(self.workers) * u64::from(self.members);
         let machines =
-            Machines { count: self.members.into(), scale, budget_percent: 100, is_calm: self.calm };
+            Machines { count: self.members.into(), scale, budget_percent: self.budget, is_calm: self.calm };
         let mut fleet = Fleet::new(seed, machines, detail);
         fleet.found()?;
         fleet.create(vec![ledger::spec(vertices.min(RECORDS_PER_VISIT * visits))], vertices)?;
@@ -86,32 +93,30 @@ impl MovesSetup {
         tracing::subscriber::with_default(Listener, || {
             let mut fleet = self.start(seed, detail, IDLE)?;
             fleet.run_for(WARM_UP)?;
-            let before = fleet.take_figures(0).stages;
+            let before = fleet.take_figures(0);
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;
             let figures = fleet.take_figures(self.seconds);
-            fleet.audit().map(|()| Figures { stages: figures.stages - before, ..figures })
+            fleet.audit().map(|()| Figures {
+                stages: figures.stages - before.stages,
+                cuts: figures.cuts - before.cuts,
+                cut_seconds: figures.cut_seconds - before.cut_seconds,
+                ..figures
+            })
         })
     }
 }
 
 impl Fleet {
-    /// The figures of the last `seconds`, which is when they were last taken. The stages are those of all time.
+    /// The figures of the last `seconds`, which is when they were last taken. The stages and cuts are those of all time.
     fn take_figures(&mut self, seconds: u32) -> Figures {
         let tally = std::mem::take(&mut self.tally);
         Figures {
             seconds,
             moves: tally.committed * u64::from(self.machines.scale),
             changes_of_map: self.etcd.maps.drain(..).count() as u64,
-            // Each frame is counted at both ends.
-            bytes: self
-                .network
-                .meter
-                .take_readings()
-                .iter()
-                .flat_map(|it| &it.loads)
-                .map(|it| it.bytes)
-                .sum::<u64>()
-                / 2,
+            traffic: self.take_traffic(seconds.into()),
+            cuts: self.hosts.values().map(|host| host.node.totals().cuts.count()).sum(),
+            cut_seconds: self.hosts.values().map(|host| host.node.totals().cuts.sum_seconds).sum(),
             stages: self.movers.values().fold(StageTimes::default(), |sum, it| sum + it.engine.stage_times()),
             counts: self.stage.diary.take_counts(),
             tally,
@@ -132,7 +137,9 @@ impl Figures {
         self.tally.add(other.tally);
         self.seconds += other.seconds;
         self.moves += other.moves;
-        self.bytes += other.bytes;
+        self.traffic.add(other.traffic);
+        self.cuts += other.cuts;
+        self.cut_seconds += other.cut_seconds;
         self.stages = self.stages + other.stages;
         self.changes_of_map += other.changes_of_map;
         other.counts.into_iter().for_each(|(what, times)| *self.counts.entry(what).or_default() += times);
@@ -141,6 +148,16 @@ impl Figures {
     /// Committed moves, as many as the real run would have.
     pub fn moves_per_second(&self) -> f64 {
         self.moves as f64 / f64::from(self.seconds)
+    }
+
+    /// How many cuts closed in a second.
+    pub fn cuts_per_second(&self) -> f64 {
+        self.cuts as f64 / f64::from(self.seconds)
+    }
+
+    /// The mean time from the making of a cut to its closing.
+    pub fn cut_ms(&self) -> f64 {
+        1e3 * self.cut_seconds / self.cuts.max(1) as f64
     }
 
     /// The wait that this share of the reads stayed within.
@@ -168,7 +185,7 @@ impl fmt::Display for Figures {
             self.move_ms(0.99),
             self.move_ms(1.0),
             100.0 * ended.saturating_sub(committed + failed) as f64 / ended.max(1) as f64,
-            self.bytes / self.moves.max(1),
+            self.traffic.bytes() / self.moves.max(1),
             self.changes_of_map,
             self.seconds,
         )
