@@ -3,7 +3,8 @@
 use crate::connection::Connection;
 use crate::ferry::{DESTINATION_WORDS, Manifest};
 use crate::frame::{
-    self, ALIVE, BRIDGE, CHALLENGE, CLOSING, DAMAGED, ECHO, PING, PONG, QUEUE_BROKEN, QueueName, RPC_RESPONSE,
+    self, ALIVE, BRIDGE, CALLERS, CHALLENGE, CLOSING, DAMAGED, ECHO, PING, PONG, QUEUE_BROKEN, QueueName,
+    RPC_RESPONSE,
 };
 use crate::handshake::{HELLO_WORDS, Hello, PROOF_WORDS, Purpose};
 use crate::{Secret, VERSION};
@@ -25,6 +26,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (12, "709e0cfdfdbd2ddf"),
     (13, "3e801051d2deea56"),
     (14, "3246d705de76f8aa"),
+    (15, "c54065619b547c54"),
 ];
 
 #[test]
@@ -79,8 +81,19 @@ fn samples() -> Vec<u8> {
         for fault in explained.into_iter().chain([Fault::KeyRejected]) {
             outbound.push_fault(frame::header(frame::RESPONSE, 1, 2), &fault);
         }
-        for kind in [RPC_RESPONSE, QUEUE_BROKEN, ALIVE, CHALLENGE, CLOSING, PING, PONG, DAMAGED, BRIDGE, ECHO]
-        {
+        for kind in [
+            RPC_RESPONSE,
+            QUEUE_BROKEN,
+            ALIVE,
+            CHALLENGE,
+            CLOSING,
+            PING,
+            PONG,
+            DAMAGED,
+            BRIDGE,
+            ECHO,
+            CALLERS,
+        ] {
             outbound.push(frame::header(kind, 1, 2), &[]);
         }
         connection.send().unwrap();

@@ -35,6 +35,9 @@ pub const BRIDGE: u16 = 13;
 pub const ECHO: u16 = 14;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
+/// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
+/// the answer their number.
+pub const CALLERS: u16 = 17;
 
 /// More than any reason that farline gives.
 const TEXT_WORDS_MAX: usize = 64;

@@ -26,6 +26,7 @@ use super::stage::{Event, Health, Input, Machine, ProcessId, Stage};
 use bridges::Ways;
 use farline_protocol::Time;
 use farline_protocol::node::RpcId;
+use farline_transport::cadence::Callers;
 use farline_verbs::Peer;
 use farline_verbs::rules::Rule;
 use foldhash::HashMap;
@@ -76,6 +77,8 @@ pub struct Network {
     /// Of the workers that may use a relay, and of the nodes that have been used as one.
     routes: HashMap<ProcessId, Route>,
     relays: HashMap<ProcessId, Relay>,
+    /// The relays that write to each agent.
+    callers: HashMap<SocketAddr, Callers>,
     ways: HashMap<ProcessId, Ways>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,

@@ -7,9 +7,8 @@ use super::{LinkEvent, Network};
 use crate::stage::{Event, Health, ProcessId, Stage};
 use farline_protocol::Time;
 use farline_transport::ALIVE_INTERVAL;
-use farline_transport::pacing::{
-    AMPLE_BYTES, PRESSING_GAP, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND,
-};
+use farline_transport::cadence::Cadence;
+use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use farline_verbs::Fault;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -31,8 +30,7 @@ struct Uplink {
     link: LinkId,
     unsent: Vec<Outward>,
     unsent_words: usize,
-    is_pressing: bool,
-    written: Time,
+    cadence: Cadence,
 }
 
 #[derive(Debug)]
@@ -70,10 +68,9 @@ impl Network {
             link,
             unsent: Vec::new(),
             unsent_words: 0,
-            is_pressing: false,
-            written: stage.now,
+            cadence: Cadence::new(stage.instant()),
         });
-        uplink.is_pressing |= request.is_pressing;
+        uplink.cadence.is_pressing |= request.is_pressing;
         let frame = Outward::Request(request);
         uplink.unsent_words += frame.words();
         uplink.unsent.push(frame);
@@ -153,16 +150,23 @@ impl Network {
 
     /// Writes the uplinks whose time has come, and returns when the next one's will have.
     fn write_uplinks(&mut self, stage: &mut Stage, node: ProcessId) -> Time {
-        let relay = self.relay(node);
+        let relay = self.relays.get_mut(&node).expect("a relay starts with its first request");
         if relay.uplinks_due > stage.now {
             return relay.uplinks_due;
         }
         let (now, sweep) = (stage.now, stage.now + relay.uplink_pacer.delay(stage.instant()));
         let (mut next, mut writes, mut waiting) = (Time::MAX, Vec::new(), 0);
-        for uplink in relay.uplinks.values_mut().filter(|uplink| !uplink.unsent.is_empty()) {
-            let due = if uplink.is_pressing { sweep.min(uplink.written + PRESSING_GAP) } else { sweep };
+        let instant = stage.instant();
+        for (&address, uplink) in relay.uplinks.iter_mut().filter(|(_, uplink)| !uplink.unsent.is_empty()) {
+            let due = uplink.cadence.due(instant + (sweep - now), relay.uplink_pacer.round_trip());
+            let due = now + due.saturating_duration_since(instant);
             if due <= now || 8 * uplink.unsent_words >= AMPLE_BYTES {
-                (uplink.is_pressing, uplink.written, uplink.unsent_words) = (false, now, 0);
+                uplink.unsent_words = 0;
+                if uplink.cadence.write(instant, sweep == now) {
+                    // A real relay hears this a round trip later, with the responses.
+                    uplink.cadence.callers =
+                        self.callers.entry(address).or_default().count(node.0 as u64, instant);
+                }
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {
                 waiting += 1;

@@ -23,6 +23,7 @@ use crate::machine::CallPacer;
 use crate::path_finder::PathFinder;
 use crate::paths::Neighbours;
 use crate::relay::Relay;
+use crate::relay::cadence::Callers;
 use crate::relay::knocks::Findings;
 use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, lock};
@@ -66,6 +67,7 @@ struct Shared {
     node_waker: Waker,
     lineages: Lineages,
     rpcs: Mutex<Rpcs>,
+    callers: Mutex<Callers>,
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
@@ -96,6 +98,7 @@ impl Agent {
             node_waker: waker,
             lineages: Lineages::default(),
             rpcs: Mutex::default(),
+            callers: Mutex::default(),
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
             offers: Offers::default(),

@@ -196,7 +196,7 @@ impl Link {
             let is_pong = header.kind == frame::PONG;
             has_pong |= is_pong;
             *breaks_silence.get_or_insert(false) |= !(is_pong
-                || header.kind == frame::ECHO
+                || matches!(header.kind, frame::ECHO | frame::CALLERS)
                 || (awaits_requests && header.kind == frame::RPC_RESPONSE));
             if is_pong { Ok(()) } else { on_frame(header, body) }
         };

@@ -9,6 +9,7 @@
 //! Its thread also runs the [bridges](bridge) that other machines have asked for, and [knocks] where those lead.
 
 pub mod bridge;
+pub mod cadence;
 mod clients;
 pub mod knocks;
 pub mod pacing;

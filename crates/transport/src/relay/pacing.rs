@@ -1,4 +1,4 @@
-//! When the relay writes. All its tuning is here.
+//! How often the relay writes. [`cadence`](super::cadence) says what follows from that for one uplink.
 //!
 //! A machine manages only so many messages a second, however small. While the relay stays within its
 //! budget, everything leaves at once. Beyond that it writes in *sweeps*: all sockets together, and then
@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 pub const UPLINK_WRITES_PER_SECOND: u32 = 3_500;
 /// For all local endpoints together. An endpoint's last outstanding response never waits.
 pub const RESPONSE_WRITES_PER_SECOND: u32 = 3_000;
-/// An uplink with a pressing request is written between sweeps, but at most this often.
-pub const PRESSING_GAP: Duration = Duration::from_millis(7);
 /// With this much waiting for a socket, gathering more would save nothing.
 pub const AMPLE_BYTES: usize = 256 << 10;
 /// How far a relay that has been quiet may run ahead of its budget: two rounds to 64 machines.
@@ -29,7 +27,6 @@ pub struct Pacer {
     cost: Duration,
     /// The time up to which the budget has been spent. It is never far in the past.
     spent_until: Instant,
-    /// How long it usually takes for half of the requests under way to be answered, once that is known.
     round_trip: Option<Duration>,
     /// When the sweep that is being timed left, and for how many more responses it waits.
     timing: Option<(Instant, usize)>,
@@ -45,6 +42,11 @@ impl Pacer {
     /// How long it is until the next sweep. Zero means now.
     pub fn delay(&self, now: Instant) -> Duration {
         self.spent_until.saturating_duration_since(now)
+    }
+
+    /// How long it usually takes for half of the requests under way to be answered, once that is known.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
     }
 
     /// Charges a sweep to the budget.

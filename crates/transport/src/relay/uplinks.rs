@@ -1,7 +1,8 @@
 //! The relay's side towards the agents: one uplink to each, and the sweeps in which they are written.
 
 use super::UNSENT_BYTES_MAX;
-use super::pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
+use super::cadence::Cadence;
+use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
 use crate::AgentCounters;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
@@ -31,6 +32,8 @@ pub struct Uplinks {
     /// Uplinks that have failed, whose clients are yet to be told.
     failed: Vec<(SocketAddr, Fault)>,
     pacer: Pacer,
+    /// What the agents count it by.
+    name: u64,
 }
 
 pub struct Uplink {
@@ -40,15 +43,13 @@ pub struct Uplink {
     requests_forwarded: u64,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
-    /// Whether a pressing request is among those not yet written.
-    is_pressing: bool,
-    written: Instant,
+    cadence: Cadence,
 }
 
 impl Uplinks {
     pub fn new(finder: PathFinder) -> Uplinks {
         let pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now());
-        Uplinks { finder, open: HashMap::default(), failed: Vec::new(), pacer }
+        Uplinks { finder, open: HashMap::default(), failed: Vec::new(), pacer, name: fastrand::u64(..) }
     }
 
     /// All that are to be waited on, the probes included.
@@ -84,25 +85,27 @@ impl Uplinks {
     pub fn send(&mut self, counters: &mut AgentCounters) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
+        let is_sweep = delay.is_zero();
         let is_idle = self.open.is_empty() && !self.finder.table.is_searching();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
-            let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
+            let delay =
+                uplink.cadence.due(now + delay, self.pacer.round_trip()).saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
+                if uplink.cadence.write(now, is_sweep) {
+                    uplink.link.outbound().push(frame::header(frame::CALLERS, 0, self.name), &[]);
+                }
                 uplink.link.send();
-                uplink.is_pressing = false;
-                uplink.written = now;
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
             }
         }
         counters.uplink_writes += u64::from(writes);
-        if delay.is_zero() && writes > 0 {
+        if is_sweep && writes > 0 {
             self.pacer.record(writes, now);
             self.pacer.time(self.outstanding(), now);
         }
@@ -135,8 +138,7 @@ impl Uplink {
             askers: HashMap::default(),
             requests_forwarded: 0,
             queue: None,
-            is_pressing: false,
-            written: Instant::now(),
+            cadence: Cadence::new(Instant::now()),
         }
     }
 
@@ -147,7 +149,7 @@ impl Uplink {
         self.requests_forwarded += 1;
         self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
         self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
-        self.is_pressing |= header.tag & Tag::PRESSING != 0;
+        self.cadence.is_pressing |= header.tag & Tag::PRESSING != 0;
     }
 
     /// Passes responses back. An error breaks the uplink.
@@ -158,7 +160,10 @@ impl Uplink {
         clients: &mut impl Askers,
     ) -> Result<(), Fault> {
         self.link.turn(readiness, |header, body| {
-            if header.kind == frame::ALIVE {
+            if header.kind == frame::CALLERS {
+                self.cadence.callers = header.tag as usize;
+            }
+            if matches!(header.kind, frame::ALIVE | frame::CALLERS) {
                 return Ok(());
             }
             let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
@@ -179,6 +184,7 @@ impl Uplink {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::relay::cadence::PRESSING_GAP;
     use crate::relay::clients::Clients;
     use crate::waker::wait_for;
     use crate::{Agent, AgentOptions, Disorder, Secret, Waker};
@@ -216,7 +222,7 @@ mod tests {
         // Each time is set so that no delay of the test's own can change the outcome.
         relay.pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, Instant::now() + HOUR);
         let mut leaves_if_written = |written, tag| {
-            relay.to(address).unwrap().written = written;
+            relay.to(address).unwrap().cadence.written = written;
             leaves(&mut relay, address, tag)
         };
         let gap_ago = Instant::now() - PRESSING_GAP;

@@ -209,7 +209,8 @@ impl Acknowledgements {
         })
     }
 
-    /// Writes the ready line. With a new batch in it, a cut is waiting for it, and the relay should not.
+    /// Writes the ready line. It is pressing, since a cut waits for its batch, and in a large cluster sweeps are too far
+    /// apart for a heartbeat.
     fn tell(
         &mut self,
         shared: &Shared,
@@ -224,8 +225,7 @@ impl Acknowledgements {
             Way::Usual => (sequencer, TELL),
             Way::Detour => (outbox.direct_peer(outbox.address(sequencer)), TELL_BY_DETOUR),
         };
-        let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part);
-        let tag = if self.ready > self.told_ready { tags::pressing(tag) } else { tag };
+        let tag = tags::pressing(tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
         let line = self.statistics.ready_line(
