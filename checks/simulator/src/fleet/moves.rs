@@ -10,7 +10,8 @@ use hdrhistogram::Histogram;
 use std::fmt;
 use std::time::Duration;
 
-/// The nodes have so long to get to know each other before the load begins, and the load so long before it is measured.
+/// For each 128 of them, the nodes have so long to get to know each other before the load begins, and
+/// the load so long before it is measured.
 const IDLE: Duration = Duration::from_secs(10);
 const WARM_UP: Duration = Duration::from_secs(1);
 /// The table has room for so many records for each visit that is under way. Rare vertices that share one then seldom meet.
@@ -91,7 +92,7 @@ impl MovesSetup {
     /// Runs one draw on the calling thread, and checks every answer.
     pub fn measure(&self, seed: u64, detail: Detail) -> Result<Figures, Violation> {
         tracing::subscriber::with_default(Listener, || {
-            let mut fleet = self.start(seed, detail, IDLE)?;
+            let mut fleet = self.start(seed, detail, IDLE * u32::from(self.members.div_ceil(128)))?;
             fleet.run_for(WARM_UP)?;
             let before = fleet.take_figures(0);
             fleet.run_for(Duration::from_secs(self.seconds.into()))?;
