@@ -22,17 +22,18 @@ impl Map {
     }
 
     /// The witnesses keep their order. Reads and locks take several trips to a primary, so the `late` lead only where they
-    /// must, and so do the least steady, and the sequencer of a large cluster.
+    /// must, and so do the least steady, and the witnesses of a large cluster.
     pub(super) fn choose_primaries(&mut self, late: &[NodeId]) {
         let mut led = vec![0; self.members.len()];
-        let relieved = self.is_large().then(|| self.sequencer().index());
+        let relieved = if self.is_large() { self.witnesses().to_vec() } else { Vec::new() };
+        let sequencer = self.sequencer();
         for (shard, Placement { holders, since, .. }) in self.shard_ids().zip(&mut self.shards) {
             let burden = |&rank: &usize| {
                 let member = holders[rank].index();
                 (
                     late.contains(&self.members[member].id),
                     self.standings[member].lateness_ms,
-                    relieved == Some(member),
+                    relieved.contains(&holders[rank]).then_some(holders[rank] == sequencer),
                     led[member],
                 )
             };

@@ -56,6 +56,8 @@ pub const FORGETTING: f64 = 0.98;
 /// A replica is passed over if it takes longer than the quickest by one part in so many, and by this much besides.
 pub const QUICKER_RATIO: u32 = 2;
 pub const QUICKER_BY: Duration = Duration::from_micros(500);
+/// A witness of a large cluster counts as so much slower. Any replica that is slower still is about to be set aside.
+pub const WITNESS_HANDICAP: Duration = STALLED_TRIP;
 /// The last few requests of a first trip are late when they take longer than the rest by one part in so many, and by
 /// this much besides.
 pub const LATE_RATIO: u32 = 2;

@@ -1,9 +1,12 @@
 //! Which replica of each shard is read: the one on the client's own machine or else the primary, unless another has lately been much quicker.
 //!
 //! The primaries are spread evenly, and if all readers went to the very quickest machines, those would be so no longer.
+//! The witnesses of a large cluster are read last of all, since every read and every cut waits for them.
 //! No promise depends on any of this.
 
-use super::policy::{CHOICE_INTERVAL, FORGETTING, QUICKER_BY, QUICKER_RATIO, RESPONSE_MEMORY};
+use super::policy::{
+    CHOICE_INTERVAL, FORGETTING, QUICKER_BY, QUICKER_RATIO, RESPONSE_MEMORY, WITNESS_HANDICAP,
+};
 use crate::Time;
 use crate::client::context::View;
 use crate::model::ids::{MemberIndex, ShardId};
@@ -19,11 +22,13 @@ struct Pace {
     is_fresh: bool,
     /// A request that a round has stopped waiting for, and when it was sent.
     overdue: Option<(Tag, Time)>,
+    /// By how much it counts as slower than it is.
+    handicap: Duration,
 }
 
 impl Pace {
     fn cost(&self) -> Duration {
-        if self.overdue.is_some() { SILENCE_LIMIT + self.usual } else { self.usual }
+        self.usual + if self.overdue.is_some() { SILENCE_LIMIT } else { self.handicap }
     }
 }
 
@@ -76,6 +81,10 @@ impl Replicas {
         if self.chosen.is_empty() {
             self.chosen.extend(map.shard_ids().map(|shard| map.primary(shard)));
             self.paces.resize(map.members.len(), Pace::default());
+            if map.is_large() {
+                let remote = map.witnesses().iter().filter(|&&member| Some(member) != view.local_member);
+                remote.for_each(|member| self.paces[member.index()].handicap = WITNESS_HANDICAP);
+            }
         }
         while let Some(member) = self.returned.pop() {
             let overdue = self.paces[member.index()].overdue.take();

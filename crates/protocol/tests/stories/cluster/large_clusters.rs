@@ -1,8 +1,11 @@
 //! What the sequencer is spared where there are many machines, or many writers.
 
 use super::*;
-use farline_protocol::client::ClientEngine;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Token};
+use farline_protocol::wire::layout::CONTROL;
 use farline_protocol::wire::message::Command;
+use farline_verbs::outbox;
 use std::collections::BTreeSet;
 
 const MACHINES: u16 = 17;
@@ -17,6 +20,25 @@ fn the_sequencer_of_a_large_cluster_leads_one_shard_and_calls_a_member_once_for_
     let count = |is_it: fn(&Request) -> bool| rig.delivered.iter().filter(|(_, it)| is_it(it)).count();
     let cuts = count(|it| matches!(it, Request::Apply(_))) / usize::from(MACHINES - 1);
     assert_eq!(count(|it| matches!(it, Request::Store(_))), 2 * cuts);
+}
+
+#[test]
+fn the_witnesses_of_a_large_cluster_lead_no_other_shard_and_are_asked_for_no_records() {
+    let mut rig = Rig::with_many_shards(MACHINES);
+    let table = rig.create(1000);
+    let (map, witnesses) = (rig.map().clone(), rig.witnesses());
+    assert_eq!(map.shard_ids().filter(|&shard| map.witnesses().contains(&map.primary(shard))).count(), 1);
+    let has_second_witness = |shard| {
+        map.placement(shard).serving().iter().map(|it| map.witnesses().contains(it)).eq([false, true, false])
+    };
+    let places =
+        Vec::from_iter((0..1000).map(|id| table.place(id)).filter(|it| has_second_witness(it.shard())));
+    let late = map.members[map.primary(places[0].shard()).index()].address.port();
+    let fetches_records = |it: &Message| matches!(&it.body, Body::Verbs(_, verbs) if outbox::parse(verbs).flatten().any(|it| it.region != CONTROL));
+    rig.hold(move |it| fetches_records(it) && (it.to == late || witnesses.contains(&it.to)));
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &places, None);
+    rig.run_until(100, |rig| rig.client.has_done());
+    assert_eq!(Vec::from_iter(rig.wire.iter().filter(|it| fetches_records(it)).map(|it| it.to)), [late]);
 }
 
 #[test]
