@@ -77,7 +77,8 @@ def long_steps() -> list[Step]:
     """One follows another, since the models take all the cores, and so does the audit."""
     folders = ["model", "model/trailing", "model/lagging", "model/guarded"]
     models = Step("models", "; ".join(f"{folder}/check.sh" for folder in folders))
-    first = [BUILD_RELEASE, BUILD_PYTHON, models]
+    fleet = "cargo test --locked --workspace --all-features --test fleet -- --ignored the_sequencer_of_256"
+    first = [BUILD_RELEASE, BUILD_PYTHON, models, Step("fleet", fleet)]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
     return [*first, known, Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])]
 

@@ -99,7 +99,7 @@ fn a_map_of_256_changes_in_time_while_new_clients_connect() {
 }
 
 #[test]
-#[ignore = "a known issue: the sequencer's machine cannot answer all the writers of a large cluster"]
+#[ignore = "it takes a minute and several GB, so scripts/check-long runs it"]
 fn the_sequencer_of_256_keeps_up_with_four_writers_on_each() {
     let findings = on_256_small_machines(4, Phase::Moving);
     // From this trip on, a client says that its link to the sequencer is too slow for updates.

@@ -27,7 +27,8 @@ fn the_witnesses_of_a_large_cluster_lead_no_other_shard_and_are_asked_for_no_rec
     let mut rig = Rig::with_many_shards(MACHINES);
     let table = rig.create(1000);
     let (map, witnesses) = (rig.map().clone(), rig.witnesses());
-    assert_eq!(map.shard_ids().filter(|&shard| map.witnesses().contains(&map.primary(shard))).count(), 1);
+    let led = map.shards.iter().filter(|it| map.witnesses().contains(&it.holders[0]));
+    assert!(led.flat_map(|it| &it.holders).all(|it| map.witnesses().contains(it)));
     let has_second_witness = |shard| {
         map.placement(shard).serving().iter().map(|it| map.witnesses().contains(it)).eq([false, true, false])
     };
