@@ -45,6 +45,7 @@ impl Costs {
 impl Stage {
     /// Puts work in a machine's queue, and returns when it will be done.
     pub fn work(&mut self, machine: Machine, cost: Duration) -> Time {
+        let cost = self.site.as_ref().map_or(cost, |site| site.time_for(machine, cost));
         let done = &mut self.busy_until[usize::from(machine.0)];
         *done = self.now.max(*done) + cost;
         if *done > self.now + LONG_QUEUE {

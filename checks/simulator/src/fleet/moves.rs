@@ -4,6 +4,7 @@ use super::mover::Tally;
 use super::traffic::Traffic;
 use super::{Fleet, Machines, ledger};
 use crate::Violation;
+use crate::network::paths;
 use crate::diary::{Counts, Detail, Listener};
 use farline_protocol::model::stages::StageTimes;
 use hdrhistogram::Histogram;
@@ -41,6 +42,9 @@ pub struct MovesSetup {
     /// Each machine's budget of messages and bytes, in percent of what four cores were measured to have.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
     pub budget: u32,
+    /// Once the load begins, one machine that is no witness has only so many percent of that.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub starved: Option<u32>,
     // It shows what the machines' hiccups cost. It is off because real machines have them (journal/simulated-weather.md).
     /// No machine is ever late.
     #[arg(long)]
@@ -85,6 +89,7 @@ impl MovesSetup {
         fleet.add_movers(usize::from(self.workers) * machines.count);
         fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
+        self.starved.into_iter().for_each(|percent| fleet.starve_one(percent));
         fleet.set_window(window as usize, Duration::ZERO);
         Ok(fleet)
     }
@@ -108,6 +113,14 @@ impl MovesSetup {
 }
 
 impl Fleet {
+    fn starve_one(&mut self, percent: u32) {
+        let map = self.map();
+        let ordinary = map.active().find(|it| !map.witnesses().contains(it)).expect("there are five members");
+        let address = map.members[ordinary.index()].address;
+        let machine = paths::machine_of(address);
+        self.stage.site.iter_mut().for_each(|site| site.starved = Some((machine, percent)));
+    }
+
     /// The figures of the last `seconds`, which is when they were last taken. The stages and cuts are those of all time.
     fn take_figures(&mut self, seconds: u32) -> Figures {
         let tally = std::mem::take(&mut self.tally);

@@ -54,6 +54,8 @@ pub struct Site {
     pub is_calm: bool,
     /// How many records each simulated one stands for.
     pub scale: u32,
+    /// A machine that has only so many percent of its budget.
+    pub starved: Option<(Machine, u32)>,
 }
 
 impl Site {
@@ -65,7 +67,12 @@ impl Site {
             dice.shuffle(&mut rows);
             traces.extend(rows.into_iter().map(|row| (row, start)));
         }
-        Site { traces, is_calm, scale: 1 }
+        Site { traces, is_calm, scale: 1, starved: None }
+    }
+
+    /// How long a machine takes over work of this `cost`.
+    pub fn time_for(&self, machine: Machine, cost: Duration) -> Duration {
+        self.starved.filter(|it| it.0 == machine).map_or(cost, |(_, percent)| cost * 100 / percent)
     }
 
     /// How long a frame that leaves `now` takes until the other machine has it in hand.

@@ -31,6 +31,8 @@ struct Uplink {
     unsent: Vec<Outward>,
     unsent_words: usize,
     cadence: Cadence,
+    /// When it asked to be counted, and how many responses come before that one.
+    timed: Option<(Time, usize)>,
 }
 
 #[derive(Debug)]
@@ -69,6 +71,7 @@ impl Network {
             unsent: Vec::new(),
             unsent_words: 0,
             cadence: Cadence::new(stage.instant()),
+            timed: None,
         });
         uplink.cadence.is_pressing |= request.is_pressing;
         let frame = Outward::Request(request);
@@ -94,7 +97,13 @@ impl Network {
         id: QueueId,
         outcome: Result<Vec<u64>, Fault>,
     ) {
-        let node = self.links[uplink].caller;
+        let Link { caller: node, address, .. } = self.links[uplink];
+        if let Some(Uplink { timed, cadence, .. }) = self.relay(node).uplinks.get_mut(&address) {
+            match timed.take() {
+                Some((asked, 0)) => cadence.note_trip(stage.now - asked),
+                later => *timed = later.map(|(asked, before)| (asked, before - 1)),
+            }
+        }
         let queue = &mut self.queues[id];
         if !queue.is_revoked {
             queue.set_forwarded(&mut self.links, queue.forwarded - 1);
@@ -166,6 +175,7 @@ impl Network {
                     // A real relay hears this a round trip later, with the responses.
                     uplink.cadence.callers =
                         self.callers.entry(address).or_default().count(node.0 as u64, instant);
+                    uplink.timed = uplink.timed.or(Some((now, self.links[uplink.link].forwarded.saturating_sub(uplink.unsent.len()))));
                 }
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {

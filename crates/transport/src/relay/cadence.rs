@@ -52,6 +52,9 @@ pub struct Cadence {
     pub is_pressing: bool,
     /// How many callers its agent last said that it had.
     pub callers: usize,
+    /// How long its last two counts took, and the least that any has.
+    trips: [Duration; 2],
+    least_trip: Duration,
     /// When it was last written, and when last in a sweep.
     pub(super) written: Instant,
     swept: Instant,
@@ -61,7 +64,7 @@ pub struct Cadence {
 impl Cadence {
     /// That of an uplink which has just been opened.
     pub fn new(now: Instant) -> Cadence {
-        Cadence { is_pressing: false, callers: 0, written: now, swept: now, next_count: now }
+        Cadence { is_pressing: false, callers: 0, trips: [Duration::ZERO; 2], least_trip: Duration::MAX, written: now, swept: now, next_count: now }
     }
 
     /// When to write what waits, given when the next `sweep` may be, and the relay's usual `round_trip`.
@@ -69,10 +72,18 @@ impl Cadence {
         let per_caller =
             round_trip.map_or(GAP_PER_CALLER, |it| GAP_PER_CALLER.min(it / CALLERS_PER_ROUND_TRIP));
         let further_callers = self.callers.min(CALLERS_MAX).saturating_sub(UNPACED_CALLERS_MAX);
-        let gap = (per_caller * further_callers as u32).min(GAP_MAX);
+        let standing = self.trips[0].min(self.trips[1]).saturating_sub(self.least_trip);
+        static K: std::sync::LazyLock<[u32; 2]> = std::sync::LazyLock::new(|| ["K", "M"].map(|it| std::env::var(it).unwrap().parse().unwrap()));
+        let standing = standing.saturating_sub(Duration::from_millis(K[1].into())) * K[0] / 100;
+        let gap = (per_caller * further_callers as u32).max(standing).min(GAP_MAX);
         // A write between two sweeps must not cost it the second, since every read in that waits for the witnesses.
         let sweep = sweep.max(self.swept + gap);
         if self.is_pressing { sweep.min(self.written + gap.max(PRESSING_GAP)) } else { sweep }
+    }
+
+    /// Notes how long it took to be counted.
+    pub fn note_trip(&mut self, trip: Duration) {
+        (self.trips, self.least_trip) = ([self.trips[1], trip], self.least_trip.min(trip));
     }
 
     /// Notes that it is being written, and returns whether it should have itself counted with that.
