@@ -66,3 +66,7 @@ The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not ru
   It was never set aside in those five minutes. The detector now counts a delay by its share of a move ([steady-witnesses.md](steady-witnesses.md)), which suits hiccups, but a steady delay should add up without limit. No wrong guess of this work cost more.
 - Another machine fell behind while the table was first touched, and was replaced. That rebuild ran through the first 170 s, and made all four changes of map. Several machines' workers waited 4.4 s across one of them.
 - Part 0 loaded its share in 191 s, and the last part took another 100 s. The run in which two machines were to be destroyed was given up while it was still loading, so that question is open.
+
+## Fifth look: inside a cut
+
+A cut takes 29 ms on real machines, where its work is about 2 ms and bare messages take 10. Where does the rest go, and which member answers a post last?

@@ -46,6 +46,7 @@ pub struct Rpc {
     message: Vec<u64>,
     server: Arc<ServerHandle>,
     link: usize,
+    t: std::time::Instant,
     /// Lives as long as that link.
     caller: Weak<()>,
     /// The response's header, until it has been sent.
@@ -60,7 +61,7 @@ impl Rpc {
         caller: Weak<()>,
         header: Header,
     ) -> Rpc {
-        Rpc { message: message.to_vec(), server, link, caller, header: Some(header) }
+        Rpc { t: std::time::Instant::now(), message: message.to_vec(), server, link, caller, header: Some(header) }
     }
 
     /// What the caller sent.
@@ -83,6 +84,7 @@ impl Rpc {
 
     fn finish(&mut self, outcome: Result<Vec<u64>, Fault>) {
         if let Some(header) = self.header.take() {
+            farline_verbs::trial::note("rpc", usize::from(self.message.len() > 40), self.t.elapsed());
             self.server.mailbox.send(Mail::RpcResponse { link: self.link, header, outcome });
         }
     }

@@ -90,7 +90,7 @@ impl Uplinks {
             timeout = DIRECT_GAP;
         }
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let gap_left = (uplink.written + PRESSING_GAP).saturating_duration_since(now);
+            let gap_left = (uplink.written + if farline_verbs::trial::is(&[4, 6]) { 2 * PRESSING_GAP } else { PRESSING_GAP }).saturating_duration_since(now);
             let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 uplink.link.send();

@@ -40,6 +40,7 @@ pub struct Batch {
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
     unanswered: usize,
+    pub t: Option<std::time::Instant>,
     decided: Vec<Decided>,
     /// How many of its updates were refused, including those that have been reported.
     refused: u64,
@@ -90,6 +91,7 @@ impl Batch {
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
     pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
         let map = sender.view.map();
+        self.t = Some(std::time::Instant::now());
         (self.serial, self.started) = (shared.serials.take(purpose::BATCH), shared.now);
         self.posts.encode(map, sender.session.incarnation, self.number, changes, &self.forwarding);
         if self.refused > 0 && self.decided.iter().any(|update| update.ground < CutNumber::END) {
@@ -121,6 +123,11 @@ impl Batch {
     pub fn on_response(&mut self, member: MemberIndex, words: &[u64]) {
         assert!(self.unanswered > 0, "a batch got more responses than it made requests");
         self.unanswered -= 1;
+        let took = self.t.unwrap().elapsed();
+        if self.decided.len() > 50 {
+            if [32, 8, 2, 1, 0].contains(&self.unanswered) { farline_verbs::trial::note("post-left", self.unanswered, took); }
+            if self.unanswered == 0 { farline_verbs::trial::note("last", member.index(), took); }
+        }
         let position = self.vouchers.iter().position(|voucher| voucher.member == member);
         if position.is_some_and(|position| self.vouchers.remove(position).is_sequencer) {
             self.closed = words.last().copied().map(CutNumber);

@@ -17,6 +17,7 @@ impl Writer {
         {
             self.acknowledgements.statistics.commit_microseconds =
                 (shared.now - batch.started).as_micros() as u64;
+            farline_verbs::trial::note("acked", 0, batch.t.unwrap().elapsed());
             self.usual_commit.note(shared.now - batch.started);
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
@@ -42,6 +43,7 @@ impl Writer {
         for batch in posted.filter(|batch| !batch.is_ready) {
             assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
             (batch.is_ready, self.acknowledgements.ready) = (true, batch.number);
+            farline_verbs::trial::note("ready", 0, batch.t.unwrap().elapsed());
             batch.add_statistics(&mut self.acknowledgements.statistics);
         }
     }

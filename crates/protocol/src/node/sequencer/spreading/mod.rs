@@ -29,17 +29,19 @@ pub struct Spreading {
     closed_entries: usize,
     /// How many entries the configuration store has room for, if the epoch ends with them.
     closed_entries_max: usize,
+    t: (std::time::Instant, bool, bool),
 }
 
 impl Spreading {
     pub fn new(role: &Role, opened: &Opened) -> Spreading {
         let (applying, closed_entries_max) = (Applying::new(role), opened.room_for_a_tail());
-        Spreading { storing: None, applying, closed: 0, closed_entries: 0, closed_entries_max }
+        Spreading { storing: None, applying, closed: 0, closed_entries: 0, closed_entries_max, t: (std::time::Instant::now(), false, false) }
     }
 
     /// The last cut must have closed.
     pub fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut) {
         assert_eq!(self.closed, self.applying.len(), "one cut is open at a time");
+        farline_verbs::trial::note("period", 0, self.t.0.elapsed()); farline_verbs::trial::note("entries", 0, std::time::Duration::from_millis(cut.entries() as u64)); self.t = (std::time::Instant::now(), false, false);
         self.storing = Some(Storing::new(shared, role, &cut));
         self.applying.add(shared, cut);
     }
@@ -59,9 +61,12 @@ impl Spreading {
             && self.closed < LAGGING_CUTS_MAX
             && entries <= self.closed_entries_max;
         // R5
-        let lagging_max = if Rule::R5.holds() { role.lagging_max } else { usize::MAX };
+        let lagging_max = if Rule::R5.holds() { if farline_verbs::trial::is(&[2, 3, 6]) { role.lagging_max } else { role.lagging_max.min(8) } } else { usize::MAX };
+        if lagging <= lagging_max && !std::mem::replace(&mut self.t.1, true) { farline_verbs::trial::note("quorum", 0, self.t.0.elapsed()); }
+        if applier.metadata.cut == cut.number && !std::mem::replace(&mut self.t.2, true) { farline_verbs::trial::note("own", 0, self.t.0.elapsed()); }
         let may_close = lagging == 0 || (may_leave_laggards && lagging <= lagging_max);
         (may_close && applier.metadata.cut == cut.number).then(|| {
+            farline_verbs::trial::note("closed", usize::from(!may_leave_laggards), self.t.0.elapsed());
             (self.closed, self.closed_entries) = (self.closed + 1, entries);
             cut
         })
@@ -105,6 +110,7 @@ impl Spreading {
                     applier.repeat_last_cut(shared, role, cut);
                 }
                 shared.wake = shared.now;
+                farline_verbs::trial::note("stored", 0, self.t.0.elapsed());
                 self.storing = None;
                 self.applying.commit(shared, role);
             } else if let Some(witness) = storing.last_witness()
