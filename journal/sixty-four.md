@@ -70,3 +70,7 @@ The stages were 9, 15, **143** and 74 ms, and a cut took 32. b1e808a7 was not ru
 ## Fifth look: inside a cut
 
 A cut takes 29 ms on real machines, where its work is about 2 ms and bare messages take 10. Where does the rest go, and which member answers a post last?
+
+## Sixth look: a machine that is starved on purpose
+
+The fourth look's draw had no saturated machine, so it showed only what holding writes costs. Does that cure one which loses two thirds of its time? And may half of the members lag?

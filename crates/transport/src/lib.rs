@@ -42,6 +42,6 @@ pub use handshake::Secret;
 pub use machine::machine_back_off;
 pub use paths::timing::{BRIDGED_INTERVAL, DIRECT_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
 pub use paths::{Neighbours, RelayHealth, stall_detector};
-pub use relay::{ALIVE_INTERVAL, pacing};
+pub use relay::{ALIVE_INTERVAL, pacing, turns};
 pub use socket::set_source_address;
 pub use waker::Waker;

@@ -2,7 +2,7 @@
 #![allow(missing_docs)]
 use std::{collections::BTreeMap, io::Write, sync::Mutex, time::Duration};
 fn slot() -> u64 { std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3 }
-pub fn is(variants: &[u64]) -> bool { variants.contains(&(slot() % 7)) }
+pub fn is(variants: &[u64]) -> bool { variants.contains(&(slot() % 5)) }
 static TIMES: Mutex<(u64, BTreeMap<(&'static str, usize), Vec<u32>>)> = Mutex::new((0, BTreeMap::new()));
 pub fn note(name: &'static str, index: usize, took: Duration) {
     let (now, mut times) = (slot(), TIMES.lock().unwrap());

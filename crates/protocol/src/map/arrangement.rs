@@ -241,7 +241,7 @@ impl Map {
     /// nearly every update needs them all, so nothing would be gained.
     pub fn lagging_max(&self) -> usize {
         let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
-        if may_lag { self.active().count().div_ceil(3) } else { 0 }
+        if may_lag { self.active().count().div_ceil(2) } else { 0 }
     }
 
     /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.

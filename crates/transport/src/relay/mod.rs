@@ -12,6 +12,7 @@ pub mod bridge;
 mod clients;
 pub mod knocks;
 pub mod pacing;
+pub mod turns;
 mod uplinks;
 
 pub use clients::ALIVE_INTERVAL;

@@ -22,11 +22,18 @@ const ROUND_TRIPS_PER_SWEEP_MAX: u32 = 6;
 /// Silent peers may leave a sweep's responses wanting for good.
 const TIMING_MAX: Duration = Duration::from_millis(300);
 
+/// Trial only.
+pub fn experiment() -> (u32, Duration, Duration) {
+    let slot = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 3 % 5;
+    let (w, h, m) = [(3500, 0, 0), (3500, 54, 25), (3500, 0, 0), (3500, 108, 7), (3500, 150, 45)][slot as usize];
+    (w, Duration::from_millis(h), Duration::from_millis(m))
+}
+
 /// Shares one budget of writes among several sockets.
 #[derive(Debug)]
 pub struct Pacer {
     /// The time that one write uses up.
-    cost: Duration,
+    pub cost: Duration,
     /// The time up to which the budget has been spent. It is never far in the past.
     spent_until: Instant,
     /// How long it usually takes for half of the requests under way to be answered, once that is known.

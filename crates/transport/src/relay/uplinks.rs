@@ -1,7 +1,8 @@
 //! The relay's side towards the agents: one uplink to each, and the sweeps in which they are written.
 
 use super::UNSENT_BYTES_MAX;
-use super::pacing::{AMPLE_BYTES, PRESSING_GAP, Pacer, UPLINK_WRITES_PER_SECOND};
+use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
+use super::turns::Turns;
 use crate::AgentCounters;
 use crate::frame::{self, QueueName};
 use crate::handshake::Purpose;
@@ -40,9 +41,7 @@ pub struct Uplink {
     requests_forwarded: u64,
     /// The queue that the last request belonged to.
     queue: Option<QueueName>,
-    /// Whether a pressing request is among those not yet written.
-    is_pressing: bool,
-    written: Instant,
+    turns: Turns,
 }
 
 impl Uplinks {
@@ -84,18 +83,18 @@ impl Uplinks {
     pub fn send(&mut self, counters: &mut AgentCounters) -> Duration {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
+        let (rate, hold_max, _) = super::pacing::experiment();
+        self.pacer.cost = Duration::from_secs(1) / rate;
         let is_idle = self.open.is_empty() && !self.finder.table.is_searching();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
         }
         for uplink in self.open.values_mut().filter(|uplink| uplink.link.can_send()) {
-            let gap_left = (uplink.written + if farline_verbs::trial::is(&[4, 6]) { 2 * PRESSING_GAP } else { PRESSING_GAP }).saturating_duration_since(now);
-            let delay = if uplink.is_pressing { delay.min(gap_left) } else { delay };
+            let delay = uplink.turns.delay(now, delay, hold_max);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 uplink.link.send();
-                uplink.is_pressing = false;
-                uplink.written = now;
+                uplink.turns.note_write(now);
                 writes += 1;
             } else {
                 timeout = timeout.min(delay);
@@ -135,8 +134,7 @@ impl Uplink {
             askers: HashMap::default(),
             requests_forwarded: 0,
             queue: None,
-            is_pressing: false,
-            written: Instant::now(),
+            turns: Turns::new(Instant::now()),
         }
     }
 
@@ -147,7 +145,8 @@ impl Uplink {
         self.requests_forwarded += 1;
         self.link.outbound().push(Header { tag: self.requests_forwarded, ..header }, body);
         self.askers.insert(self.requests_forwarded, (asker, Tag(header.tag)));
-        self.is_pressing |= header.tag & Tag::PRESSING != 0;
+        let is_pressing = header.tag & Tag::PRESSING != 0;
+        self.turns.note_request(self.requests_forwarded, is_pressing, header.kind == Header::RPC);
     }
 
     /// Passes responses back. An error breaks the uplink.
@@ -157,12 +156,14 @@ impl Uplink {
         looked: Instant,
         clients: &mut impl Askers,
     ) -> Result<(), Fault> {
+        let now = Instant::now();
         self.link.turn(readiness, |header, body| {
             if header.kind == frame::ALIVE {
                 return Ok(());
             }
             let asker = (header.kind == frame::RESPONSE).then(|| self.askers.remove(&header.tag)).flatten();
             let (asker, Tag(tag)) = asker.ok_or_else(|| frame::unexpected(header))?;
+            self.turns.note_response(header.tag, now);
             clients.answer(asker, Some((Header { tag, ..header }, body)));
             Ok(())
         })?;

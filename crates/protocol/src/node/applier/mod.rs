@@ -237,7 +237,7 @@ impl Applier {
         let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) else { return Ok(false) };
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         let t = std::time::Instant::now();
-        self.step_lanes(role, &cut, if farline_verbs::trial::is(&[1, 2, 6]) { 1 << 16 } else { self.step_records });
+        self.step_lanes(role, &cut, if farline_verbs::trial::is(&[]) { 1 << 16 } else { self.step_records });
         farline_verbs::trial::note("step", usize::from(role.me == role.map.sequencer()), t.elapsed());
         // Where nobody may lag, it is a writer's garbage, which would end every holder.
         if self.has_lost_a_batch && role.lagging_max > 0 && Rule::D5.holds() {
@@ -316,7 +316,7 @@ impl Applier {
         let is_large =
             batches.iter().map(|(_, posted)| posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
-        match self.thread_pool.as_ref().filter(|_| is_large && !farline_verbs::trial::is(&[1, 2, 6])) {
+        match self.thread_pool.as_ref().filter(|_| is_large && !farline_verbs::trial::is(&[])) {
             Some(thread_pool) => {
                 thread_pool.run(&mut lanes.map(|lane| Box::new(move || lane.step(work)) as _))
             }

@@ -61,7 +61,7 @@ impl Spreading {
             && self.closed < LAGGING_CUTS_MAX
             && entries <= self.closed_entries_max;
         // R5
-        let lagging_max = if Rule::R5.holds() { if farline_verbs::trial::is(&[2, 3, 6]) { role.lagging_max } else { role.lagging_max.min(8) } } else { usize::MAX };
+        let lagging_max = if Rule::R5.holds() { if farline_verbs::trial::is(&[2]) { role.lagging_max } else { role.lagging_max.min(20) } } else { usize::MAX };
         if lagging <= lagging_max && !std::mem::replace(&mut self.t.1, true) { farline_verbs::trial::note("quorum", 0, self.t.0.elapsed()); }
         if applier.metadata.cut == cut.number && !std::mem::replace(&mut self.t.2, true) { farline_verbs::trial::note("own", 0, self.t.0.elapsed()); }
         let may_close = lagging == 0 || (may_leave_laggards && lagging <= lagging_max);
