@@ -182,7 +182,7 @@ how many moves fall in the third row and how often they wait, which a small mode
 
 ## What was built
 
-Design 4, as [the design](../docs/design.md#bounded-counters) has it. Design 5 was not built, since 4's ceiling did not show on 64 simulated machines.
+Design 4, as [the design](../docs/design/commits.md#bounded-counters) has it. Design 5 was not built, since 4's ceiling did not show on 64 simulated machines.
 
 ### The numbers
 

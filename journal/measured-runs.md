@@ -291,7 +291,7 @@ differ by up to a factor of 2, and the tunnels use their cores. Each has a node 
 of the commit of its day, and none had a violation. The journal has the runs that led here:
 [the first](many-machines.md), and [the later ones](slow-machines.md).
 
-With [etcd running](../docs/operations.md#starting-on-real-machines), and the secret and `FARLINE_CLUSTER` on every machine, on machine `I` of `N`:
+With [etcd running](../docs/operations/starting.md), and the secret and `FARLINE_CLUSTER` on every machine, on machine `I` of `N`:
 
 ```text
 farline node --listen 0.0.0.0:7400 --advertise THIS-HOST:7400 --nodes N --data DIR &

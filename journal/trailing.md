@@ -147,7 +147,7 @@ the node's and the map's part of the protocol had 7,386 lines, and has 7,637. Th
 - **A node that had been emptied for a forced restore opened the old cluster's first map again**, when a node that was not yet emptied told it of that, and served it with no tables.
   It showed in 5 of 44 runs of a test in which nodes were paused at random. A node now refuses every map up to the epoch at which the store was cleared.
 - **Frequent changes of map would fill etcd**, which keeps every revision. It must now be run with
-  `--auto-compaction-retention`, as [docs/operations.md](../docs/operations.md) says.
+  `--auto-compaction-retention`, as [docs/operations/by-hand.md](../docs/operations/by-hand.md) says.
 
 ### Three late machines
 

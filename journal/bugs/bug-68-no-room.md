@@ -11,7 +11,7 @@ In a cluster with no room to spare, one crash was enough. The review of 25be620 
 
 **Fix.**
 
-- [The formula](../../docs/operations.md#sizing) counts whole shards.
+- [The formula](../../docs/operations/sizing.md) counts whole shards.
 - When nothing is being copied and a shard has no place, another shard's replica moves to the member with room, and the next map uses the place that it leaves (`Loads::make_room`).
   One move is always enough. If no member that could take the shard has anything that the machine with room lacks, then that machine has every shard.
 - Updates need only three holders. Since [bug 17](bug-17-whole-records-on-spares.md) a spare has each changed record whole, so they are on three machines. They wait only when a log is full, which is what is left of [bug 69](bug-69-log-fills-in-rebuild.md).

@@ -6,7 +6,7 @@ Found by a tester of the operator's tools. It is a sibling of bug 68.
 
 **Cause.** The rule divided the replicas among the nodes that are left. But a machine holds no shard twice, so its room beyond all the shards is of no use. No placement could have done with that memory.
 
-**Fix.** [The rule](../../docs/operations.md#sizing) counts no machine for more than all the shards. No code has changed.
+**Fix.** [The rule](../../docs/operations/sizing.md) counts no machine for more than all the shards. No code has changed.
 
 **Test.** `machines_with_different_numbers_of_nodes_can_lose_or_drain_any_two` in `crates/protocol/tests/placement/tight.rs` gives seven layouts the least memory that the rule allows, and crashes and drains every pair of machines.
 It fails with the old rule. The tester's script sizes its table by the old rule, so it still shows the shortage, and passes once it uses the new one.

@@ -1,4 +1,4 @@
-//! The nodes and etcd members of a run on one machine, started by hand as docs/operations.md says.
+//! The nodes and etcd members of a run on one machine, started by hand as docs/operations/by-hand.md says.
 
 use std::fs::{self, OpenOptions};
 use std::io::{Read, Write};

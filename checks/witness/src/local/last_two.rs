@@ -23,7 +23,7 @@ pub enum Decline {
 }
 
 impl Stage<'_> {
-    /// Leaves the cluster with no active member, and then does as docs/operations.md says, while the workers go on.
+    /// Leaves the cluster with no active member, and then does as docs/operations/failures.md says, while the workers go on.
     pub fn lose_last_two(&mut self, decline: Decline, gives_up: bool) -> Result<()> {
         // An older checkpoint must not take the place of the present state.
         if self.random.u8(..4) > 0 {

@@ -6,7 +6,6 @@ use std::process::Command;
 use crate::common::{FARLINE, Sandbox, succeed};
 
 pub const GUIDE: &str = include_str!("../../../../docs/guide.md");
-pub const README: &str = include_str!("../../../../README.md");
 const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 const SEPARATOR: &str = "--next-command--";
 /// The documents show what these print while no member trails. They are run again while they say that one does,
@@ -73,16 +72,15 @@ fn run_commands(document: &str) {
 
 #[test]
 fn every_etcd_that_is_shown_outlives_two_machines() {
-    let shown = [OPERATIONS, include_str!("../../../../deploy/systemd/farline.env")].concat();
+    let shown = [
+        include_str!("../../../../docs/operations/by-hand.md"),
+        include_str!("../../../../deploy/systemd/farline.env"),
+    ]
+    .concat();
     let lists = ["etcd://", "--initial-cluster "].map(|start| shown.split(start).skip(1));
     let lists = Vec::from_iter(lists.into_iter().flatten().filter_map(|rest| rest.split_whitespace().next()));
     assert!(lists.len() >= 3);
     lists.iter().for_each(|list| assert_eq!(list.split(',').count(), 5, "{list}"));
-}
-
-#[test]
-fn the_commands_of_the_readme_print_what_it_shows() {
-    run_commands(README);
 }
 
 #[test]

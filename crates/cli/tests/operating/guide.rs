@@ -10,7 +10,7 @@ use crate::lab::Lab;
 
 #[test]
 fn the_examples_of_the_guide_are_those_below() {
-    assert_rust_is_in(GUIDE, include_str!("guide.rs"));
+    assert_rust_is_in(GUIDE, concat!(include_str!("first_program.rs"), include_str!("guide.rs")));
 }
 
 #[test]
@@ -44,14 +44,15 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     // The label is no longer what was read, so the same move cannot happen twice.
     assert_eq!(client.update(update)?, Outcome::Refused { condition: 0 });
 
-    let rooms = client.create_table("rooms", &Schema::new().bounded("size", Type::U32), 10)?;
-    let size = rooms.field::<u32>("size")?;
-    assert_eq!(client.fetch_add(3, size, 39)?, 0);
-
-    let mut join = Update::new();
-    let place = join.require(3, size, Less, 40).fetch_add(3, size, 1);
-    assert_eq!((client.update(join.clone())?, place.get()), (Outcome::Committed, Some(39)));
-    assert_eq!((client.update(join)?, place.get()), (Outcome::Refused { condition: 0 }, None));
+    let mut update = Update::new();
+    update.require(6, weight, GreaterOrEqual, 1).add(6, weight, -1).add(6, total, -1);
+    let outcome = match client.update(update) {
+        Ok(outcome) => Some(outcome),
+        Err(Error::TimedOut(_) | Error::Paused) => None, // it did not happen, and never will
+        Err(Error::Unknown { update: Some(id), .. }) => client.outcome(id)?,
+        Err(other) => return Err(other),
+    };
+    assert_eq!(outcome, Some(Outcome::Committed));
 
     let vertex = client.read(&graph, &[7])?;
     let community = client.read_at(vertex.snapshot(), [graph.record(vertex.get(0, label))])?;
@@ -72,6 +73,15 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
         Ok(old)
     })?;
     assert_eq!(left, 8);
+
+    let rooms = client.create_table("rooms", &Schema::new().bounded("size", Type::U32), 10)?;
+    let size = rooms.field::<u32>("size")?;
+    assert_eq!(client.fetch_add(3, size, 39)?, 0);
+
+    let mut join = Update::new();
+    let place = join.require(3, size, Less, 40).fetch_add(3, size, 1);
+    assert_eq!((client.update(join.clone())?, place.get()), (Outcome::Committed, Some(39)));
+    assert_eq!((client.update(join)?, place.get()), (Outcome::Refused { condition: 0 }, None));
 
     let (mut ids, mut committed) = (1000..21_000, 0);
     while !ids.is_empty() || client.in_flight() > 0 {
@@ -109,15 +119,5 @@ fn the_examples_of_the_guide_run() -> farline::Result<()> {
     let grown = client.grow_table(&graph, 200_000)?;
     assert_eq!((grown.record_count(), graph.record_count()), (200_000, 100_000));
     assert_eq!(client.read(&graph, &[199_999])?.get(0, label), 0);
-
-    let mut update = Update::new();
-    update.require(9, weight, GreaterOrEqual, 1).add(9, weight, -1).add(9, total, -1);
-    let outcome = match client.update(update) {
-        Ok(outcome) => Some(outcome),
-        Err(Error::TimedOut(_) | Error::Paused) => None, // it did not happen, and never will
-        Err(Error::Unknown { update: Some(id), .. }) => client.outcome(id)?,
-        Err(other) => return Err(other),
-    };
-    assert_eq!(outcome, Some(Outcome::Committed));
     Ok(())
 }

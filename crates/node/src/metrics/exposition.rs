@@ -1,4 +1,4 @@
-//! A report as Prometheus metrics. `docs/operations.md` says which to watch.
+//! A report as Prometheus metrics. `docs/operations/watching.md` says which to watch.
 
 use crate::log_queue;
 use farline_protocol::map::Cause;

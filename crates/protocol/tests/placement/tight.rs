@@ -1,4 +1,4 @@
-//! Clusters with no more memory than docs/operations.md asks for.
+//! Clusters with no more memory than docs/operations/sizing.md asks for.
 
 use super::*;
 

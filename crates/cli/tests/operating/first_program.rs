@@ -1,22 +1,16 @@
-//! The Rust example of the README. One test runs it, and another holds the README to this text.
+//! Runs the first Rust program of `docs/guide.md`. A test in `guide.rs` holds the guide to this text.
 
 use std::env;
 
 use crate::common::{run_again, succeed, this_test};
-use crate::documents::{README, assert_rust_is_in};
 use crate::lab::Lab;
 
 /// Has this test's program run the example.
-const CHILD_VARIABLE: &str = "FARLINE_TEST_README";
-
-#[test]
-fn the_example_of_the_readme_is_the_one_below() {
-    assert_rust_is_in(README, include_str!("readme.rs"));
-}
+const CHILD_VARIABLE: &str = "FARLINE_TEST_FIRST_PROGRAM";
 
 /// The example finds its cluster in the environment, so it needs a process of its own.
 #[test]
-fn the_example_of_the_readme_runs() {
+fn the_first_program_of_the_guide_runs() {
     if env::var_os(CHILD_VARIABLE).is_some() {
         return main().unwrap();
     }
