@@ -1,4 +1,4 @@
-/* Design D without D1's "no spare and no follower": cuts close on cover while a member trails.
+/* Members that lag, without D1's "no spare and no follower": cuts close on cover while a member trails.
 
    One record, on serving replicas 0 and 1, a spare, and a follower. Each cut adds one to it, or
    leaves it alone. The epoch began after cut 1, which replica 1 has yet to replay from the log.

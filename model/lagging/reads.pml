@@ -1,4 +1,4 @@
-/* Design D, reads: cover, D2, D3, and C7 for replicas that do not lead.
+/* Members that lag, reads: cover, D2, D3, and C7 for replicas that do not lead.
 
    Record 0 is on nodes 0 and 1, and record 1 on nodes 1 and 2. Each cut changes both. The epoch
    began after cut 2, which node 2 reached by replay, so its recent ring lacks state 1.

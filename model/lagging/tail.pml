@@ -1,4 +1,4 @@
-/* Design D, inboxes and the end of an epoch: D1's bound, D5, D6.
+/* Members that lag, inboxes and the end of an epoch: D1's bound, D5, D6.
 
    Nodes 0 to 2 are the witnesses, and 0 is the sequencer. The last three nodes are the replicas of
    a shard. Cut k takes batch k of one writer, and names the last cut that had settled when it was made.

@@ -37,6 +37,8 @@ enum Action {
         /// conditions may test and additions may fetch
         #[arg(required = true, value_name = "FIELD:TYPE[:counter|:bounded]", value_parser = parse_field)]
         fields: Vec<(FieldSpec, bool)>,
+        // It lets a script that is run again keep its table, and has no gain to measure. It is off because a table
+        // that another job has left would pass for a new one (journal/growth.md).
         /// If the table exists with these fields, keep it and its records, and grow it if it has fewer
         #[arg(long)]
         or_open: bool,

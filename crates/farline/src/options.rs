@@ -15,8 +15,8 @@ pub struct Options {
     // `ROUTE_VARIABLE` in route.rs says what the others gain and when to choose them (journal/fabric.md).
     /// How requests reach the nodes.
     pub route: Route,
-    // It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4: when this was
-    // the rule, 36 of 48 writers that had been paused for 3 or 10 s had their updates take effect on waking
+    // It saves the caller from handling a pause. It is off because it gives up the 2 s of promise 4: with it,
+    // 36 of 48 writers that had been paused for 3 or 10 s had their updates take effect on waking
     // (journal/paused-writers.md). Turn it on when nobody acts on an update's absence, as in Louvain.
     /// Whether an update is sent again after a long pause, where it would end with [`Error::Paused`]. It still
     /// happens at most once, but may do so any time before its deadline. The default is `false`.
