@@ -60,6 +60,10 @@ impl Edges {
         ends.push([from, to]);
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Edge> {
+        self.bundles.iter().flat_map(Bundle::edges)
+    }
+
     pub fn count(&self) -> u64 {
         self.bundles.iter().map(|bundle| bundle.ends.len() as u64).sum()
     }

@@ -93,7 +93,17 @@ fn a_great_hub_ends_with_its_leaves() {
     assert!(modularity > 0.4999, "{modularity}");
 }
 
-/// The labels are replaced just before the last step. Two communities' totals make them too large for one worker.
+/// Holds each part at its first report in a stage of this name.
+fn lead_all_to(parts: &mut [Stepped; 3], stage: &str) -> [Held; 3] {
+    let is_there = |held: &Held| matches!(&held.report, Report::Progress(_, it) if it.stage == stage);
+    std::thread::scope(|scope| {
+        let lead =
+            move |part: &mut Stepped| std::iter::from_fn(|| part.next_report()).find(is_there).unwrap();
+        parts.each_mut().map(|part| scope.spawn(move || lead(part))).map(|thread| thread.join().unwrap())
+    })
+}
+
+/// The labels are replaced just before the last step. Two of the communities are too large for one worker.
 #[test]
 fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
     let (scene, graph) = (Scene::new(), hubs_and_leaves(|edge| [" 0", " 1", " 2", " 1"][edge % 4]));
@@ -104,17 +114,20 @@ fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
             "louvain share{part} --no-header --workers 1 --json --out out{part} --run test --parts 3 --part {part}"
         ))
     });
-    let is_last = |held: &Held| matches!(&held.report, Report::Progress(_, it) if it.stage == "connecting");
-    let held = std::thread::scope(|scope| {
-        let lead = move |part: &mut Stepped| std::iter::from_fn(|| part.next_report()).find(is_last).unwrap();
-        parts.each_mut().map(|part| scope.spawn(move || lead(part))).map(|thread| thread.join().unwrap())
-    });
+    let held = lead_all_to(&mut parts, "moving");
     let client = &mut farline_workers::connect(scene.cluster.name()).unwrap();
     let table = client.open_table(&format!("{}/own/level-0-20000", parts[0].group_name())).unwrap();
     let (label, total) = (table.field::<u32>("label").unwrap(), table.field::<i64>("total").unwrap());
+    // Each vertex is still alone.
+    let degrees = client.read_range(&table, 0..table.record_count()).unwrap();
+    drop(held);
+
+    let held = lead_all_to(&mut parts, "connecting");
     let mut update = Update::new();
     for id in 0..table.record_count() {
-        update.set(id, label, id as u32 % 3).set(id, total, if id < 2 { i64::MAX } else { 0 });
+        let community = if id % 3 < 2 { id % 3 } else { id % 12 };
+        update.set(id, label, community as u32).set(id, total, 0);
+        update.add(community, total, degrees.get(id as usize, total));
     }
     assert_eq!(client.update(update).unwrap(), Outcome::Committed);
     drop(held);

@@ -30,7 +30,7 @@ const VERTICES_IN_FLIGHT: RangeInclusive<usize> = 16_384..=49_152;
 #[derive(Clone, Copy)]
 pub struct Marks {
     pub label: u32,
-    pub coarse: u32,
+    pub group: u32,
 }
 
 /// Some vertices, and what the store says of their neighbourhoods.
@@ -97,6 +97,13 @@ impl Block {
         })
     }
 
+    /// Those of the visit's links that have some weight and stay in its community, with their far ends.
+    pub fn inner_links(&self, visit: &Visit, share: &Share) -> impl Iterator<Item = (usize, u32)> {
+        let (own, ends) = (self.label(visit), share.neighbours(visit.links.clone()).iter().copied());
+        let links = self.labels_around(visit).zip(visit.links.clone().zip(ends));
+        links.filter(move |&(label, (link, _))| label == own && share.weight(link) > 0).map(|(_, link)| link)
+    }
+
     /// Sums the visit's links by community. The vertex's own comes first.
     pub fn count(&self, visit: &Visit, share: &Share, tally: &mut Tally) {
         tally.reset(1 + visit.links.len());
@@ -159,8 +166,8 @@ impl Block {
         if self.has_marks {
             return self.totals.extend(level.entries_in(records, Fetch::TOTALS).map(|entry| entry.total));
         }
-        for Entry { label, coarse, total } in level.entries_in(records, self.fetch) {
-            self.marks.push(Marks { label, coarse });
+        for Entry { label, group, total, .. } in level.entries_in(records, self.fetch) {
+            self.marks.push(Marks { label, group });
             self.totals.extend(self.fetch.total.then_some(total));
         }
         self.has_marks = self.marks.len() == self.places.keys().len();

@@ -3,29 +3,26 @@
 //! A vertex that moves may have been all that held its community together. So each community is split into its
 //! connected pieces (`splitting`), and then a vertex that is alone joins a neighbour if that gains. Neither can lower the modularity.
 
-use std::time::Duration;
-
 use anyhow::Result;
-use farline::{Client, Completion};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::block::{self, VisitState};
 use super::choosing;
-use super::level::{Fetch, Level, Moves};
+use super::level::{Fetch, Level};
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
 
 /// In so many rounds, every vertex that is alone may ask to move.
 const FULL_ROUNDS: u32 = 3;
-const MOVES_IN_FLIGHT_MAX: usize = 4096;
 
 /// A vertex that is alone, and would gain by joining a community.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Wish {
     vertex: u32,
     degree: u64,
+    from: u32,
     to: u32,
     /// Of the vertex's links into that community.
     weight: u64,
@@ -40,8 +37,8 @@ impl Wish {
     }
 }
 
-/// Moves each of the `loners`, which are alone, to the community that suits it best, and returns how many all workers moved.
-/// Every community must be connected, and labelled with one of its members.
+/// Moves each of the `loners` that is alone to the community that suits it best. Every community must be connected.
+/// Returns how many all workers moved, and this worker's part of the weight that has come to lie inside communities.
 ///
 /// A community's owner admits the vertices in turn, while they still gain, and none if the sole member may leave.
 /// So communities stay connected.
@@ -51,50 +48,70 @@ pub fn settle_loners(
     share: &Share,
     mut loners: Vec<u32>,
     seed: u64,
-) -> Result<u64> {
+) -> Result<(u64, u64)> {
     let mut random = fastrand::Rng::with_seed(seed.wrapping_add(crew.rank as u64));
-    let (mut moves, mut round) = (0, 0);
+    let (mut moves, mut round, mut movers) = (0, 0, Vec::new());
+    loners.retain(|&vertex| !share.links(vertex).is_empty());
     loop {
         let mut wishes = wishes(crew, level, share, &loners)?;
         loners = wishes.iter().map(|wish| wish.vertex).collect();
+        if round == 0 {
+            movers.clone_from(&loners);
+        }
         // Three or more whose wishes form a ring are all refused, until one of them keeps still.
         wishes.retain(|_| round < FULL_ROUNDS || random.bool());
         round += 1;
-        let mut messages = vec![(loners.len(), Vec::new()); crew.size];
-        wishes.iter().for_each(|&wish| messages[share.owners.owner(wish.to)].1.push(wish));
+        let mut messages = vec![(loners.len(), Vec::new(), Vec::new()); crew.size];
+        for wish in wishes {
+            messages[share.owners.owner(wish.to)].1.push(wish);
+            messages[share.owners.owner(wish.from)].2.push((wish.from, wish.to));
+        }
         let received = crew.exchange(messages)?;
-        if received.iter().all(|&(wish_count, _)| wish_count == 0) {
-            return Ok(moves);
+        if received.iter().all(|&(wish_count, ..)| wish_count == 0) {
+            return Ok((moves, if moves > 0 { weigh_around(crew, level, share, &movers)? } else { 0 }));
         }
 
-        let leaving = HashMap::from_iter(wishes.iter().map(|wish| (wish.vertex, wish.to)));
+        let leaving = HashMap::from_iter(received.iter().flat_map(|(.., leaving)| leaving.iter().copied()));
         let mut totals = HashMap::default();
-        let mut granted: Vec<Wish> = received.into_iter().flat_map(|(_, wishes)| wishes).collect();
+        let mut granted: Vec<Wish> = received.into_iter().flat_map(|(_, wishes, _)| wishes).collect();
         granted.retain(|wish| {
             let total = totals.entry(wish.to).or_insert(wish.total);
             // Of two that wish to join each other, the lower is refused, and so stays.
-            let stays = leaving.get(&wish.to).is_none_or(|&to| to == wish.vertex && wish.to < wish.vertex);
+            let stays = leaving.get(&wish.to).is_none_or(|&to| to == wish.from && wish.to < wish.from);
             let is_granted = stays && wish.gains(*total, share);
             *total += if is_granted { wish.degree } else { 0 };
             is_granted
         });
-        granted.chunks(MOVES_IN_FLIGHT_MAX).try_for_each(|wishes| commit(crew.client, level, wishes))?;
+        level.commit(crew, granted.iter().map(|wish| (wish.vertex, wish.degree, wish.from, wish.to)))?;
         moves += crew.sum(granted.len() as u64)?;
     }
 }
 
-/// `total` is that of the community with the vertex's own number.
-pub fn is_alone(share: &Share, vertex: u32, total: i64) -> bool {
-    total > 0 && total as u64 == share.degree(vertex)
+/// This worker's part of the weight of the inner edges that have an end among any worker's `vertices`.
+fn weigh_around(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<u64> {
+    let (mut inside, mut trailing) = (0, Vec::new());
+    let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
+    block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
+        for (link, neighbour) in block.inner_links(visit, share) {
+            match share.leading_links(visit.vertex).contains(&link) {
+                true => inside += share.weight(link),
+                false => trailing.push((neighbour, share.weight(link))),
+            }
+        }
+    })?;
+    // An edge counts at the end from which it leads.
+    let (told, counted) = (share.owners.tell(crew, trailing)?, HashSet::from_iter(vertices));
+    Ok(inside + told.iter().flatten().filter(|(end, _)| !counted.contains(end)).map(|it| it.1).sum::<u64>())
 }
 
 /// The wishes of those of `vertices` that are still alone.
 fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Result<Vec<Wish>> {
     let (mut wishes, mut tally) = (Vec::new(), Tally::default());
     let rows = vertices.iter().map(|&vertex| (vertex, share.links(vertex)));
-    block::visit(crew, level, share, rows, usize::MAX, Fetch::LABELS_AND_TOTALS, |block, visit| {
-        let vertex = visit.vertex;
-        if !block.total(vertex).is_some_and(|total| is_alone(share, vertex, total)) {
+    block::visit(crew, level, share, rows, usize::MAX, Fetch::LABELS, |block, visit| {
+        let (vertex, from) = (visit.vertex, block.label(visit));
+        let Some(own_total) = block.total(from) else { return VisitState::Waiting };
+        if own_total == 0 || own_total as u64 != share.degree(vertex) {
             return VisitState::Over;
         }
         block.count(visit, share, &mut tally);
@@ -104,25 +121,11 @@ fn wishes(crew: &mut Crew, level: &Level, share: &Share, vertices: &[u32]) -> Re
             return VisitState::Waiting;
         };
         let total = block.total(to).expect("the choice turned on it") as u64;
-        let wish = Wish { vertex, degree: share.degree(vertex), to, weight, total };
-        wishes.extend((to != vertex && wish.gains(total, share)).then_some(wish));
+        let wish = Wish { vertex, degree: share.degree(vertex), from, to, weight, total };
+        wishes.extend((to != from && wish.gains(total, share)).then_some(wish));
         VisitState::Over
     })?;
     // Blocks end in any order.
     wishes.sort_unstable_by_key(|wish| wish.vertex);
     Ok(wishes)
-}
-
-fn commit(client: &mut Client, level: &Level, wishes: &[Wish]) -> Result<()> {
-    let mut moves = Moves::default();
-    wishes.iter().for_each(|wish| moves.push(wish.vertex, wish.degree, wish.vertex, wish.to));
-    let mut open = level.submit(client, &mut moves)?;
-    while open > 0 {
-        client.poll(Duration::from_millis(100));
-        while let Some(Completion::Update { result, .. }) = client.next_completion() {
-            let _unconditional = result?;
-            open -= 1;
-        }
-    }
-    Ok(())
 }

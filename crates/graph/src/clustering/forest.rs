@@ -82,7 +82,6 @@ impl<'a> Forest<'a> {
 }
 
 /// Disjoint sets of the first few numbers, within one worker.
-#[derive(Default)]
 pub struct Sets {
     parents: Vec<u32>,
 }

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::grouping;
 use super::level::{Fetch, Level, Role};
 use super::owners::{Owners, Shape};
 use crate::crew::Crew;
@@ -13,16 +14,12 @@ use crate::crew::Crew;
 pub fn columns(crew: &mut Crew, levels: &[Shape], has_levels: bool) -> Result<Vec<Vec<u32>>> {
     let owners = Owners::new(levels[0], &crew.holders, crew.rank);
     let result =
-        Level::open(crew, Role::Pieces, 0, levels[0])?.read(crew, Fetch::LABELS, owners.vertices())?;
+        Level::open(crew, Role::Communities, 0, levels[0])?.read(crew, Fetch::LABELS, owners.vertices())?;
     let communities = Vec::from_iter(result.into_iter().map(|entry| entry.label));
     let (mut columns, mut places) = (Vec::new(), Vec::from_iter(owners.vertices()));
     for (depth, pair) in levels.windows(2).enumerate().filter(|_| has_levels) {
-        let entries = Level::open(crew, Role::Communities, depth, pair[0])?.read(
-            crew,
-            Fetch::COARSE,
-            places.into_iter(),
-        )?;
-        places = entries.into_iter().map(|entry| entry.coarse).collect();
+        let level = Level::open(crew, Role::Communities, depth, pair[0])?;
+        places = grouping::coarse_vertices_of(crew, &level, places.into_iter())?;
         let keys = places.iter().zip(&communities).map(|(&place, &community)| [place, community]);
         let offers = Vec::from_iter(keys.zip(owners.vertices()));
         columns.push(Owners::new(pair[1], &crew.holders, crew.rank).least(crew, &offers)?);

@@ -5,12 +5,12 @@
 
 use anyhow::Result;
 
-use super::contracting;
 use super::dealing::Hand;
-use super::level::{Fetch, Level, Role};
+use super::level::{Level, Role};
 use super::owners::Owners;
 use super::share::{Scale, Share};
 use super::state::{Outline, State};
+use super::{contracting, grouping};
 use crate::crew::Crew;
 use crate::edges::Edges;
 
@@ -63,9 +63,8 @@ impl Ladder {
                     Some(below) => {
                         let share = &self.0[below].1;
                         let level = Level::open(crew, Role::Communities, below, share.owners.shape)?;
-                        let entries = level.read(crew, Fetch::COARSE, share.owners.vertices())?;
-                        contracting::contract(crew, &level, share, &entries, false, Some((shape, &wanted)))?
-                            .edges
+                        let coarse = grouping::coarse_vertices_of(crew, &level, share.owners.vertices())?;
+                        contracting::contract(crew, &level, share, &coarse, Some((shape, &wanted)))?.edges
                     }
                 };
                 hand.deal(crew, edges, &wanted)?;

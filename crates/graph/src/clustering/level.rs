@@ -1,48 +1,66 @@
 //! One level's table, and the steps between sweeps that rewrite it while nothing moves.
 //!
-//! Record *n* is both vertex *n* (its label, and the *coarse* number of the vertex that it belongs to on the next level)
-//! and community *n* (its total). Weights are integers, so a total is exactly its members' sum in any order.
+//! Record *n* is vertex *n* (its label and its group), community *n* (its total), and group *n* (see `grouping`).
+//! Weights are integers, so a total is exactly its members' sum in any order.
 //!
 //! Only a vertex's owner sets its label, so every field is a counter, and no move or load has a trip for locks. A label that
 //! was not as its owner had read it would show in the totals.
-//!
-//! No step changes what it has read, so any of them can be done again after a loss.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use farline::{Client, Field, Fields, Records, Schema, Table, Type, Updates};
+use farline::{Client, Completion, Field, Fields, Records, Schema, Table, Type, Updates};
 
-use super::numbering::Numbering;
 use super::owners::Shape;
 use super::share::Share;
 use crate::crew::Crew;
 
 /// Records in one read of those steps.
 const CHUNK_RECORDS: RangeInclusive<usize> = 32_768..=131_072;
+/// And in one load.
+const LOAD_RECORDS: usize = 1 << 20;
+const MOVES_IN_FLIGHT_MAX: usize = 16_384;
 
-/// What a record holds. A field that was not fetched is zero.
-#[derive(Clone, Copy, Debug)]
+/// What a record holds. A field that was not fetched counts as zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Entry {
-    pub label: u32,
-    pub coarse: u32,
     pub total: i64,
+    pub label: u32,
+    /// It is stored as its distance from the label, the *shift*.
+    pub group: u32,
+    /// One more than the number of the next level's vertex that this group is, or zero if it has no members.
+    pub coarse: u32,
+    /// The bits in which the label that this group inherits differs from its own number.
+    pub heir: u32,
+}
+
+impl Entry {
+    /// That of a vertex in a community of its own.
+    pub fn alone(share: &Share, vertex: u32) -> Self {
+        Self { label: vertex, total: share.degree(vertex) as i64, ..Self::default() }
+    }
 }
 
 /// Which fields a read fetches, or a load sets.
 #[derive(Clone, Copy, Default)]
 pub struct Fetch {
-    pub label: bool,
-    pub coarse: bool,
     pub total: bool,
+    label: bool,
+    group: bool,
+    /// And the heir.
+    coarse: bool,
 }
 
 impl Fetch {
-    pub const LABELS: Self = Self { label: true, coarse: false, total: false };
-    pub const COARSE: Self = Self { label: false, coarse: true, total: false };
-    pub const TOTALS: Self = Self { label: false, coarse: false, total: true };
+    const NONE: Self = Self { total: false, label: false, group: false, coarse: false };
+    pub const TOTALS: Self = Self { total: true, ..Self::NONE };
+    pub const LABELS: Self = Self { label: true, ..Self::NONE };
+    pub const COARSE: Self = Self { coarse: true, ..Self::NONE };
     pub const LABELS_AND_TOTALS: Self = Self { total: true, ..Self::LABELS };
-    pub const ALL: Self = Self { coarse: true, ..Self::LABELS_AND_TOTALS };
+    pub const MARKS: Self = Self { group: true, ..Self::LABELS };
+    pub const MARKS_AND_TOTALS: Self = Self { total: true, ..Self::MARKS };
+    pub const ALL: Self = Self { coarse: true, ..Self::MARKS_AND_TOTALS };
 }
 
 /// Moves that have yet to be submitted, as columns.
@@ -69,17 +87,21 @@ impl Moves {
 #[derive(Clone, Copy)]
 pub enum Role {
     Communities,
-    /// The connected parts of those: Leiden's cells, and on level 0 at last the run's result.
-    Pieces,
+    /// Leiden's connected parts of those.
+    Cells,
 }
 
 /// A handle on a level's table.
 #[derive(Clone)]
 pub struct Level {
     table: Table,
-    label: Field<u32>,
-    coarse: Field<u32>,
     total: Field<i64>,
+    label: Field<u32>,
+    shift: Field<u32>,
+    coarse: Field<u32>,
+    heir: Field<u32>,
+    /// Whether a vertex that moves stays in its group. On the way up it has none yet.
+    pub keeps_groups: bool,
 }
 
 impl Level {
@@ -97,7 +119,10 @@ impl Level {
     fn new(table: Table) -> Result<Self> {
         Ok(Self {
             label: table.field("label")?,
+            shift: table.field("shift")?,
             coarse: table.field("coarse")?,
+            heir: table.field("heir")?,
+            keeps_groups: true,
             total: table.field("total")?,
             table,
         })
@@ -105,30 +130,36 @@ impl Level {
 
     /// Puts each of this worker's vertices in a community of its own.
     pub fn separate(&self, crew: &mut Crew, share: &Share) -> Result<()> {
-        let alone = |vertex| Entry { label: vertex, coarse: 0, total: share.degree(vertex) as i64 };
-        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &Vec::from_iter(share.owners.vertices().map(alone)))
+        let alone = |vertex| (vertex, Entry::alone(share, vertex));
+        self.write(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices().map(alone))
     }
 
-    /// Gives this worker's vertices these labels, and every community the total that follows from them. Returns its records.
-    pub fn relabel(&self, crew: &mut Crew, share: &Share, labels: &[u32]) -> Result<Vec<Entry>> {
-        let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, coarse: 0, total: 0 }));
-        let (sums, _) = sum_degrees(share, &entries);
-        for (community, sum) in share.owners.tell(crew, sums)?.into_iter().flatten() {
+    /// Gives this worker's vertices these labels, and every community the total that follows from them.
+    pub fn relabel(&self, crew: &mut Crew, share: &Share, labels: &[u32]) -> Result<()> {
+        let mut entries = Vec::from_iter(labels.iter().map(|&label| Entry { label, ..Entry::default() }));
+        for (community, sum) in share.owners.tell(crew, sum_degrees(share, &entries))?.into_iter().flatten() {
             entries[share.row(community)].total += sum as i64;
         }
-        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &entries).map(|()| entries)
+        self.write(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices().zip(entries))
     }
 
-    pub fn fields(&self, Fetch { label, coarse, total }: Fetch) -> Result<Fields> {
-        let names = [label.then_some("label"), total.then_some("total"), coarse.then_some("coarse")];
-        Ok(self.table.select(names.into_iter().flatten())?)
+    pub fn fields(&self, Fetch { total, label, group, coarse }: Fetch) -> Result<Fields> {
+        let names =
+            [(total, "total"), (label, "label"), (group, "shift"), (coarse, "coarse"), (coarse, "heir")];
+        Ok(self.table.select(names.into_iter().filter(|it| it.0).map(|it| it.1))?)
     }
 
     pub fn entries_in(&self, records: &Records, fetch: Fetch) -> impl Iterator<Item = Entry> {
-        (0..records.len()).map(move |at| Entry {
-            label: if fetch.label { records.get(at, self.label) } else { 0 },
-            coarse: if fetch.coarse { records.get(at, self.coarse) } else { 0 },
-            total: if fetch.total { records.get(at, self.total) } else { 0 },
+        (0..records.len()).map(move |at| {
+            let get = |is_fetched, field| if is_fetched { records.get(at, field) } else { 0u32 };
+            let label = get(fetch.label, self.label);
+            Entry {
+                total: if fetch.total { records.get(at, self.total) } else { 0 },
+                label,
+                group: label.wrapping_add(get(fetch.group, self.shift)),
+                coarse: get(fetch.coarse, self.coarse),
+                heir: get(fetch.coarse, self.heir),
+            }
         })
     }
 
@@ -138,12 +169,37 @@ impl Level {
         if !vertices.is_empty() {
             let [left, joined] =
                 [&from, &to].map(|labels| Vec::from_iter(labels.iter().map(|&it| u64::from(it))));
-            let mut updates = Updates::new();
+            let (shifts, mut updates);
+            updates = Updates::new();
             updates.set(&vertices, self.label, &to);
+            if self.keeps_groups {
+                shifts = Vec::from_iter(from.iter().zip(&to).map(|(from, &to)| from.wrapping_sub(to)));
+                updates.add(&vertices, self.shift, &shifts);
+            }
             updates.add(&left, self.total, &lost).add(&joined, self.total, &gained);
             client.submit_update_each(std::iter::repeat(0), &updates)?;
         }
         Ok(vertices.len())
+    }
+
+    /// Makes any number of moves, each a vertex with its degree, its label and its new one, and waits for them.
+    pub fn commit(&self, crew: &mut Crew, all: impl IntoIterator<Item = (u32, u64, u32, u32)>) -> Result<()> {
+        let (mut all, mut moves) = (all.into_iter().peekable(), Moves::default());
+        while all.peek().is_some() {
+            crew.group.check()?;
+            for (vertex, degree, from, to) in all.by_ref().take(MOVES_IN_FLIGHT_MAX) {
+                moves.push(vertex, degree, from, to);
+            }
+            let mut open = self.submit(crew.client, &mut moves)?;
+            while open > 0 {
+                crew.client.poll(Duration::from_millis(100));
+                while let Some(Completion::Update { result, .. }) = crew.client.next_completion() {
+                    let _unconditional = result?;
+                    open -= 1;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Reads any number of records. It takes several reads, so nothing may be moving.
@@ -159,117 +215,95 @@ impl Level {
         Ok(entries)
     }
 
-    /// Overwrites some fields of this worker's records. It does not wait for the others.
-    pub fn write(&self, crew: &mut Crew, share: &Share, which: Fetch, mut entries: &[Entry]) -> Result<()> {
-        let (fields, mut rows) = (self.fields(which)?, Vec::new());
-        for range in share.owners.ranges() {
-            rows.clear();
-            for &Entry { label, coarse, total } in entries.split_off(..range.len()).expect("each row has one")
-            {
-                let end = rows.len() + fields.row_bytes();
-                let words =
-                    [(which.label, label.into()), (which.total, total as u64), (which.coarse, coarse.into())];
-                words.iter().filter(|it| it.0).for_each(|(_, word)| rows.extend(word.to_le_bytes()));
-                rows.truncate(end);
+    /// Overwrites some fields of some records. It does not wait for the other workers.
+    pub fn write(
+        &self,
+        crew: &mut Crew,
+        which: Fetch,
+        records: impl Iterator<Item = (u32, Entry)>,
+    ) -> Result<()> {
+        let (fields, mut records) = (self.fields(which)?, records.peekable());
+        while records.peek().is_some() {
+            let (mut ids, mut rows) = (Vec::new(), Vec::new());
+            for (id, Entry { total, label, group, coarse, heir }) in records.by_ref().take(LOAD_RECORDS) {
+                ids.push(u64::from(id));
+                if which.total {
+                    rows.extend(total.to_le_bytes());
+                }
+                let shift = group.wrapping_sub(label);
+                let values = [
+                    (which.label, label),
+                    (which.group, shift),
+                    (which.coarse, coarse),
+                    (which.coarse, heir),
+                ];
+                values.iter().filter(|it| it.0).for_each(|(_, value)| rows.extend(value.to_le_bytes()));
+                rows.resize(ids.len() * fields.row_bytes(), 0);
             }
             let (work, rows) = (crew.client.take_on(), rows.chunks(fields.row_bytes()));
-            crew.client.load_fields(work.handover(), &fields, range.map(u64::from).zip(rows))?;
+            crew.client.load_fields(work.handover(), &fields, ids.iter().copied().zip(rows))?;
         }
         Ok(())
     }
 
-    /// Checks that every total is the sum of its members' degrees. Returns how many of this worker's communities have
-    /// members, and what they take from the modularity.
-    pub fn check_totals(&self, crew: &mut Crew, share: &Share) -> Result<(u32, f64)> {
-        let entries = self.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
-        let sums = share.owners.tell(crew, sum_degrees(share, &entries).0)?;
-        count_occupied(share, &entries, &sums).map(|(rows, penalty)| (rows.len() as u32, penalty))
+    /// Has `change` alter the fields `which` of each of this worker's `entries`, by row, and writes only those that it has altered.
+    pub fn amend(
+        &self,
+        crew: &mut Crew,
+        share: &Share,
+        which: Fetch,
+        entries: &mut [Entry],
+        mut change: impl FnMut(usize, &mut Entry),
+    ) -> Result<()> {
+        let altered = share.owners.vertices().zip(entries).enumerate().filter_map(|(row, (id, entry))| {
+            let before = *entry;
+            change(row, entry);
+            (*entry != before).then_some((id, *entry))
+        });
+        self.write(crew, which, altered)
     }
 
-    /// Checks the totals too, and numbers the communities that have members.
-    pub fn audit(&self, crew: &mut Crew, share: &Share) -> Result<Audited> {
-        let entries = self.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
-        let (sums, places) = sum_degrees(share, &entries);
-        let (mut communities, mut penalty) = (0, 0.0);
-        let numbers = share.owners.ask(crew, sums.into_iter(), |crew, sums| {
-            let (occupied, own) = count_occupied(share, &entries, sums)?;
-            let all = crew.gather((occupied.len() as u32, own))?;
-            (communities, penalty) = (all.iter().map(|it| it.0).sum(), all.iter().map(|it| it.1).sum());
-            let (first, mut numbers) = (all[..crew.rank].iter().map(|it| it.0).sum(), vec![0; entries.len()]);
-            occupied.into_iter().zip(first..).for_each(|(row, number)| numbers[row] = number);
-            Ok(move |&(community, _): &(u32, u64)| numbers[share.row(community)])
-        })?;
-        let numbers = places.into_iter().map(|place| numbers[place as usize]).collect();
-        Ok(Audited { communities, penalty, entries, numbers })
-    }
-
-    /// Gives each vertex the community that its coarse vertex ended in on the level above, with its total. The labels
-    /// there are all low, and are spread out, or a few workers would own every community.
-    pub fn inherit(&self, crew: &mut Crew, share: &Share, above: &Level) -> Result<()> {
-        let [count, above_count] = [self, above].map(|level| level.table.record_count());
-        let spread = |label: u64| (label * count / above_count) as u32;
-        let mut entries = self.read(crew, Fetch::COARSE, share.owners.vertices())?;
-        let mut coarse = Numbering::default();
-        coarse.reset(entries.len().min(above_count as usize));
-        entries.iter_mut().for_each(|entry| entry.label = coarse.number(entry.coarse) as u32);
-        let labels = above.read(crew, Fetch::LABELS, coarse.keys().iter().copied())?;
-        for entry in &mut entries {
-            (entry.label, entry.total) = (spread(labels[entry.label as usize].label.into()), 0);
-        }
-        let first_from = |id: u32| (u64::from(id) * above_count).div_ceil(count);
-        let own = share.owners.ranges().flat_map(|range| first_from(range.start)..first_from(range.end));
-        for (label, community) in
-            own.clone().zip(above.read(crew, Fetch::TOTALS, own.map(|label| label as u32))?)
-        {
-            entries[share.row(spread(label))].total = community.total;
-        }
-        self.write(crew, share, Fetch::LABELS_AND_TOTALS, &entries)
+    /// Checks that every total is the sum of its members' degrees. `fetch` must have both.
+    pub fn audit(&self, crew: &mut Crew, share: &Share, fetch: Fetch) -> Result<Audited> {
+        let entries = self.read(crew, fetch, share.owners.vertices())?;
+        let sums = share.owners.tell(crew, sum_degrees(share, &entries))?;
+        let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
+        let occupied = occupied_rows(share.owners.vertices(), &entries, sums)?;
+        let penalty = occupied.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
+        Ok(Audited { entries, occupied, penalty })
     }
 }
 
-/// A level whose totals were found right.
+/// One worker's records of a level whose totals were found right.
 pub struct Audited {
-    /// Those with members, in the whole level, and what their totals take from the modularity.
-    pub communities: u32,
-    pub penalty: f64,
-    /// This worker's records.
     pub entries: Vec<Entry>,
-    /// For each of its vertices, the place of its community among those with members.
-    pub numbers: Vec<u32>,
+    /// The rows of the communities that have members, in rising order, and what their totals take from the modularity.
+    pub occupied: Vec<usize>,
+    pub penalty: f64,
 }
 
-/// What this worker's vertices add to each community that they are in, and the place of each vertex's among those.
-fn sum_degrees(share: &Share, entries: &[Entry]) -> (Vec<(u32, u64)>, Vec<u32>) {
-    let (mut labels, mut sums) = (Numbering::default(), Vec::new());
-    labels.reset(entries.len());
-    let places = Vec::from_iter(entries.iter().map(|entry| labels.number(entry.label) as u32));
-    sums.extend(labels.keys().iter().map(|&label| (label, 0)));
-    share
-        .owners
-        .vertices()
-        .zip(&places)
-        .for_each(|(vertex, &at)| sums[at as usize].1 += share.degree(vertex));
-    (sums, places)
+/// What this worker's vertices add to each community that they are in. In order, these take the fewest bytes.
+fn sum_degrees(share: &Share, entries: &[Entry]) -> Vec<(u32, u64)> {
+    let members = entries.iter().zip(share.owners.vertices());
+    let mut sums = Vec::from_iter(members.map(|(entry, vertex)| (entry.label, share.degree(vertex))));
+    sums.sort_unstable_by_key(|&(label, _)| label);
+    sums.dedup_by(|next, kept| (next.0 == kept.0).then(|| kept.1 += next.1).is_some());
+    sums
 }
 
-/// The rows of this worker's communities that have members, and their penalty. `sums` are from every worker.
-fn count_occupied(share: &Share, entries: &[Entry], sums: &[Vec<(u32, u64)>]) -> Result<(Vec<usize>, f64)> {
-    let sums = sums.iter().flatten().map(|&(community, sum)| (share.row(community), sum));
-    let rows = occupied_rows(share.owners.vertices(), entries, sums)?;
-    let penalty = rows.iter().map(|&row| share.scale.penalty(entries[row].total as u64)).sum();
-    Ok((rows, penalty))
-}
-
-/// Each field has a word of its own, since a read fetches whole words.
+/// A read fetches whole words, so the fields that share one are those that are wanted together.
 fn schema() -> Schema {
-    Schema::new().counter("label", Type::U32).counter("total", Type::I64).counter("coarse", Type::U32)
+    let schema = Schema::new().counter("total", Type::I64);
+    ["label", "shift", "coarse", "heir"]
+        .into_iter()
+        .fold(schema, |schema, name| schema.counter(name, Type::U32))
 }
 
 /// Leiden comes to a depth more than once, each time with other vertices.
 fn table_name(role: Role, depth: usize, shape: Shape) -> String {
     let role = match role {
         Role::Communities => "level",
-        Role::Pieces => "pieces",
+        Role::Cells => "cells",
     };
     format!("{role}-{depth}-{}", shape.vertices)
 }
@@ -301,7 +335,7 @@ mod tests {
     #[test]
     fn a_wrong_total_is_caught() {
         let check = |totals: [i64; 3]| {
-            let entries = totals.map(|total| Entry { label: 0, coarse: 0, total });
+            let entries = totals.map(|total| Entry { total, ..Entry::default() });
             occupied_rows(10..13, &entries, [(0, 3), (2, 0), (0, 4)].into_iter())
         };
         assert_eq!(check([7, 0, 0]).unwrap(), [0, 2]);

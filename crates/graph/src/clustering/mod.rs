@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | `state`, `stages` | where a run stands, and each step from there |
 //! | `moving`, `choosing`, `calls` | sweeps of visits and moves, where a vertex goes, and who is visited next |
-//! | `refining`, `contracting` | from one level to the next |
+//! | `refining`, `grouping`, `contracting` | from one level to the next, and back |
 //! | `splitting`, `forest`, `connecting` | the last step, which leaves every community connected |
 //! | `hierarchy` | the result |
 //! | `block` | the pipelined reads and updates of visits |
@@ -21,6 +21,7 @@ mod connecting;
 mod contracting;
 mod dealing;
 mod forest;
+mod grouping;
 pub mod hierarchy;
 pub mod ladder;
 mod level;

@@ -107,7 +107,7 @@ struct Memo {
     /// Whether most of its links led into its community at its last visit. Then only
     /// a neighbour that leaves that community can make another the heavier.
     is_firm: bool,
-    /// A hash of where the last visit left it.
+    /// A hash of where the last visit left it, or zero before the first.
     turn: u16,
 }
 
@@ -145,6 +145,10 @@ impl Mover {
     pub fn sweep(&mut self, crew: &mut Crew, level: &Level, share: &Share, pace: Pace) -> Result<bool> {
         let is_inherited = self.start == Start::Inherited;
         let (owners, mut awake) = (&share.owners, self.awake(share));
+        if self.is_first_of_large_graph() {
+            // It puts no vertex to sleep, so after a loss it would begin all over.
+            awake.retain(|&vertex| self.memo(share, vertex).turn == 0);
+        }
         match awake.len() > RUN_VERTICES * SAMPLE_MIN {
             true => self.random.shuffle(awake.as_chunks_mut::<RUN_VERTICES>().0),
             false => self.random.shuffle(&mut awake),
@@ -179,6 +183,10 @@ impl Mover {
         let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
         let cost = if pace.is_large_graph() { links as f64 / (2 * pace.graph_edges) as f64 } else { 0.0 };
         Ok(gain < (GAIN_MIN * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
+    }
+
+    fn is_first_of_large_graph(&self) -> bool {
+        self.start == Start::LargeGraph && self.all.count == 0
     }
 
     /// Every vertex of a partition that is new to this worker is awake.
@@ -227,9 +235,9 @@ impl Mover {
         // Two neighbours on different workers can each join the other's community at once, for
         // ever. Of two such moves one goes to a higher number, and that one waits a sweep.
         let is_guarded = share.owners.count > 1 && self.all.count >= FIRST_GUARDED_SWEEP;
-        let turn = (u64::from(to).wrapping_mul(self.salt) >> 48) as u16;
+        let turn = ((u64::from(to).wrapping_mul(self.salt) >> 48) as u16).max(1);
         // Nearly every vertex would be called after the graph's first sweep.
-        let is_first = self.start == Start::LargeGraph && self.all.count == 0;
+        let is_first = self.is_first_of_large_graph();
         let memo = self.memo(share, visit.vertex);
         let waits = is_guarded && memo.is_restless && to > from;
         let moves = !waits && to != from;

@@ -93,9 +93,16 @@ impl Owners {
         crew: &mut Crew,
         notes: impl IntoIterator<Item = (u32, Note)>,
     ) -> Result<Vec<Vec<(u32, Note)>>> {
-        let mut messages = vec![Vec::new(); crew.size];
-        notes.into_iter().for_each(|(key, note)| messages[self.owner(key)].push((key, note)));
-        crew.exchange(messages)
+        let (mut messages, mut last) = (vec![Vec::new(); crew.size], vec![0u32; crew.size]);
+        for (key, note) in notes {
+            let owner = self.owner(key);
+            messages[owner].push((step_to(&mut last[owner], key), note));
+        }
+        let with_keys = |notes: Vec<(i32, Note)>| {
+            let mut last = 0;
+            notes.into_iter().map(|(step, note)| (step_on(&mut last, step), note)).collect()
+        };
+        Ok(crew.exchange(messages)?.into_iter().map(with_keys).collect())
     }
 
     /// As [`tell`](Self::tell), but it returns an answer to each note. An owner sees all of its notes before it answers.
@@ -132,6 +139,17 @@ impl Owners {
         own.values_mut().zip(answers).for_each(|(number, answer)| *number = answer);
         Ok(offers.iter().map(|(keys, _)| own[keys]).collect())
     }
+}
+
+/// A number travels as its distance from the `last`, which is short if they come nearly in order.
+pub fn step_to(last: &mut u32, number: u32) -> i32 {
+    number.wrapping_sub(std::mem::replace(last, number)).cast_signed()
+}
+
+/// Undoes [`step_to`].
+pub fn step_on(last: &mut u32, step: i32) -> u32 {
+    *last = last.wrapping_add_signed(step);
+    *last
 }
 
 #[cfg(test)]

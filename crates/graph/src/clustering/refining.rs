@@ -1,7 +1,7 @@
 //! Leiden's refinement, which cuts each community into connected *cells*. Those become the next level's vertices, so
 //! that a part of a community can still leave it there.
 //!
-//! The cells have a table of their own, in which a vertex's label is its cell, and its coarse number is its community.
+//! The cells have a table of their own, in which a vertex's label is its cell, and its group is its community.
 //! Every vertex begins alone, and one that is still alone at its visit joins the best cell in its community.
 
 use anyhow::Result;
@@ -20,12 +20,10 @@ const ROUNDS: u64 = 8;
 
 /// Fills `cells`. `entries` are this worker's, with the labels of the communities.
 pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], pace: Pace) -> Result<()> {
-    let alone = |(vertex, entry): (u32, &Entry)| Entry {
-        label: vertex,
-        coarse: entry.label,
-        total: share.degree(vertex) as i64,
+    let alone = |(vertex, entry): (u32, &Entry)| {
+        (vertex, Entry { group: entry.label, ..Entry::alone(share, vertex) })
     };
-    cells.write(crew, share, Fetch::ALL, &Vec::from_iter(share.owners.vertices().zip(entries).map(alone)))?;
+    cells.write(crew, Fetch::MARKS_AND_TOTALS, share.owners.vertices().zip(entries).map(alone))?;
     crew.barrier()?;
 
     let rounds = if pace.may_collide(share) { ROUNDS } else { 1 };
@@ -43,7 +41,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
             share,
             due.map(|&it| (it, share.links(it))),
             at_once,
-            Fetch::ALL,
+            Fetch::MARKS_AND_TOTALS,
             |block, visit| {
                 let (vertex, degree) = (visit.vertex, share.degree(visit.vertex));
                 if block.total(vertex) != Some(degree as i64) {
@@ -54,7 +52,7 @@ pub fn refine(crew: &mut Crew, cells: &Level, share: &Share, entries: &[Entry], 
                 let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
                 for (other, (link, &neighbour)) in block.marks_around(visit).zip(links) {
                     let may_leave = rounds > 1 && other.label == neighbour && round_of(neighbour) == round;
-                    if other.coarse == block.marks(visit).coarse && !may_leave {
+                    if other.group == block.marks(visit).group && !may_leave {
                         tally.add(other.label, share.weight(link));
                     }
                 }

@@ -1,8 +1,7 @@
-//! Splits each community into its connected *pieces*.
+//! Splits each community into its connected *pieces*. The largest keeps the label, and the others, the *strays*, move to vacant ones.
 //!
-//! A few links of each vertex join up most of a community, its *core*. An edge within that unites nothing new, so only
-//! the vertices outside it follow all their links. Those go to the community's owner, which knows its members, and so
-//! needs no reads and four exchanges. Only a *giant*, which is too much for one worker, takes the many rounds of a [`Forest`].
+//! A community's owner is sent its members and its inner edges, which are found on the pass that weighs them.
+//! Only a *giant*, which is too much for one worker, takes the many rounds of a [`Forest`].
 
 use std::ops::Range;
 
@@ -11,14 +10,16 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use super::block;
-use super::connecting::is_alone;
+use super::contracting::weigh_inside;
 use super::forest::{Forest, Sets};
-use super::level::{Fetch, Level};
+use super::grouping::greatest;
+use super::level::{Audited, Fetch, Level};
 use super::numbering::Numbering;
+use super::owners::{step_on, step_to};
 use super::share::Share;
 use crate::crew::Crew;
 
-/// Only the time depends on it.
+/// So many links of each vertex join up most of a giant. Only the time depends on it.
 const SAMPLED_LINKS: usize = 3;
 /// A giant has more than this much of the degrees that one worker has.
 const GIANT_SHARE: f64 = 0.5;
@@ -34,126 +35,151 @@ struct Member {
     label: u32,
 }
 
-/// Fills `pieces` with a community for each piece of a community of `level`, labelled with one of its members.
-/// Returns those of this worker's vertices that are then alone.
-pub fn split(crew: &mut Crew, level: &Level, share: &Share, pieces: &Level) -> Result<Vec<u32>> {
-    let entries = level.read(crew, Fetch::LABELS_AND_TOTALS, share.owners.vertices())?;
+/// What one worker has of another's communities.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Rows {
+    /// The step to each member, and how many of the `ends` are its. A hub comes several times.
+    members: Vec<(i32, u32)>,
+    ends: Vec<Vertex>,
+}
+
+/// What a vertex's owner is told, if anything.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Verdict {
+    /// It keeps its label, but perhaps no other vertex does.
+    MayBeAlone,
+    /// With the member that stands for its piece.
+    Stray(u32),
+}
+
+/// One worker's side of a level whose communities are all connected.
+pub struct Split {
+    /// The weight of its edges inside communities.
+    pub inside: u64,
+    /// Its communities that have members.
+    pub communities: Vec<u32>,
+    /// Some of its vertices, among which are all that are alone.
+    pub loners: Vec<u32>,
+}
+
+/// Checks the totals first. It changes the level only by moves, so it can be done again from any point.
+pub fn split(crew: &mut Crew, level: &Level, share: &Share) -> Result<Split> {
+    let Audited { entries, occupied, .. } = level.audit(crew, share, Fetch::LABELS_AND_TOTALS)?;
     let most = GIANT_SHARE * share.scale.graph_degree / share.owners.count as f64;
     let own = share.owners.vertices().zip(&entries).filter(|(_, entry)| entry.total as f64 > most);
     let giants = HashSet::from_iter(crew.gather(Vec::from_iter(own.map(|(label, _)| label)))?.concat());
+    let labels = Vec::from_iter(entries.iter().map(|entry| entry.label));
+    drop(entries);
 
-    let members = share.owners.vertices().zip(entries).map(|(vertex, it)| Member { vertex, label: it.label });
-    let (of_giants, others): (Vec<_>, Vec<_>) = members.partition(|it| giants.contains(&it.label));
-    let mut roots = vec![0; share.row_count()];
-    split_at_the_owners(crew, share, others, &mut roots)?;
+    let (mut messages, mut last) = (vec![Rows::default(); crew.size], vec![0; crew.size]);
+    let inside = weigh_inside(crew, level, share, |block, visit| {
+        if !giants.contains(&block.label(visit)) {
+            let owner = share.owners.owner(block.label(visit));
+            let Rows { members, ends } = &mut messages[owner];
+            let before = ends.len();
+            ends.extend(block.inner_links(visit, share).map(|(_, end)| Vertex(end)));
+            members.push((step_to(&mut last[owner], visit.vertex), (ends.len() - before) as u32));
+        }
+    })?;
+    let received = crew.exchange(messages)?;
+    let verdicts = judge(crew, level, received)?;
+    let mut verdicts = share.owners.tell(crew, verdicts)?.concat();
     if !giants.is_empty() {
-        split_in_a_forest(crew, level, share, of_giants, &mut roots)?;
+        let members = share.owners.vertices().zip(&labels).map(|(vertex, &label)| Member { vertex, label });
+        let members = Vec::from_iter(members.filter(|it| giants.contains(&it.label)));
+        verdicts.extend(judge_in_a_forest(crew, level, share, &members)?);
     }
-    let own = share.owners.vertices().zip(pieces.relabel(crew, share, &roots)?);
+
+    let (mut loners, mut strays) = (Vec::new(), Vec::new());
+    for (vertex, verdict) in verdicts {
+        match verdict {
+            Verdict::MayBeAlone => loners.push(vertex),
+            Verdict::Stray(root) => strays.push((vertex, root)),
+        }
+    }
+    let roots = Vec::from_iter(strays.iter().filter(|(vertex, root)| vertex == root).map(|it| it.0));
+    let mut is_occupied = vec![false; share.row_count()];
+    occupied.into_iter().for_each(|row| is_occupied[row] = true);
+    let vacant = take_vacant(crew, share, &mut is_occupied, roots.len())?;
+    let vacant = &HashMap::from_iter(roots.iter().copied().zip(vacant));
+    let notes = strays.iter().map(|&(_, root)| (root, ()));
+    let targets = share.owners.ask(crew, notes, |_, _| Ok(|(root, ()): &(u32, ())| vacant[root]))?;
+    let moves = strays.iter().zip(targets);
+    level.commit(crew, moves.map(|(&(it, _), to)| (it, share.degree(it), labels[share.row(it)], to)))?;
     crew.barrier()?;
-    Ok(own.filter(|(vertex, it)| is_alone(share, *vertex, it.total)).map(|(vertex, _)| vertex).collect())
+    loners.extend(roots);
+    let communities = share.owners.vertices().zip(is_occupied).filter(|it| it.1).map(|it| it.0).collect();
+    Ok(Split { inside, communities, loners })
 }
 
-/// Fills in the rows of these members in `roots`, each with the vertex that stands for its piece.
-fn split_at_the_owners(
-    crew: &mut Crew,
-    share: &Share,
-    members: Vec<Member>,
-    roots: &mut [u32],
-) -> Result<()> {
-    let neighbours = |vertex| {
-        let links = share.links(vertex).zip(share.neighbours(share.links(vertex)));
-        links.filter(|&(link, _)| share.weight(link) > 0).map(|(_, &neighbour)| Vertex(neighbour))
-    };
-    let samples = members.iter().map(|&Member { vertex, label }| {
-        let mut all = neighbours(vertex);
-        (label, (Vertex(vertex), [(); SAMPLED_LINKS].map(|()| all.next().unwrap_or(Vertex(vertex)))))
-    });
-    let mut gathered = Gathered::default();
-    let answers = share.owners.ask(crew, samples, |_, samples| {
-        gathered = Gathered::new(samples);
-        // A member of a core is told one more than its root. They ask in the order of their places.
-        let (gathered, mut places) = (&mut gathered, 0..);
-        Ok(move |_: &_| {
-            let root = gathered.sets.root(places.next().expect("they have no end"));
-            if gathered.is_core[root] { gathered.places.keys()[root] + 1 } else { 0 }
-        })
-    })?;
-    let mut outside = Vec::new();
-    for (member, answer) in members.into_iter().zip(answers) {
-        match answer.checked_sub(1) {
-            Some(root) => roots[share.row(member.vertex)] = root,
-            None => outside.push(member),
-        }
+/// Finds the pieces of this worker's communities.
+fn judge(crew: &mut Crew, level: &Level, received: Vec<Rows>) -> Result<Vec<(u32, Verdict)>> {
+    let (mut places, mut starts) = (Numbering::default(), Vec::new());
+    places.reset(received.iter().map(|rows| rows.members.len()).sum());
+    for Rows { members, .. } in &received {
+        let last = &mut 0;
+        starts.extend(members.iter().map(|&(step, _)| places.number(step_on(last, step)) as u32));
     }
-
-    let rows =
-        outside.iter().map(|it| (it.label, (Vertex(it.vertex), Vec::from_iter(neighbours(it.vertex)))));
-    let answers = share.owners.ask(crew, rows, |_, rows| {
-        for (_, (vertex, neighbours)) in rows.iter().flatten() {
-            let place = gathered.places.number(vertex.0);
-            gathered.link(place, neighbours);
-        }
-        Ok(move |(_, (vertex, _)): &(u32, (Vertex, _))| {
-            let root = gathered.sets.root(gathered.places.number(vertex.0));
-            gathered.places.keys()[root]
-        })
-    })?;
-    outside.into_iter().zip(answers).for_each(|(member, root)| roots[share.row(member.vertex)] = root);
-    Ok(())
-}
-
-/// A vertex's label, itself, and some of its neighbours.
-type Sample = (u32, (Vertex, [Vertex; SAMPLED_LINKS]));
-
-/// All the members of the communities that a worker owns, but for the giants. Each has a place.
-#[derive(Default)]
-struct Gathered {
-    places: Numbering,
-    labels: Vec<u32>,
-    sets: Sets,
-    /// Whether it is the root of a core.
-    is_core: Vec<bool>,
-}
-
-impl Gathered {
-    fn new(samples: &[Vec<Sample>]) -> Self {
-        let samples = samples.iter().flatten();
-        let labels = Vec::from_iter(samples.clone().map(|&(label, _)| label));
-        let (count, mut places) = (labels.len(), Numbering::default());
-        places.reset(count);
-        samples.clone().for_each(|(_, (vertex, _))| _ = places.number(vertex.0));
-        let mut gathered = Self { places, labels, sets: Sets::new(count), is_core: vec![false; count] };
-        samples.enumerate().for_each(|(place, (_, (_, neighbours)))| gathered.link(place, neighbours));
-
-        let mut sizes = vec![0; count];
-        (0..count).for_each(|place| sizes[gathered.sets.root(place)] += 1);
-        let sets = gathered.labels.iter().copied().zip(sizes.into_iter().zip(0..));
-        for (_, root) in largest(sets.filter(|&(_, (size, _))| size > 0)).into_values() {
-            gathered.is_core[root as usize] = true;
-        }
-        gathered
-    }
-
-    /// Unites a member with those of its neighbours that are in its community. A core keeps its root.
-    /// Places are in the order of the senders, so the lowest as roots would leave every total to the first few workers.
-    fn link(&mut self, place: usize, neighbours: &[Vertex]) {
-        for other in neighbours.iter().filter_map(|neighbour| self.places.find(neighbour.0)) {
-            if self.labels[other] == self.labels[place] {
-                self.sets.unite([place, other], |root| (!self.is_core[root], (root as u32).reverse_bits()));
+    let (mut sets, mut starts) = (Sets::new(places.keys().len()), starts.into_iter());
+    for Rows { members, mut ends, .. } in received {
+        // Nearly every one misses the cache. In a loop that does little else, many miss at once.
+        ends.iter_mut().for_each(|end| end.0 = places.find(end.0).expect("it is a member") as u32);
+        let mut ends = ends.into_iter();
+        for ((_, count), start) in members.into_iter().zip(&mut starts) {
+            for end in ends.by_ref().take(count as usize) {
+                // Places are in the order of the senders, so the lowest as roots would all be with the first few workers.
+                sets.unite([start as usize, end.0 as usize], |root| (root as u32).reverse_bits());
             }
         }
     }
+
+    let vertices = places.keys();
+    let roots = Vec::from_iter((0..vertices.len()).map(|place| sets.root(place) as u32));
+    let mut sizes = vec![0u32; vertices.len()];
+    roots.iter().for_each(|&root| sizes[root as usize] += 1);
+    let pieces = (0..vertices.len()).filter(|&root| sizes[root] > 0);
+    let labels = level.read(crew, Fetch::LABELS, pieces.clone().map(|root| vertices[root]))?;
+    let (mut is_kept, mut verdicts) = (vec![false; vertices.len()], Vec::new());
+    let largest = greatest(labels.iter().zip(pieces).map(|(it, root)| (it.label, (sizes[root], root))));
+    largest.into_values().for_each(|(_, root)| is_kept[root] = true);
+    for (place, (&vertex, root)) in vertices.iter().zip(roots).enumerate() {
+        if !is_kept[root as usize] {
+            verdicts.push((vertex, Verdict::Stray(vertices[root as usize])));
+        } else if sizes[place] == 1 {
+            verdicts.push((vertex, Verdict::MayBeAlone));
+        }
+    }
+    Ok(verdicts)
 }
 
-/// The same, for the members of giants.
-fn split_in_a_forest(
+/// Returns so many labels that no vertex has, and marks those of this worker's that anybody has taken.
+/// There are enough, since no level has more pieces than vertices. A worker's own come first.
+fn take_vacant(crew: &mut Crew, share: &Share, is_occupied: &mut [bool], count: usize) -> Result<Vec<u32>> {
+    let own = is_occupied.iter().filter(|&&it| !it).count();
+    let all = crew.gather((count.saturating_sub(own), own.saturating_sub(count)))?;
+    let rows = share.owners.vertices().zip(is_occupied);
+    let mut vacant = rows.filter_map(|(label, it)| (!std::mem::replace(it, true)).then_some(label));
+    let mut taken = Vec::from_iter(vacant.by_ref().take(count));
+    if all.iter().any(|&(lacking, _)| lacking > 0) {
+        let mut given_by_others: usize = all[..crew.rank].iter().map(|&(_, spare)| spare).sum();
+        let gifts = all.iter().map(|&(lacking, _)| {
+            let given = lacking.min(given_by_others);
+            given_by_others -= given;
+            Vec::from_iter(vacant.by_ref().take(lacking - given))
+        });
+        taken.extend(crew.exchange(gifts.collect())?.concat());
+    }
+    Ok(taken)
+}
+
+/// The verdicts on this worker's members of giants. A few links of each join up most of one, its *core*.
+/// An edge within that unites nothing new, so only the vertices outside it follow all their links.
+fn judge_in_a_forest(
     crew: &mut Crew,
     level: &Level,
     share: &Share,
-    members: Vec<Member>,
-    roots: &mut [u32],
-) -> Result<()> {
+    members: &[Member],
+) -> Result<Vec<(u32, Verdict)>> {
     let mut forest = Forest::new(share);
     let sample = |&Member { vertex, .. }| {
         let links = share.links(vertex);
@@ -162,21 +188,29 @@ fn split_in_a_forest(
     let pairs = inner_edges(crew, level, share, members.iter().map(sample))?;
     forest.join(crew, pairs)?;
 
-    // Each worker offers the set of which it has the most as the core.
-    let root = |member: &Member| forest.roots()[share.row(member.vertex)];
-    let mut sizes = HashMap::<(u32, u32), u32>::default();
-    members.iter().for_each(|member| *sizes.entry((member.label, root(member))).or_default() += 1);
-    let offers =
-        Vec::from_iter(largest(sizes.into_iter().map(|((label, root), size)| (label, (size, root)))));
-    let cores = HashSet::from_iter(share.owners.ask(crew, offers.into_iter(), |_, offers| {
-        let chosen = largest(offers.iter().flatten().copied());
-        Ok(move |(label, _): &(u32, (u32, u32))| chosen[label].1)
-    })?);
-    let outside = members.iter().filter(|member| !cores.contains(&root(member)));
+    let cores = large_sets(crew, share, members, forest.roots())?;
+    let outside = members.iter().filter(|it| !cores.contains(&forest.roots()[share.row(it.vertex)]));
     let pairs = inner_edges(crew, level, share, outside.map(|it| (it.vertex, share.links(it.vertex))))?;
     forest.join(crew, pairs)?;
-    members.iter().map(|it| share.row(it.vertex)).for_each(|row| roots[row] = forest.roots()[row]);
-    Ok(())
+
+    let kept = large_sets(crew, share, members, forest.roots())?;
+    let verdicts =
+        members.iter().filter_map(|&Member { vertex, .. }| match forest.roots()[share.row(vertex)] {
+            root if kept.contains(&root) => (root == vertex).then_some((vertex, Verdict::MayBeAlone)),
+            root => Some((vertex, Verdict::Stray(root))),
+        });
+    Ok(verdicts.collect())
+}
+
+/// The root of one set for each of the members' communities. Each worker offers that of which it has the most.
+fn large_sets(crew: &mut Crew, share: &Share, members: &[Member], roots: &[u32]) -> Result<HashSet<u32>> {
+    let mut sizes = HashMap::<(u32, u32), u32>::default();
+    members.iter().for_each(|it| *sizes.entry((it.label, roots[share.row(it.vertex)])).or_default() += 1);
+    let offers = greatest(sizes.into_iter().map(|((label, root), size)| (label, (size, root))));
+    Ok(HashSet::from_iter(share.owners.ask(crew, offers.into_iter(), |_, offers| {
+        let chosen = greatest(offers.iter().flatten().copied());
+        Ok(move |(label, _): &(u32, (u32, u32))| chosen[label].1)
+    })?))
 }
 
 /// Those of the links that have some weight and stay in their community.
@@ -188,22 +222,7 @@ fn inner_edges(
 ) -> Result<Vec<(u32, u32)>> {
     let mut pairs = Vec::new();
     block::survey(crew, level, share, rows, Fetch::LABELS, |block, visit| {
-        let links = visit.links.clone().zip(share.neighbours(visit.links.clone()));
-        for (label, (link, &neighbour)) in block.labels_around(visit).zip(links) {
-            if label == block.label(visit) && share.weight(link) > 0 {
-                pairs.push((visit.vertex, neighbour));
-            }
-        }
+        pairs.extend(block.inner_links(visit, share).map(|(_, neighbour)| (visit.vertex, neighbour)));
     })?;
     Ok(pairs)
-}
-
-/// From the label, size and root of each set, the size and root of each label's largest.
-fn largest(sizes: impl Iterator<Item = (u32, (u32, u32))>) -> HashMap<u32, (u32, u32)> {
-    let mut largest = HashMap::default();
-    for (label, set) in sizes {
-        let best = largest.entry(label).or_insert(set);
-        *best = set.max(*best);
-    }
-    largest
 }

@@ -8,8 +8,9 @@ use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
 use super::moving::{GAIN_MIN, Mover, Pace, Start};
 use super::owners::{Owners, Shape};
+use super::splitting::Split;
 use super::state::{Outline, Stage, State};
-use super::{connecting, contracting, refining, splitting};
+use super::{connecting, contracting, grouping, refining, splitting};
 use crate::Method;
 use crate::crew::Crew;
 
@@ -64,16 +65,12 @@ impl Step<'_, '_> {
             Stage::Settle { is_inherited } => self.settle(is_inherited),
             Stage::Contract { gain } => self.contract(gain),
             Stage::Inherit { above } => {
-                if self.method == Method::Leiden {
-                    // The stage before may have begun the level above from these labels.
-                    self.crew.barrier()?;
-                }
-                let above = Level::open(self.crew, Role::Communities, self.depth() + 1, above)?;
-                self.level()?.inherit(self.crew, self.memory.ladder.top(), &above)?;
-                self.crew.barrier()?;
+                let (table, level) =
+                    (Level::open(self.crew, Role::Communities, self.depth() + 1, above)?, self.level()?);
+                grouping::inherit(self.crew, &level, self.memory.ladder.top(), &table, above)?;
                 Ok(Stage::Settle { is_inherited: true })
             }
-            Stage::Connect => self.connect(),
+            Stage::Connect => self.finish(),
             Stage::Input | Stage::Output | Stage::Done(_) => unreachable!("it is no stage of the algorithm"),
         }
     }
@@ -129,9 +126,11 @@ impl Step<'_, '_> {
         let (below, share) = (self.depth() - 1, self.memory.ladder.top());
         let (crew, shape) = (&mut *self.crew, self.state.levels[below].shape);
         let owners = Owners::new(shape, &crew.holders, crew.rank);
-        let entries =
-            Level::open(crew, Role::Communities, below, shape)?.read(crew, Fetch::ALL, owners.vertices())?;
-        let mut cells = Vec::from_iter(entries.into_iter().map(|entry| ([entry.label, 0], entry.coarse)));
+        let level = Level::open(crew, Role::Communities, below, shape)?;
+        let entries = level.read(crew, Fetch::MARKS, owners.vertices())?;
+        let coarse =
+            grouping::coarse_vertices(crew, &level, entries.iter().map(|entry| entry.group).collect())?;
+        let mut cells = Vec::from_iter(entries.into_iter().map(|entry| [entry.label, 0]).zip(coarse));
         cells.sort_unstable_by_key(|&(_, cell)| cell);
         cells.dedup();
         let lowest = owners.least(crew, &cells)?;
@@ -142,7 +141,8 @@ impl Step<'_, '_> {
     }
 
     fn settle(&mut self, is_inherited: bool) -> Result<Stage> {
-        let (level, pace, depth) = (self.level()?, self.pace(), self.depth());
+        let (mut level, pace, depth) = (self.level()?, self.pace(), self.depth());
+        level.keeps_groups = is_inherited;
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
@@ -176,7 +176,10 @@ impl Step<'_, '_> {
             // What lost workers had gained is not known.
             return Ok(Stage::Contract { gain: all.gain + if self.is_resumed { GAIN_MIN } else { 0.0 } });
         }
-        level.check_totals(self.crew, share)?;
+        // On level 0 the next stage does that.
+        if depth > 0 {
+            level.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
+        }
         Ok(self.descend())
     }
 
@@ -194,7 +197,7 @@ impl Step<'_, '_> {
             LEVEL_YIELD_MIN * cost * self.state.summary.modularity
         };
         if self.method == Method::Louvain && gain < due.max(GAIN_MIN) {
-            let (_, modularity) = self.measure(&level)?;
+            let modularity = self.measure(&level)?;
             if may_have_collided && modularity < outline.modularity - ROUNDING {
                 return Ok(self.undo(is_worthwhile));
             }
@@ -204,24 +207,25 @@ impl Step<'_, '_> {
                 return Ok(self.turn_back());
             }
         }
-        let audited = level.audit(self.crew, self.memory.ladder.top())?;
-        if audited.communities == outline.shape.vertices {
+        let mut audited = level.audit(self.crew, self.memory.ladder.top(), Fetch::ALL)?;
+        let communities = Census::take(self.crew, &audited)?;
+        if communities.count == outline.shape.vertices {
             return Ok(if may_have_collided && is_worthwhile { self.undo(true) } else { self.turn_back() });
         }
 
-        let cells = self.refine(&audited)?;
-        let (share, Audited { mut entries, penalty, communities, numbers }) =
-            (self.memory.ladder.top(), audited);
-        let has_cells = cells.is_some();
-        let (vertices, numbers) = cells.map_or((communities, numbers), |it| (it.communities, it.numbers));
-        entries.iter_mut().zip(numbers).for_each(|(entry, number)| entry.coarse = number);
-        level.write(self.crew, share, Fetch::COARSE, &entries)?;
-        self.crew.barrier()?;
-        let contracted = contracting::contract(self.crew, &level, share, &entries, has_cells, None)?;
-        drop(entries);
+        let (cells, share) = (self.refine(&audited, communities.count)?, self.memory.ladder.top());
+        let (groups, census) =
+            cells.as_ref().map_or((&audited, communities), |(cells, census)| (cells, *census));
+        let (occupied, vertices) = (groups.occupied.clone(), census.count);
+        let groups = Vec::from_iter(groups.entries.iter().map(|entry| entry.label));
+        grouping::form(self.crew, &level, share, &mut audited.entries, &groups, (&occupied, census.before))?;
+        drop((audited, cells));
+        let coarse = grouping::coarse_vertices(self.crew, &level, groups)?;
+        let contracted = contracting::contract(self.crew, &level, share, &coarse, None)?;
+        drop(coarse);
         let own = [contracted.inside, contracted.edges.count()];
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
-        let modularity = share.scale.reward(inside as f64) - penalty;
+        let modularity = share.scale.reward(inside as f64) - communities.penalty;
         // Leiden's levels begin nearly settled, and to take turns on each that loses a trifle would be slow.
         let slack = if is_worthwhile { ROUNDING } else { GAIN_MIN };
         if may_have_collided && modularity < outline.modularity - slack {
@@ -236,28 +240,34 @@ impl Step<'_, '_> {
         Ok(Stage::Begin { is_top: false })
     }
 
-    /// Checks the totals in a table of the present level, and returns the number of its communities and their modularity.
-    fn measure(&mut self, level: &Level) -> Result<(u32, f64)> {
+    /// Checks the totals of the present level, and returns its modularity.
+    fn measure(&mut self, level: &Level) -> Result<f64> {
         let share = self.memory.ladder.top();
-        let (communities, penalty) = level.check_totals(self.crew, share)?;
-        let own = (communities, contracting::weigh_inside(self.crew, level, share)?, penalty);
-        let all = self.crew.reduce(own, |one, other| (one.0 + other.0, one.1 + other.1, one.2 + other.2))?;
-        Ok((all.0, share.scale.reward(all.1 as f64) - all.2))
+        let penalty = level.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?.penalty;
+        let inside = contracting::weigh_inside(self.crew, level, share, |_, _| {})?;
+        self.modularity(inside, penalty)
     }
 
-    /// The cells of the communities, if those are to be the next level's vertices.
-    fn refine(&mut self, audited: &Audited) -> Result<Option<Audited>> {
+    /// From this worker's part of each term.
+    fn modularity(&mut self, inside: u64, penalty: f64) -> Result<f64> {
+        let all = self.crew.reduce((inside, penalty), |one, other| (one.0 + other.0, one.1 + other.1))?;
+        Ok(self.memory.ladder.top().scale.reward(all.0 as f64) - all.1)
+    }
+
+    /// The cells of so many communities, if those are to be the next level's vertices.
+    fn refine(&mut self, audited: &Audited, communities: u32) -> Result<Option<(Audited, Census)>> {
         if self.method == Method::Louvain {
             return Ok(None);
         }
         let (share, shape, pace) = (self.memory.ladder.top(), self.shape(), self.pace());
-        let table = Level::create(self.crew, Role::Pieces, self.depth(), shape)?;
+        let table = Level::create(self.crew, Role::Cells, self.depth(), shape)?;
         refining::refine(self.crew, &table, share, &audited.entries, pace)?;
-        let cells = table.audit(self.crew, share)?;
-        let moves = shape.vertices - cells.communities;
+        let cells = table.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
+        let census = Census::take(self.crew, &cells)?;
+        let moves = shape.vertices - census.count;
         self.state.summary.visits += u64::from(shape.vertices);
         self.state.summary.moves += u64::from(moves);
-        Ok((moves > (shape.vertices - audited.communities) / REFINEMENT_MIN_ONE_IN).then_some(cells))
+        Ok((moves > (shape.vertices - communities) / REFINEMENT_MIN_ONE_IN).then_some((cells, census)))
     }
 
     /// Takes back the level's moves, and perhaps has it settle again with fewer of them at once.
@@ -292,34 +302,60 @@ impl Step<'_, '_> {
         }
     }
 
-    fn connect(&mut self) -> Result<Stage> {
+    fn finish(&mut self) -> Result<Stage> {
         self.memory.mover = None;
-        let (level, seed) = (self.level()?, self.pace().seed);
-        let result = Level::create(self.crew, Role::Pieces, 0, self.shape())?;
-        let loners = splitting::split(self.crew, &level, self.memory.ladder.top(), &result)?;
-        self.finish(&result, loners, seed)?;
+        self.connect()?;
         // Moves on the way down can collide too, and nothing else checks those.
         if self.state.summary.modularity < self.state.levels[0].modularity - ROUNDING {
-            result.separate(self.crew, self.memory.ladder.top())?;
+            let (level, share) = (self.level()?, self.memory.ladder.top());
+            let entries = level.read(self.crew, Fetch::LABELS, share.owners.vertices())?;
+            let away = share.owners.vertices().zip(entries).filter(|(vertex, it)| it.label != *vertex);
+            level.commit(
+                self.crew,
+                away.map(|(vertex, it)| (vertex, share.degree(vertex), it.label, vertex)),
+            )?;
             self.crew.barrier()?;
-            self.finish(&result, self.memory.ladder.top().owners.vertices().collect(), seed)?;
+            self.connect()?;
         }
         self.state.levels.clear();
         Ok(Stage::Output)
     }
 
-    /// Settles the vertices that are alone among connected communities, and reads the modularity back.
-    fn finish(&mut self, result: &Level, loners: Vec<u32>, seed: u64) -> Result<()> {
-        let share = self.memory.ladder.top();
-        let moves = connecting::settle_loners(self.crew, result, share, loners, seed)?;
+    /// Splits the communities into their pieces, settles the vertices that are then alone, and measures the result.
+    fn connect(&mut self) -> Result<()> {
+        let (level, seed, share) = (self.level()?, self.pace().seed, self.memory.ladder.top());
+        let Split { inside, communities, loners } = splitting::split(self.crew, &level, share)?;
+        let (moves, joined) = connecting::settle_loners(self.crew, &level, share, loners, seed)?;
         (self.tell)(self.crew, self.state, News::Final)?;
-        let reads = self.crew.reads;
-        let (communities, modularity) = self.measure(result)?;
-        self.crew.reads = reads;
-        let summary = &mut self.state.summary;
-        summary.modularity = modularity;
-        summary.communities = communities.into();
-        summary.moves += moves;
+        let totals = level.read(self.crew, Fetch::TOTALS, communities.iter().copied())?;
+        let penalty = totals.iter().map(|it| share.scale.penalty(it.total as u64)).sum();
+        // Each of those moves has emptied one.
+        let communities = self.crew.sum(communities.len() as u64)? - moves;
+        self.state.summary.modularity = self.modularity(inside + joined, penalty)?;
+        self.state.summary.communities = communities;
+        self.state.summary.moves += moves;
         self.say(format!("connecting: {communities} communities, {moves} moves"))
+    }
+}
+
+/// What all workers have found of the communities in a table.
+#[derive(Clone, Copy)]
+struct Census {
+    /// Those with members, and how many of them are with workers before this one.
+    count: u32,
+    before: u32,
+    /// What their totals take from the modularity.
+    penalty: f64,
+}
+
+impl Census {
+    fn take(crew: &mut Crew, audited: &Audited) -> Result<Self> {
+        let all = crew.gather((audited.occupied.len() as u32, audited.penalty))?;
+        let count = |all: &[(u32, f64)]| all.iter().map(|it| it.0).sum();
+        Ok(Self {
+            count: count(&all),
+            before: count(&all[..crew.rank]),
+            penalty: all.iter().map(|it| it.1).sum(),
+        })
     }
 }
