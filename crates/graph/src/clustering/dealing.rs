@@ -2,23 +2,22 @@
 //! worker first sorts its links, sums the repeated ones, and sends each row's as one *run*.
 //!
 //! ```text
-//! parcel   0, and then runs
-//! run      twice the rows since the last run, plus one if a count follows; perhaps the count; the links
-//! link     the far end, in as many bytes as the level needs; perhaps a weight
+//! parcel   the usual bits of a step and of a weight; runs; a count of zero
+//! run      the count of its links; the step from the last run's row; the links
+//! link     the far end, in as many bits as the level needs
+//!          or, with weights: whether it is a loop; the far end, unless it is; the weight
 //! ```
 //!
-//! Every other number takes a byte for each seven bits.
+//! Counts and weights are most often one, so that changes places with zero, which takes the fewest [`bits`].
 
 use anyhow::Result;
 
+use super::bits::{self, PADDING_BYTES, Reader, Writer};
 use super::owners::Shape;
 use crate::crew::Crew;
 use crate::edges::{Edge, Edges};
 
-/// After a partition's last link, so that every far end can be taken with one load of the same size.
-const PADDING_BYTES: usize = size_of::<u32>();
-/// All the bytes of a number but the last have this bit.
-const CONTINUES: u8 = 0x80;
+const NO_MORE_RUNS: u64 = 0;
 
 /// One direction of an edge, in the partition of its start.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,64 +51,55 @@ impl Weight for u64 {
     }
 }
 
-#[inline]
-fn put_number(bytes: &mut Vec<u8>, mut number: u64) {
-    while number >= CONTINUES.into() {
-        bytes.push(number as u8 | CONTINUES);
-        number >>= 7;
-    }
-    bytes.push(number as u8);
-}
-
-#[inline(always)]
-fn take_number(bytes: &mut &[u8]) -> u64 {
-    let (mut number, mut shift) = (0, 0);
-    loop {
-        let byte = *bytes.split_off_first().expect("parcels are whole");
-        number |= u64::from(byte % CONTINUES) << shift;
-        if byte < CONTINUES {
-            return number;
-        }
-        shift += 7;
-    }
-}
-
 #[derive(Clone, Copy)]
 struct Packing {
-    end_bytes: usize,
+    end_bits: u32,
     weighted: bool,
 }
 
 impl Packing {
     /// A link has its row in the high half, and its far end in the low. Each parcel has about `parcel_bytes`.
-    fn pack(self, mut links: Vec<(u64, impl Weight)>, parcel_bytes: usize) -> Vec<Vec<u8>> {
+    fn pack(
+        self,
+        mut links: Vec<(u64, impl Weight)>,
+        first_vertex: u32,
+        parcel_bytes: usize,
+    ) -> Vec<Vec<u8>> {
         links.sort_unstable_by_key(|link| link.0);
         links.dedup_by(|next, kept| {
             let both = next.1.get().zip(kept.1.get()).filter(|_| next.0 == kept.0);
             both.map(|(one, other)| kept.1 = Weight::new(one + other)).is_some()
         });
         let rows = links.chunk_by(|one, next| one.0 >> 32 == next.0 >> 32);
-        let mut runs = rows.flat_map(|row| row.chunks(parcel_bytes.div_ceil(self.end_bytes))).peekable();
-        let (mut parcels, mut parcel, mut rows_passed) = (Vec::new(), vec![0], 0);
-        while let Some(run) = runs.next() {
-            let step = (run[0].0 >> 32) + 1 - rows_passed;
-            rows_passed += step;
-            put_number(&mut parcel, 2 * step + u64::from(run.len() > 1));
-            if run.len() > 1 {
-                put_number(&mut parcel, run.len() as u64);
+        let span = links.last().map_or(0, |link| link.0 >> 32);
+        let step_bits = bits::width(span / (1 + rows.clone().count() as u64) / 2);
+        let weight_bits = bits::usual_width(links.iter().filter_map(|link| Some(link.1.get()? ^ 1)));
+        let run_links_max = (8 * parcel_bytes).div_ceil(self.end_bits as usize);
+        let mut runs = rows.flat_map(|row| row.chunks(run_links_max)).peekable();
+        let (mut parcels, mut parcel) = (Vec::new(), Writer::default());
+        while runs.peek().is_some() {
+            [step_bits, weight_bits].into_iter().for_each(|bits| parcel.number(bits.into(), 0));
+            let mut last_row = 0;
+            for run in runs.by_ref() {
+                let row = run[0].0 >> 32;
+                parcel.number(run.len() as u64 ^ 1, 0);
+                parcel.number(row - std::mem::replace(&mut last_row, row), step_bits);
+                for &(ends, weight) in run {
+                    let Some(weight) = weight.get() else {
+                        parcel.field(ends, self.end_bits);
+                        continue;
+                    };
+                    let is_loop = ends as u32 == first_vertex + row as u32;
+                    parcel.field(is_loop.into(), 1);
+                    parcel.field(ends, if is_loop { 0 } else { self.end_bits });
+                    parcel.number(weight ^ 1, weight_bits);
+                }
+                if parcel.byte_count() >= parcel_bytes {
+                    break;
+                }
             }
-            for &(ends, weight) in run {
-                // A copy of fixed size is much the cheaper.
-                parcel.extend_from_slice(&(ends as u32).to_le_bytes());
-                parcel.truncate(parcel.len() - size_of::<u32>() + self.end_bytes);
-                weight.get().into_iter().for_each(|weight| put_number(&mut parcel, weight));
-            }
-            // A run that is not its row's last fills a parcel, so no step is zero.
-            if parcel.len() >= parcel_bytes || runs.peek().is_none() {
-                parcels.push(parcel.clone());
-                parcel.truncate(1);
-                rows_passed = 0;
-            }
+            parcel.number(NO_MORE_RUNS ^ 1, 0);
+            parcels.push(parcel.take());
         }
         parcels
     }
@@ -118,30 +108,34 @@ impl Packing {
 /// The parcels of one partition.
 pub struct Pile {
     packing: Packing,
+    first_vertex: u32,
     padded: Vec<u8>,
 }
 
 impl Pile {
     pub fn links(&self) -> impl Iterator<Item = Link> + Clone {
-        let (Packing { end_bytes, weighted }, mut rest) = (self.packing, &self.padded[..]);
-        let (mut rows_passed, mut left_in_run) = (0, 0);
+        let (Packing { end_bits, weighted }, mut reader) = (self.packing, Reader::new(&self.padded));
+        let (mut usual_bits, mut row, mut left_in_run) = (None, 0, 0);
         std::iter::from_fn(move || {
-            while left_in_run == 0 {
-                if rest.len() == PADDING_BYTES {
-                    return None;
+            while left_in_run == NO_MORE_RUNS {
+                if usual_bits.is_none() {
+                    usual_bits = reader.has_more().then(|| [(); 2].map(|()| reader.number(0) as u32));
+                    row = 0;
                 }
-                match take_number(&mut rest) {
-                    0 => rows_passed = 0,
-                    heading => {
-                        rows_passed += (heading / 2) as usize;
-                        left_in_run = if heading % 2 == 1 { take_number(&mut rest) } else { 1 };
-                    }
+                let [step_bits, _] = usual_bits?;
+                left_in_run = reader.number(0) ^ 1;
+                match left_in_run {
+                    NO_MORE_RUNS => usual_bits = None,
+                    _ => row += reader.number(step_bits) as usize,
                 }
             }
             left_in_run -= 1;
-            let to = u32::from_le_bytes(*rest.first_chunk()?) & u32::MAX >> (32 - 8 * end_bytes);
-            rest = &rest[end_bytes..];
-            Some(Link { row: rows_passed - 1, to, weight: if weighted { take_number(&mut rest) } else { 1 } })
+            if !weighted {
+                return Some(Link { row, to: reader.field(end_bits) as u32, weight: 1 });
+            }
+            let is_loop = reader.field(1) == 1;
+            let to = if is_loop { self.first_vertex + row as u32 } else { reader.field(end_bits) as u32 };
+            Some(Link { row, to, weight: reader.number(usual_bits?[1]) ^ 1 })
         })
     }
 }
@@ -155,8 +149,8 @@ pub struct Hand {
 
 impl Hand {
     pub fn new(shape: Shape, weighted: bool) -> Self {
-        let end_bytes = shape.vertices.ilog2() as usize / 8 + 1;
-        Self { shape, packing: Packing { end_bytes, weighted }, piles: vec![Vec::new(); shape.partitions()] }
+        let end_bits = bits::width(shape.vertices.into());
+        Self { shape, packing: Packing { end_bits, weighted }, piles: vec![Vec::new(); shape.partitions()] }
     }
 
     /// Each worker brings any edges, and each edge becomes a link at those of its ends whose partitions are `wanted`.
@@ -201,7 +195,8 @@ impl Hand {
             }
         }
         let parcels = (0..).zip(links).flat_map(|(partition, links)| {
-            std::iter::repeat(partition).zip(self.packing.pack(links, parcel_bytes)).enumerate()
+            let first_vertex = self.shape.range(partition as usize).start;
+            std::iter::repeat(partition).zip(self.packing.pack(links, first_vertex, parcel_bytes)).enumerate()
         });
         parcels.collect()
     }
@@ -218,7 +213,7 @@ impl Hand {
     pub fn take(&mut self, partition: usize) -> Pile {
         let mut padded = std::mem::take(&mut self.piles[partition]);
         padded.extend([0; PADDING_BYTES]);
-        Pile { packing: self.packing, padded }
+        Pile { packing: self.packing, first_vertex: self.shape.range(partition).start, padded }
     }
 }
 
@@ -244,8 +239,8 @@ pub mod tests {
             };
             for weight in [1, 127, 128, u64::MAX] {
                 assert_eq!(
-                    links(true, &[(last, 1, weight - 1), (0, 1, 0), (1, last, 1)]),
-                    [(0, 1, 0), (1, 0, 0), (1, last, weight), (last, 1, weight)]
+                    links(true, &[(last, 1, weight - 1), (0, 1, 0), (1, last, 1), (last, last, 3)]),
+                    [(0, 1, 0), (1, 0, 0), (1, last, weight), (last, 1, weight), (last, last, 6)]
                 );
             }
             for repeats in 1..50 {

@@ -11,9 +11,10 @@
 //! | `block` | the pipelined reads and updates of visits |
 //! | `level` | one level's table, and the check of its totals |
 //! | `owners` | a level's partitions, and who has them |
-//! | `share`, `dealing`, `ladder` | a worker's edges, how they reach it, and how they do so again after a loss |
+//! | `share`, `dealing`, `bits`, `ladder` | a worker's edges, how they reach it, and how they do so again after a loss |
 //! | `numbering` | the small hash tables of blocks and visits |
 
+mod bits;
 mod block;
 mod calls;
 mod choosing;
