@@ -15,6 +15,7 @@ mod lineage;
 mod melee;
 mod one_table;
 mod overlapping;
+mod quota;
 mod ranking;
 mod replicas;
 mod restoring;

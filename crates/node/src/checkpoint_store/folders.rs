@@ -19,7 +19,6 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 const PREFIX: &str = "checkpoint-";
@@ -33,8 +32,16 @@ pub struct DataDirectory {
     handle: Mutex<File>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<StateId>>,
-    /// The size of the last save, if that found no room, or else zero.
-    pub lacked_bytes: AtomicU64,
+    lack: Mutex<Lack>,
+}
+
+/// What the last save learned, if it found no room.
+#[derive(Clone, Copy, Default)]
+pub struct Lack {
+    /// Its size, if it got so far.
+    pub needed_bytes: Option<u64>,
+    /// How much of it the system took before it refused. Nothing else tells what a quota leaves.
+    pub accepted_bytes: Option<u64>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -62,7 +69,7 @@ impl DataDirectory {
                 place: Place::of(path, cluster)?,
                 handle: Mutex::new(handle),
                 newest,
-                lacked_bytes: AtomicU64::new(0),
+                lack: Mutex::default(),
             })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
@@ -76,13 +83,17 @@ impl DataDirectory {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn folder(&self, state: StateId) -> PathBuf {
+    pub fn lack(&self) -> MutexGuard<'_, Lack> {
+        self.lack.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn folder(&self, state: StateId) -> PathBuf {
         self.place.path().join(format!("{PREFIX}{state}"))
     }
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
-        self.lacked_bytes.store(0, Relaxed);
+        *self.lack() = Lack::default();
         // No restore could be told of it otherwise.
         real_path(&self.place.path())?;
         self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
@@ -170,13 +181,17 @@ impl DataDirectory {
     fn room(&self) -> Result<(Room, Option<Disk>)> {
         let path = self.place.path();
         let last_bytes = confirmed_checkpoints(&path)?.max().map_or(0, |last| bytes_of(&self.folder(last)));
-        let Some(free_bytes) = free_bytes(&path) else { return Ok((Room::Enough, None)) };
+        let (free_bytes, lack) = (free_bytes(&path), *self.lack());
+        let room =
+            if free_bytes.is_some_and(|it| it < last_bytes as i64) { Room::Short } else { Room::Enough };
+        // What one node got of a quota says nothing of its neighbours' shares, so it counts as a disk of its own.
+        let share = lack.accepted_bytes.map(|_| &path);
         let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, path.metadata()?.dev()));
-        let needed_bytes =
-            Some(self.lacked_bytes.load(Relaxed)).filter(|&bytes| bytes > 0).unwrap_or(last_bytes);
-        let room = if free_bytes < last_bytes as i64 { Room::Short } else { Room::Enough };
-        Ok((room, Some(Disk { id, free_bytes, needed_bytes })))
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, path.metadata()?.dev(), share));
+        // A quota that took nothing may be overdrawn by any amount.
+        let left_bytes = lack.accepted_bytes.map(|it| if it == 0 { i64::MIN } else { it as i64 });
+        let needed_bytes = lack.needed_bytes.unwrap_or(last_bytes);
+        Ok((room, left_bytes.or(free_bytes).map(|free_bytes| Disk { id, free_bytes, needed_bytes })))
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
@@ -202,7 +217,7 @@ pub fn free_bytes(path: &Path) -> Option<i64> {
     free.checked_signed_diff(RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR))
 }
 
-fn bytes_of(folder: &Path) -> u64 {
+pub fn bytes_of(folder: &Path) -> u64 {
     [RECORDS, MANIFEST].iter().flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
 }
 

@@ -45,6 +45,8 @@ struct Tracker {
     done_bytes: AtomicU64,
     total_bytes: AtomicU64,
     abandoned: AtomicBool,
+    /// It goes on even if it is abandoned. What is left of it must need no disk.
+    must_finish: AtomicBool,
     result: OnceLock<Result<JobResult, String>>,
 }
 
@@ -52,7 +54,7 @@ impl Tracker {
     fn advance(&self, done_bytes: u64) -> Result<()> {
         self.done_bytes.fetch_add(done_bytes, Relaxed);
         self.note_movement();
-        ensure!(!self.abandoned.load(Relaxed), "it was abandoned");
+        ensure!(!self.abandoned.load(Relaxed) || self.must_finish.load(Relaxed), "it was abandoned");
         Ok(())
     }
 

@@ -32,26 +32,35 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
 
 /// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
 pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
-    let folder = data.begin(scan.state).map_err(name_lack_of_room)?;
-    let result =
-        fill(scan, data, &folder, tracker).with_context(|| format!("cannot save {}", folder.display()));
-    if result.is_err() {
+    let state = scan.state;
+    let name_lack_of_room = |error: anyhow::Error| match error.downcast_ref() {
+        Some(lack) if is_lack_of_room(lack) => {
+            let accepted_bytes = is_unforeseen(lack).then(|| folders::bytes_of(&data.folder(state)));
+            data.lack().accepted_bytes = accepted_bytes;
+            error.context(NO_ROOM)
+        }
+        _ => error,
+    };
+    let folder = data.begin(state).map_err(name_lack_of_room)?;
+    fill(scan, data, &folder, tracker)
+        .with_context(|| format!("cannot save {}", folder.display()))
+        .map_err(name_lack_of_room)
         // If this fails too, the next checkpoint tries again.
-        let _ = data.discard(scan.state);
-    }
-    result.map_err(name_lack_of_room)
+        .inspect_err(|_| _ = data.discard(state))
 }
 
 fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-fn name_lack_of_room(error: anyhow::Error) -> anyhow::Error {
-    if error.downcast_ref().is_some_and(is_lack_of_room) { error.context(NO_ROOM) } else { error }
+/// Whether it was the system that found no room, though the disk's figures had shown some. So it is under a quota.
+fn is_unforeseen(lack: &io::Error) -> bool {
+    lack.raw_os_error().is_some()
 }
 
 struct Writer<'a> {
     folder: &'a Path,
+    tracker: &'a Tracker,
     file: File,
     manifest: Manifest,
     written_bytes: u64,
@@ -66,7 +75,11 @@ impl Writer<'_> {
         self.written_bytes += block.len() as u64;
         if self.lack.is_none() {
             match self.append(index, block) {
-                Err(error) if is_lack_of_room(&error) => self.lack = Some(error),
+                Err(error) if is_lack_of_room(&error) => {
+                    // No other node can tell how much this one lacks of its quota.
+                    self.tracker.must_finish.store(is_unforeseen(&error), Relaxed);
+                    self.lack = Some(error);
+                }
                 other => other?,
             }
         }
@@ -107,7 +120,8 @@ fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker)
         Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
     let create = |name| folders::private().create_new(true).open(folder.join(name));
     let file = create(RECORDS)?;
-    let mut writer = Writer { folder, file, manifest, written_bytes: 0, synced_bytes: 0, lack: None };
+    let mut writer =
+        Writer { folder, tracker, file, manifest, written_bytes: 0, synced_bytes: 0, lack: None };
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
     let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
@@ -140,8 +154,8 @@ fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker)
             }
         }
     }
+    data.lack().needed_bytes = Some(writer.written_bytes);
     if let Some(lack) = writer.lack.take() {
-        data.lacked_bytes.store(writer.written_bytes, Relaxed);
         return Err(lack).context(format!("it takes {} MiB", writer.written_bytes.div_ceil(1 << 20)));
     }
     writer.sync()?;
@@ -150,5 +164,6 @@ fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker)
     file.write_all(&bytes)?;
     file.sync_all()?;
     folders::sync(folder)?;
+    data.lack().needed_bytes = None;
     Ok(writer.written_bytes + bytes.len() as u64)
 }
