@@ -43,7 +43,7 @@ impl Update {
 impl Client {
     /// Checks an update of any size, and cuts it into ones that are small enough, to be carried out in order.
     ///
-    /// The order in which the update names its records makes no difference to the pieces. Nor does the cluster's size.
+    /// The order in which the update names its records makes no difference to the pieces. Nor do the cluster's size and the tables' names.
     pub fn split(&mut self, update: &Update) -> Result<Pieces> {
         self.check_for_mistake(update)?;
         self.check_places(update.steps.iter().map(|step| step.place))?;
@@ -62,12 +62,13 @@ impl Client {
         for table in changes.iter().map(|step| step.place.table()) {
             if let std::collections::btree_map::Entry::Vacant(entry) = tables.entry(table) {
                 let table = self.live_table(table)?;
-                entry.insert((XxHash3_64::oneshot(table.name().as_bytes()), table.shape()));
+                // Its name may pass to another table, and a restore changes its places.
+                entry.insert((table.0.spec.nonce, table.shape()));
             }
         }
         let record = |step: &Step| {
-            let (name, shape) = tables[&step.place.table()];
-            (name, shape.id_of(step.place))
+            let (nonce, shape) = tables[&step.place.table()];
+            (nonce, shape.id_of(step.place))
         };
         changes.sort_by_cached_key(record);
 

@@ -179,13 +179,18 @@ fn a_large_update_that_was_left_half_done_is_not_completed_by_a_different_one() 
     let options = farline::Options { on_commit_step: Some(Box::new(fence_midway)), ..Default::default() };
     let client = &mut farline::Client::connect_with(cluster.name(), options).unwrap();
     let mut group = Group::new(client, "alone", &plan(1, 1)).unwrap();
-    let adding = |amount| {
+    let adding_to = |count, amount| {
         (0..200_000).fold(Update::new(), |mut update, id| (update.add(id, count, amount).len(), update).1)
     };
+    let adding = |amount| adding_to(count, amount);
     group.join(client).unwrap();
     assert!(matches!(group.apply(client, "key", &adding(1)), Err(Error::GroupChanged { is_partial: true })));
     group.join(client).unwrap();
     assert!(group.apply(client, "key", &adding(2)).unwrap_err().to_string().contains("half done"));
+    // A table stays the same under another name, and one that has taken its name does not become it.
+    client.rename_table(&table, "renamed").unwrap();
+    let (_, other) = counters(client, "counts", 200_000);
+    assert!(group.apply(client, "key", &adding_to(other, 1)).unwrap_err().to_string().contains("half done"));
     assert_eq!(group.apply(client, "key", &adding(1)).unwrap(), Applied::Now);
     assert_eq!(counts(client, &table), vec![1; 200_000]);
 }
