@@ -331,6 +331,9 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [`farline up` ended a running cluster that an older build had started](bugs/bug-new-up-ends-an-older-builds-cluster.md)
 - [`farline up` ended a running cluster that it took for a copy](bugs/bug-new-up-takes-a-move-for-a-copy.md)
 - [A job that met a fault left a table behind](bugs/bug-new-job-leaves-a-table.md)
+- [Under a quota, a checkpoint removed older ones in vain](bugs/bug-new-quota-costs-older-checkpoints.md)
+- [A keyed batch that was half done could be completed in another table](bugs/bug-new-batch-completed-in-another-table.md)
+- [`farline start` restarted a damaged member of etcd for ever](bugs/bug-new-damaged-member-of-etcd.md)
 - [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
 
 ## Older words

@@ -4,6 +4,7 @@ mod common;
 
 use std::fs::{self, File};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
@@ -57,6 +58,18 @@ impl Machines {
         wait_until(expected, || String::from_utf8_lossy(&output()).contains(expected));
     }
 
+    fn folder(&self, machine: &str) -> PathBuf {
+        let data = self.sandbox.path(machine).join(".local/share/farline/lab");
+        data.join(farline_config::host_name()).join("start")
+    }
+
+    /// The processes whose arguments have this text. A zero follows each argument.
+    fn processes_with(&self, text: &str) -> Vec<u32> {
+        let has_it =
+            |pid: &u32| fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(text));
+        self.sandbox.processes().into_iter().filter(has_it).collect()
+    }
+
     fn await_ending(&self) {
         wait_until("every process has ended", || self.sandbox.processes().is_empty());
     }
@@ -86,13 +99,29 @@ fn the_records_come_back_by_themselves_after_a_stop_and_only_then() {
     wait_until("it has been started again", || answering().iter().filter(|&&pid| pid != victim).count() == 3);
     machines.await_output("status", WHOLE);
 
-    let is_supervisor = |pid: &u32| {
-        fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains("\0supervisor\0"))
-    };
-    machines.sandbox.processes().into_iter().filter(is_supervisor).for_each(|pid| signal(pid, Signal::KILL));
+    machines.processes_with("\0supervisor\0").into_iter().for_each(|pid| signal(pid, Signal::KILL));
     machines.await_ending();
     machines.start_together(0..3);
     machines.await_output("status", "3 of the 3 nodes have been restarted");
+}
+
+#[test]
+fn a_member_of_etcd_whose_data_is_damaged_is_made_anew() {
+    let machines = Machines::new(3);
+    (0..3).for_each(|machine| machines.start_together(machine..machine + 1));
+    let (data, garbage) = (machines.folder("2").join("etcd"), machines.sandbox.path("garbage"));
+    let store = data.join("member/snap/db");
+    // The member that runs keeps the file that it has open.
+    fs::write(&garbage, [7; 1 << 16]).and_then(|()| fs::rename(&garbage, &store)).unwrap();
+    machines
+        .processes_with(&format!("{}\0", data.display()))
+        .into_iter()
+        .for_each(|it| signal(it, Signal::KILL));
+    let knows_the_first = || {
+        let peer = format!("{}:7402", machines.hosts[0]);
+        fs::read(&store).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(&peer))
+    };
+    wait_until("it has been filled again", knows_the_first);
 }
 
 #[test]
@@ -109,15 +138,12 @@ fn nobody_gets_into_etcd_without_the_secret() {
 
     // Another cluster's member stands for a stranger with a certificate of the same kind.
     succeed(&mut machines.farline(1, &format!("start --address {}", machines.hosts[1])));
-    let folder = |machine: &str| {
-        machines.sandbox.path(machine).join(".local/share/farline/lab").join(farline_config::host_name())
-    };
     fs::write(machines.sandbox.path("request"), "GET /version HTTP/1.0\r\n\r\n").unwrap();
     let is_answered = |port: u16, holder: Option<&str>| {
         let mut client = Command::new("openssl");
         client.args(["s_client", "-quiet", "-connect", &format!("{}:{port}", machines.hosts[0])]);
         for (holder, part) in holder.iter().flat_map(|it| [(it, "cert"), (it, "key")]) {
-            client.arg(format!("-{part}")).arg(folder(holder).join(format!("start/etcd-{part}.pem")));
+            client.arg(format!("-{part}")).arg(machines.folder(holder).join(format!("etcd-{part}.pem")));
         }
         let output = client.stdin(File::open(machines.sandbox.path("request")).unwrap()).output().unwrap();
         String::from_utf8_lossy(&output.stdout).contains("etcdserver")

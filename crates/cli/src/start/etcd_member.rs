@@ -18,6 +18,9 @@ const HOW_TO_GET_IT: &str = "`conda install -c conda-forge etcd` needs no root, 
     etcd-server. Or else name an etcd that runs elsewhere, with --etcd";
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
+/// A member that has ended so often in a row, each time before it had run for so long, is given up.
+const FALSE_STARTS_MAX: u32 = 3;
+const STEADY_AFTER: Duration = Duration::from_secs(60);
 
 /// What etcd says of its options. It fails if there is no etcd that will do.
 pub fn help() -> Result<String> {
@@ -50,6 +53,7 @@ pub struct Keeper {
     roster: EtcdRoster,
     process: Option<Child>,
     started: Option<Instant>,
+    false_starts: u32,
     /// Since when each member has been a learner, or gone.
     overdue: BTreeMap<u64, Instant>,
     /// Whether further members may join at any moment.
@@ -63,6 +67,7 @@ impl Keeper {
             plan,
             process: None,
             started: None,
+            false_starts: 0,
             overdue: BTreeMap::new(),
             has_free_seats: true,
         }
@@ -72,6 +77,8 @@ impl Keeper {
     pub fn keep_running(&mut self) -> Result<()> {
         if let Some(status) = self.process.as_mut().map(Child::try_wait).transpose()?.flatten() {
             self.process = None;
+            let was_steady = self.started.is_some_and(|it| it.elapsed() > STEADY_AFTER);
+            self.false_starts = if was_steady { 0 } else { self.false_starts + 1 };
             anyhow::bail!("etcd has ended with {status}: {}", self.plan.last_words("etcd"));
         }
         let is_due = self.process.is_none() && self.started.is_none_or(|it| it.elapsed() > RESTART_INTERVAL);
@@ -79,6 +86,11 @@ impl Keeper {
             self.start(&[self.peer()], if self.plan.is_founding { "new" } else { "existing" })?;
         }
         Ok(())
+    }
+
+    /// Whether the member has just failed to run once more, as when its data is damaged.
+    pub fn is_broken(&self) -> bool {
+        self.process.is_none() && self.false_starts >= FALSE_STARTS_MAX && has_data(&self.plan)
     }
 
     /// Makes the next change of members that falls to this machine. Returns whether there was none.
@@ -97,7 +109,7 @@ impl Keeper {
         self.note_overdue(if has_member { &[] } else { &members });
         let overdue =
             |member: &EtcdMember| self.overdue.get(&member.id).map_or(Duration::ZERO, Instant::elapsed);
-        let step = seats::next_step(&members, &peer, has_member, overdue);
+        let step = seats::next_step(&members, &peer, has_member, self.is_broken(), overdue);
         match step {
             Step::Rest | Step::Wait => return Ok(step == Step::Rest),
             Step::Join => {
@@ -123,6 +135,7 @@ impl Keeper {
 
     fn forget(&mut self) -> Result<()> {
         self.end();
+        self.false_starts = 0;
         remove_data(&self.plan)
     }
 

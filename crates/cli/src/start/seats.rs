@@ -32,12 +32,15 @@ pub fn next_step<'a>(
     members: &'a [EtcdMember],
     peer: &str,
     has_member: bool,
+    is_broken: bool,
     overdue: impl Fn(&EtcdMember) -> Duration,
 ) -> Step<'a> {
     let has_room = members.iter().filter(|it| !it.is_learner).count() < SEATS;
     match (members.iter().find(|it| it.peer == peer), members.iter().find(|it| it.is_learner)) {
         // One that has forgotten its votes must come back as another.
         (Some(own), _) if !has_member => Step::Remove(own),
+        // Its data goes only once a quorum of the others has agreed to do without it.
+        (Some(own), _) if is_broken => Step::Remove(own),
         (Some(own), _) if own.is_learner && has_room => Step::Promote(own),
         (Some(own), _) if own.is_learner => Step::Remove(own),
         (Some(_), _) => Step::Rest,
@@ -66,7 +69,7 @@ mod tests {
     #[test]
     fn machines_take_turns_until_five_vote_and_none_votes_without_its_data() {
         let step = |letters, has_member| {
-            format!("{:?}", next_step(&members(letters), "x", has_member, |_| Duration::ZERO))
+            format!("{:?}", next_step(&members(letters), "x", has_member, false, |_| Duration::ZERO))
         };
         for (letters, has_member, expected) in [
             ("a", false, "Join"),
@@ -90,8 +93,8 @@ mod tests {
     fn only_a_machine_that_would_take_its_place_removes_another_member() {
         let overdue = |it: &EtcdMember| if it.peer == "b" { 2 * ABSENCE_MAX } else { Duration::ZERO };
         let (five, learning) = (members("abcde"), members("aB"));
-        assert_eq!(next_step(&five, "x", false, overdue), Step::Remove(&five[1]));
-        assert_eq!(next_step(&learning, "x", false, overdue), Step::Remove(&learning[1]));
-        assert_eq!(next_step(&five, "a", true, overdue), Step::Rest);
+        assert_eq!(next_step(&five, "x", false, false, overdue), Step::Remove(&five[1]));
+        assert_eq!(next_step(&learning, "x", false, false, overdue), Step::Remove(&learning[1]));
+        assert_eq!(next_step(&five, "a", true, false, overdue), Step::Rest);
     }
 }

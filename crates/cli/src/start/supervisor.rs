@@ -132,7 +132,7 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
             Err(error) => tracing::warn!("{error:#}"),
             Ok(()) => {}
         }
-        if Instant::now() >= next_step
+        if (Instant::now() >= next_step || keeper.is_broken())
             && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
         {
             machine.is_seated.store(true, Relaxed);
