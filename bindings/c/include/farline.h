@@ -549,6 +549,17 @@ FarlineError farline_restore(const char *cluster,
                              void *context,
                              char **json);
 
+// Brings back one `table`, by default from the newest checkpoint that has it. The others stay as they are, and in use.
+// `new_name` is optional. Here `force` gives up only a table that has the name, which clients must then open again.
+// `nodes` and `confirm_ended` must be left zero.
+FarlineError farline_restore_table(const char *cluster,
+                                   const char *table,
+                                   const char *new_name,
+                                   const struct FarlineRestore *restore,
+                                   FarlineObserver observe,
+                                   void *context,
+                                   char **json);
+
 // Updates that do nothing yet.
 struct FarlineUpdates *farline_updates_new(void);
 

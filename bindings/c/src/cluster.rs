@@ -4,7 +4,7 @@ use crate::arguments::{array, given, invalid, text};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, c_text, give, guard};
 use farline::Result;
-use farline_admin::{Admin, Progress, Restore};
+use farline_admin::{Admin, Progress, Restore, RestoreTable};
 use std::ffi::{CString, c_char, c_void};
 use std::mem::MaybeUninit;
 
@@ -129,22 +129,59 @@ pub unsafe extern "C" fn farline_restore(
     json: Option<&mut MaybeUninit<*mut c_char>>,
 ) -> FarlineError {
     report(json, || {
-        let &FarlineRestore { checkpoint, from, from_count, nodes, force, confirm_ended } =
-            given("restore", restore)?;
-        // SAFETY: by the header's rules each pointer passed to this is text.
-        let text = |name, start| unsafe { text(name, start) };
-        // SAFETY: by the header's rules it is an array of that length.
-        let from = unsafe { array("from", from, from_count) }?;
-        let restore = Restore {
-            checkpoint: (!checkpoint.is_null())
-                .then(|| text("checkpoint", checkpoint))
-                .transpose()?
-                .map(Into::into),
-            from: from.iter().map(|&path| text("from[]", path).map(Into::into)).collect::<Result<_>>()?,
-            nodes: (nodes > 0).then_some(nodes),
-            force,
-            confirm_ended,
-        };
-        farline_admin::restore(text("cluster", cluster)?, &restore, observer(observe, context))
+        // SAFETY: by the header's rules they are text, and a struct of text and arrays.
+        let (cluster, restore) = unsafe { (text("cluster", cluster)?, settings(restore)?) };
+        farline_admin::restore(cluster, &restore, observer(observe, context))
     })
+}
+
+/// Brings back one `table`, by default from the newest checkpoint that has it. The others stay as they are, and in use.
+/// `new_name` is optional. Here `force` gives up only a table that has the name, which clients must then open again.
+/// `nodes` and `confirm_ended` must be left zero.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_restore_table(
+    cluster: *const c_char,
+    table: *const c_char,
+    new_name: *const c_char,
+    restore: Option<&FarlineRestore>,
+    observe: FarlineObserver,
+    context: *mut c_void,
+    json: Option<&mut MaybeUninit<*mut c_char>>,
+) -> FarlineError {
+    report(json, || {
+        // SAFETY: by the header's rules they are text, and a struct of text and arrays.
+        let (cluster, table, new_name, restore) = unsafe {
+            (
+                text("cluster", cluster)?,
+                text("table", table)?,
+                optional("new_name", new_name)?,
+                settings(restore)?,
+            )
+        };
+        let Restore { checkpoint, from, force, nodes: None, confirm_ended: false } = restore else {
+            return invalid("`nodes` and `confirm_ended` are only for a restore of all tables".into());
+        };
+        let restore = RestoreTable { table: table.into(), new_name, checkpoint, from, force };
+        farline_admin::restore_table(cluster, &restore, observer(observe, context))
+    })
+}
+
+/// # Safety
+/// As for [`text`].
+unsafe fn optional(name: &str, start: *const c_char) -> Result<Option<String>> {
+    // SAFETY: the caller's promise is the one that is needed.
+    (!start.is_null()).then(|| unsafe { text(name, start) }.map(Into::into)).transpose()
+}
+
+/// # Safety
+/// Its pointers must be as its fields say.
+unsafe fn settings(restore: Option<&FarlineRestore>) -> Result<Restore> {
+    let &FarlineRestore { checkpoint, from, from_count, nodes, force, confirm_ended } =
+        given("restore", restore)?;
+    // SAFETY: the caller's promise is the one that is needed.
+    let (checkpoint, from) = unsafe {
+        let paths = array("from", from, from_count)?.iter().map(|&path| text("from[]", path).map(Into::into));
+        (optional("checkpoint", checkpoint)?, paths.collect::<Result<_>>()?)
+    };
+    Ok(Restore { checkpoint, from, nodes: (nodes > 0).then_some(nodes), force, confirm_ended })
 }

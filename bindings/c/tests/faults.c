@@ -175,6 +175,17 @@ static void a_checkpoint_is_restored(Bank *bank) {
     OK(farline_open_table(bank->client, "bank", &bank->table));
     export_accounts(bank, found);
     EXPECT(!memcmp(saved, found, sizeof found));
+
+    const char *cluster = getenv("FARLINE_CLUSTER");
+    EXPECT(farline_restore_table(cluster, "bank", NULL, &(FarlineRestore){0}, NULL, NULL, &restored) == FARLINE_INVALID);
+    EXPECT(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){.nodes = 3}, NULL, NULL, &restored) == FARLINE_INVALID);
+    OK(farline_restore_table(cluster, "bank", "copy", &(FarlineRestore){0}, NULL, NULL, &restored));
+    farline_json_free(restored);
+    Bank copy = *bank;
+    OK(farline_open_table(bank->client, "copy", &copy.table));
+    export_accounts(&copy, memset(found, 0, sizeof found));
+    EXPECT(!memcmp(saved, found, sizeof found));
+    farline_table_free(copy.table);
 }
 
 void test_faults(Bank *bank) {
