@@ -49,9 +49,9 @@ pub extern "C" fn farline_transact(
     })
 }
 
-fn act(
-    transaction: Option<&mut FarlineTransaction>,
-    step: impl FnOnce(&mut Transaction) -> Result<()>,
+fn act<'client>(
+    transaction: Option<&mut FarlineTransaction<'_, 'client>>,
+    step: impl FnOnce(&mut Transaction<'client>) -> Result<()>,
 ) -> FarlineError {
     let Some(FarlineTransaction { transaction, failure }) = transaction else {
         return guard(|| given("transaction", None));
@@ -67,6 +67,19 @@ fn act(
         }
     }
     failure.as_ref().map_or(FARLINE_OK, report)
+}
+
+/// # Safety
+/// As for [`operand`].
+unsafe fn change<'client, 'value>(
+    transaction: Option<&mut FarlineTransaction<'_, 'client>>,
+    id: u64,
+    field: Option<&FarlineField>,
+    (value, value_bytes): (*const c_void, usize),
+    how: impl FnOnce(&mut Transaction<'client>, u64, Field<Untyped>, &'value [u8]),
+) -> FarlineError {
+    // SAFETY: the caller's promise is the one that is needed.
+    act(transaction, |lent| unsafe { operand(field, value, value_bytes) }.map(|it| how(lent, id, it.0, it.1)))
 }
 
 /// Copies what `get` reads to `value`.
@@ -139,10 +152,8 @@ pub unsafe extern "C" fn farline_transaction_set(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        // SAFETY: by the header's rules it has that many bytes.
-        unsafe { operand(field, value, value_bytes) }.map(|(field, value)| transaction.set(id, field, value))
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(transaction, id, field, (value, value_bytes), Transaction::set) }
 }
 
 /// Adds `value` to `field` of record `id` when the transaction commits.
@@ -154,12 +165,8 @@ pub unsafe extern "C" fn farline_transaction_add(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        transaction.add_untyped(id, field, value);
-        Ok(())
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(transaction, id, field, (value, value_bytes), Transaction::add_untyped) }
 }
 
 /// Lowers `field` of record `id` to `value` when the transaction commits, unless it is less already. Any number is chosen before a NaN.
@@ -171,12 +178,8 @@ pub unsafe extern "C" fn farline_transaction_min(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        transaction.min(id, field, value);
-        Ok(())
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(transaction, id, field, (value, value_bytes), Transaction::min) }
 }
 
 /// Raises `field` of record `id` to `value` when the transaction commits, unless it is greater already. Any number is chosen before a NaN.
@@ -188,12 +191,8 @@ pub unsafe extern "C" fn farline_transaction_max(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    act(transaction, |transaction| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        transaction.max(id, field, value);
-        Ok(())
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(transaction, id, field, (value, value_bytes), Transaction::max) }
 }
 
 /// As farline_transaction_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.

@@ -112,6 +112,21 @@ fn build(
     guard(|| given("update", update)?.0.build(|update| step(update).map(drop)))
 }
 
+/// # Safety
+/// As for [`operand`].
+unsafe fn change<'value>(
+    update: Option<&mut FarlineUpdate>,
+    id: u64,
+    field: Option<&FarlineField>,
+    (value, value_bytes): (*const c_void, usize),
+    how: impl for<'a> FnOnce(&'a mut Update, u64, Field<Untyped>, &'value [u8]) -> &'a mut Update,
+) -> FarlineError {
+    build(update, |update| {
+        // SAFETY: the caller's promise is the one that is needed.
+        unsafe { operand(field, value, value_bytes) }.map(|it| how(update, id, it.0, it.1))
+    })
+}
+
 /// An update that does nothing yet.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_update_new() -> Box<FarlineUpdate> {
@@ -156,11 +171,8 @@ pub unsafe extern "C" fn farline_update_set(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    build(update, |update| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        Ok(update.set(id, field, value))
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(update, id, field, (value, value_bytes), Update::set) }
 }
 
 /// Adds `value` to `field` of record `id`. Integers wrap around.
@@ -172,11 +184,8 @@ pub unsafe extern "C" fn farline_update_add(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    build(update, |update| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        Ok(update.add_untyped(id, field, value))
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(update, id, field, (value, value_bytes), Update::add_untyped) }
 }
 
 /// Lowers `field` of record `id` to `value`, unless it is less already. Any number is chosen before a NaN.
@@ -188,11 +197,8 @@ pub unsafe extern "C" fn farline_update_min(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    build(update, |update| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        Ok(update.min(id, field, value))
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(update, id, field, (value, value_bytes), Update::min) }
 }
 
 /// Raises `field` of record `id` to `value`, unless it is greater already. Any number is chosen before a NaN.
@@ -204,11 +210,8 @@ pub unsafe extern "C" fn farline_update_max(
     value: *const c_void,
     value_bytes: usize,
 ) -> FarlineError {
-    build(update, |update| {
-        // SAFETY: by the header's rules it has that many bytes.
-        let (field, value) = unsafe { operand(field, value, value_bytes) }?;
-        Ok(update.max(id, field, value))
-    })
+    // SAFETY: by the header's rules it has that many bytes.
+    unsafe { change(update, id, field, (value, value_bytes), Update::max) }
 }
 
 /// As farline_update_add, for a bounded counter. `receipt` will have what that held just before, and is to be freed.

@@ -106,10 +106,7 @@ class Client(Reader):
         The fields named in `counters` are added to without a lock, but no condition can test them.
         Those in `bounded` are counters too, which conditions may test and additions may fetch.
         """
-        declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
-        return carry_out(
-            lambda receipt: self._client.create_table(receipt, name, declared, count, False), Table
-        )
+        return self._make_table(name, declarations_of(dtype, counters, bounded), record_count, or_open=False)
 
     def open_or_create(
         self,
@@ -124,10 +121,11 @@ class Client(Reader):
 
         Many clients may do so at once. A table with fewer than `record_count` records is grown.
         """
-        declared, count = declarations_of(dtype, counters, bounded), _count(record_count)
-        return carry_out(
-            lambda receipt: self._client.create_table(receipt, name, declared, count, True), Table
-        )
+        return self._make_table(name, declarations_of(dtype, counters, bounded), record_count, or_open=True)
+
+    def _make_table(self, name: str, fields: _native._Declarations, records: int, or_open: bool) -> Table:
+        count = _count(records)
+        return carry_out(lambda it: self._client.create_table(it, name, fields, count, or_open), Table)
 
     def grow_table(self, table: Table, record_count: int) -> Table:
         """Gives `table` so many records in all, unless it has as many, and returns it.
