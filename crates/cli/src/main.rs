@@ -56,7 +56,7 @@ enum Command {
     Status(arguments::Reporting),
     /// Watch a cluster's rates, waits, nodes and busiest records
     Top(top::Arguments),
-    /// Create, list, describe or drop tables
+    /// Create, grow, rename, list, describe or drop tables
     Table(table::Arguments),
     /// Print records from one committed state
     Get(get::Arguments),
