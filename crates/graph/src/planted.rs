@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use serde::{Deserialize, Serialize};
 
 use crate::edges::Edge;
@@ -53,7 +53,10 @@ impl Planted {
         ensure!(share < shares, "there is no part {share} among {shares}; they are numbered from zero");
         for edge in self.edges(share, shares)? {
             ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
-            writeln!(output, "{} {}", edge.from, edge.to)?;
+            for (vertex, after) in [(edge.from, b" "), (edge.to, b"\n")] {
+                output.write_all(itoa::Buffer::new().format(vertex).as_bytes())?;
+                output.write_all(after)?;
+            }
         }
         Ok(output.flush()?)
     }
@@ -152,7 +155,7 @@ impl Layout {
             |position| (u128::from(edges) * u128::from(position) / u128::from(vertices)) as usize;
         let count = edges_before(self.members(community).end) - edges_before(self.members(community).start);
         let mut random = Rng::with_seed(Rng::with_seed(seed ^ (community as u64 + 1) << 32).u64(..));
-        let (mut made, mut seen) = (Vec::with_capacity(count), HashSet::default());
+        let (mut made, mut seen) = (Vec::with_capacity(count), HashSet::with_capacity(count));
         while made.len() < count {
             let crosses = (made.len() as f64) < MIXING * count as f64;
             let other = if crosses { self.draw_partner(community, &mut random) } else { community };
