@@ -1,12 +1,13 @@
 //! The workers of a run as one generation of their group sees them, with calls that address them by rank.
 
 use std::fmt;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use farline::{Client, Schema, Table};
-use farline_group::{Group, View};
+use farline_group::{Depot, Group, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -33,6 +34,10 @@ pub struct Crew<'a> {
     pub size: usize,
     /// By partition, the rank that has it.
     pub holders: Arc<[u32]>,
+    /// The ranks of each part that has any.
+    pub teams: Vec<Range<usize>>,
+    /// It is put forward by each call that waits for the others.
+    busy_since: Instant,
     /// By rank, one of its partitions.
     addresses: Vec<u32>,
     /// The records that it has read from levels' tables, and not yet counted in the run's figures.
@@ -43,11 +48,16 @@ pub struct Crew<'a> {
 
 impl<'a> Crew<'a> {
     /// No more workers may have joined than there are partitions.
-    pub fn new(client: &'a mut Client, group: &'a mut Group, view: &'a View) -> Self {
+    pub fn new(client: &'a mut Client, group: &'a mut Group, view: &'a View, part_workers: usize) -> Self {
         let (rank, size) = (view.rank, view.members.len());
         let mut addresses = vec![0; size];
         view.owners.iter().zip(0..).for_each(|(&rank, partition)| addresses[rank as usize] = partition);
+        let teams =
+            view.members.chunk_by(|&one, &next| one as usize / part_workers == next as usize / part_workers);
+        let teams = teams.scan(0, |start, team| Some(std::mem::replace(start, *start + team.len())..*start));
         Self {
+            teams: teams.collect(),
+            busy_since: Instant::now(),
             client,
             group,
             view,
@@ -66,18 +76,40 @@ impl<'a> Crew<'a> {
         (bounds.end() * self.size / LARGE_RUN_WORKERS).clamp(*bounds.start(), *bounds.end())
     }
 
+    /// For how long this worker has been at its own work, and in no call that all make together.
+    pub fn stopwatch(&self) -> Duration {
+        self.busy_since.elapsed()
+    }
+
+    pub fn restart_stopwatch(&mut self) {
+        self.busy_since = Instant::now();
+    }
+
+    fn together<'b, T>(&'b mut self, call: impl FnOnce(&'b mut Group, &mut Client) -> T) -> T {
+        let (began, result) = (Instant::now(), call(self.group, self.client));
+        self.busy_since += began.elapsed();
+        result
+    }
+
+    pub fn deposit(&mut self, pieces: Vec<Vec<u8>>, retain: &[Depot]) -> Result<Depot> {
+        match self.together(|group, client| group.deposit(client, pieces, retain)) {
+            Err(error @ farline::Error::TooLarge(_)) => Err(Refusal(error.to_string()).into()),
+            other => Ok(other?),
+        }
+    }
+
     pub fn barrier(&mut self) -> Result<()> {
-        Ok(self.group.barrier(self.client)?)
+        Ok(self.together(|group, client| group.barrier(client))?)
     }
 
     /// Returns the value that each worker brought.
     pub fn gather<T: Serialize + DeserializeOwned>(&mut self, value: T) -> Result<Vec<T>> {
-        Ok(self.group.gather(self.client, value)?)
+        Ok(self.together(|group, client| group.gather(client, value))?)
     }
 
     /// Combines the workers' values in the order of their ranks. All get the same result.
     pub fn reduce<T: Serialize + DeserializeOwned>(&mut self, value: T, combine: fn(T, T) -> T) -> Result<T> {
-        Ok(self.group.all_reduce_with(self.client, value, combine)?)
+        Ok(self.together(|group, client| group.all_reduce_with(client, value, combine))?)
     }
 
     pub fn sum<T: Serialize + DeserializeOwned + std::ops::Add<Output = T>>(
@@ -114,7 +146,7 @@ impl<'a> Crew<'a> {
                 false => parcels.push((self.addresses[rank], postcard::to_stdvec(&message)?)),
             }
         }
-        let delivery = self.group.exchange_step(self.client, &parcels, false, None)?;
+        let delivery = self.together(|group, client| group.exchange_step(client, &parcels, false, None))?;
         drop(parcels);
         for parcel in delivery.parcels {
             received[parcel.sender] = postcard::from_bytes(parcel.bytes).ok();

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// So many edges are stored, sent or freed at a time.
+/// So many edges are freed at a time.
 const BUNDLE_EDGES: usize = 16_384;
 
 /// An edge has no direction. A loop counts twice in a degree.
@@ -26,7 +26,7 @@ pub struct Graph {
 }
 
 /// Some edges.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 pub struct Bundle {
     ends: Vec<[u32; 2]>,
     /// Those beyond its end are one.
@@ -60,8 +60,9 @@ impl Edges {
         ends.push([from, to]);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Edge> {
-        self.bundles.iter().flat_map(Bundle::edges)
+    /// Both of each edge.
+    pub fn ends_mut(&mut self) -> impl Iterator<Item = &mut u32> {
+        self.bundles.iter_mut().flat_map(|bundle| bundle.ends.as_flattened_mut())
     }
 
     pub fn count(&self) -> u64 {

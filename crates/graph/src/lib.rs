@@ -11,6 +11,7 @@
 //! | `crew` | the calls that all workers make together |
 //! | `edges`, `scramble` | edges in bulk, and a permutation of vertices |
 
+mod balancing;
 mod clustering;
 mod crew;
 mod edges;

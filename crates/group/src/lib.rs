@@ -29,13 +29,14 @@
 //! | --- | --- |
 //! | `plan`, `group` | what a group is made with, and a member's way through it: join, commit, close |
 //! | `supervising` | what a program that starts its own workers needs besides |
-//! | `meeting`, `reduce`, `exchange`, `kept` | the calls that all members make together |
+//! | `meeting`, `reduce`, `exchange`, `kept`, `depot` | the calls that all members make together |
 //! | `ledger`, `keys`, `queue` | changes that happen once, however often their work is done |
 //! | `heart`, `watch`, `change` | the member's thread, which beats, finds losses, and opens the next generation |
 //! | `roster`, `generation`, `tables`, `pages` | what the store holds |
 //! | `patience` | how often a member that waits looks |
 
 mod change;
+mod depot;
 mod exchange;
 mod generation;
 mod group;
@@ -54,6 +55,7 @@ mod supervising;
 mod tables;
 mod watch;
 
+pub use depot::Depot;
 pub use exchange::{Delivery, PARCEL_OVERHEAD_BYTES, Parcel, Parcels};
 pub use group::{Group, STATE_BYTES_MAX, View};
 pub use kept::Kept;

@@ -8,9 +8,10 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use farline::{Client, Error, Result, Update};
+use farline::{Client, Error, Result, Table, Update};
 use twox_hash::XxHash3_64;
 
+use crate::depot::Depot;
 use crate::exchange::Buffers;
 use crate::generation::Generation;
 use crate::kept::{Keeping, Shelf};
@@ -46,6 +47,8 @@ pub struct Session {
     pub keeping: Option<Keeping>,
     pub shelves: HashMap<String, Arc<Shelf>>,
     pub queues: HashMap<String, Queue>,
+    pub deposits: u64,
+    pub last_depot: Option<(Depot, Table)>,
 }
 
 impl Session {
@@ -64,6 +67,8 @@ impl Session {
             keeping,
             shelves,
             queues,
+            deposits: 0,
+            last_depot: None,
         }
     }
 

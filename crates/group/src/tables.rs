@@ -6,7 +6,7 @@
 //! | `board` | the committed stage, and the latest generation's members and partitions | the same |
 //! | `guard-GENERATION-NONCE` | a counter for each member, and those of the barrier | one generation |
 //! | `mail-PAGES` | two windows for each member | until the group is closed |
-//! | `keys-LEVEL`, `queue/NAME`, `kept/NAME/...` | see `keys`, `queue` and `kept` | the same, or until forgotten |
+//! | `keys-LEVEL`, `queue/NAME`, `kept/NAME/...`, `depot/...` | see `keys`, `queue`, `kept` and `depot` | the same, or until forgotten |
 //!
 //! No guard stops a member that wakes late from creating or dropping a table. So it drops only from a list which shows
 //! that it is still entitled to, and after creating one it looks whether the group is still there.

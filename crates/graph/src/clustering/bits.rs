@@ -61,17 +61,10 @@ impl Writer {
         self.long_field(rest << 1 | 1, bits.max(1));
     }
 
-    pub fn byte_count(&self) -> usize {
-        self.bytes.len() + self.open_bits.div_ceil(u8::BITS) as usize
-    }
-
-    /// Empties it. The last byte is filled up with zeros.
-    pub fn take(&mut self) -> Vec<u8> {
-        let last = &self.open.to_le_bytes()[..self.byte_count() - self.bytes.len()];
-        let bytes = [&self.bytes, last].concat();
-        self.bytes.clear();
-        (self.open, self.open_bits) = (0, 0);
-        bytes
+    /// The last byte is filled up with zeros.
+    pub fn finish(mut self) -> Vec<u8> {
+        self.bytes.extend(&self.open.to_le_bytes()[..self.open_bits.div_ceil(u8::BITS) as usize]);
+        self.bytes
     }
 }
 
@@ -142,7 +135,7 @@ mod tests {
             writer.field(number, bits);
             writer.number(number, bits);
         }
-        let padded = [writer.take(), vec![0; PADDING_BYTES]].concat();
+        let padded = [writer.finish(), vec![0; PADDING_BYTES]].concat();
         let mut reader = Reader::new(&padded);
         for (number, bits) in all {
             assert_eq!([reader.field(bits), reader.number(bits)], [low(number, bits), number]);

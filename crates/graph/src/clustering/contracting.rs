@@ -9,7 +9,6 @@ use foldhash::fast::FixedState;
 use super::block::{self, Block, Visit};
 use super::grouping;
 use super::level::{Fetch, Level};
-use super::owners::Shape;
 use super::share::Share;
 use crate::crew::Crew;
 use crate::edges::{Edge, Edges};
@@ -25,81 +24,39 @@ pub struct Contracted {
     pub inside: u64,
 }
 
-/// `coarse` has the next level's vertex for each of this worker's, and the whole level must have its groups.
-///
-/// With `only`, it finds just the edges with an end in those partitions of the next level, and reads no more than they need.
-pub fn contract(
-    crew: &mut Crew,
-    level: &Level,
-    share: &Share,
-    coarse: &[u32],
-    only: Option<(Shape, &[bool])>,
-) -> Result<Contracted> {
-    let only = only.filter(|(_, wanted)| wanted.contains(&false));
-    let is_wanted = |coarse| only.is_none_or(|(shape, wanted)| wanted[shape.locate(coarse).0]);
-    let members = coarse.iter().copied().zip(share.owners.vertices());
-    let mut members = Vec::from_iter(members.filter(|&(coarse, _)| is_wanted(coarse)));
-    members.sort_unstable_by_key(|&(coarse, vertex)| u64::from(coarse) << 32 | u64::from(vertex));
-    let links = |vertex| if only.is_some() { share.links(vertex) } else { share.leading_links(vertex) };
+/// `groups` are those of this worker's vertices, and the whole level must have its own.
+pub fn contract(crew: &mut Crew, level: &Level, share: &Share, groups: &[u32]) -> Result<Contracted> {
+    let mut members = Vec::from_iter(groups.iter().copied().zip(share.owners.vertices()));
+    members.sort_unstable_by_key(|&(group, vertex)| u64::from(group) << 32 | u64::from(vertex));
 
-    // But for the loops, their far ends are still groups.
-    let ([mut loops, mut leading, mut trailing], mut inside) = (<[Sums; 3]>::default(), 0);
-    let rows = members.into_iter().map(|(_, vertex)| (vertex, links(vertex)));
+    // The order of the edges must follow from the seed alone.
+    let mut sums = HashMap::<(u32, u32), u64, _>::with_hasher(FixedState::default());
+    let (mut edges, mut inside) = (Edges::default(), 0);
+    let edge = |((from, to), weight)| Edge { from, to, weight };
+    let rows = members.into_iter().map(|(_, vertex)| (vertex, share.leading_links(vertex)));
     block::survey(crew, level, share, rows, Fetch::MARKS, |block, visit| {
-        let (own, from) = (block.marks(visit), coarse[share.row(visit.vertex)]);
-        let first_trailing = share.leading_links(visit.vertex).end;
+        let own = block.marks(visit);
         let mut within = loop_weight(share, visit.vertex, &visit.links);
         inside += within;
         for (other, link) in block.marks_around(visit).zip(visit.links.clone()) {
-            let (weight, leads) = (share.weight(link), link < first_trailing);
-            inside += if leads && other.label == own.label { weight } else { 0 };
-            match (other.group == own.group, leads) {
-                (true, true) => within += weight,
-                (true, false) => {}
-                (false, true) => leading.add(from, other.group, weight),
-                (false, false) => trailing.add(from, other.group, weight),
+            let weight = share.weight(link);
+            inside += if other.label == own.label { weight } else { 0 };
+            match other.group == own.group {
+                true => within += weight,
+                false => *sums.entry((own.group, other.group)).or_default() += weight,
             }
         }
         if within > 0 {
-            loops.add(from, from, within);
+            *sums.entry((own.group, own.group)).or_default() += within;
+        }
+        if sums.len() > OPEN_SUMS_MAX {
+            edges.extend(sums.drain().map(edge));
         }
     })?;
-
-    let mut edges = loops.finish();
-    for (found, leads) in [(leading.finish(), true), (trailing.finish(), false)] {
-        let ends = grouping::coarse_vertices(crew, level, found.iter().map(|edge| edge.to).collect())?;
-        let found = found.iter().zip(ends).map(|(edge, to)| Edge { to, ..edge });
-        // An edge that is wanted at both ends is found at both.
-        edges.extend(found.filter(|edge| leads || !is_wanted(edge.to)));
-    }
+    edges.extend(sums.into_iter().map(edge));
+    let ends = grouping::coarse_vertices(crew, level, edges.ends_mut().map(|end| *end).collect())?;
+    edges.ends_mut().zip(ends).for_each(|(end, vertex)| *end = vertex);
     Ok(Contracted { edges, inside })
-}
-
-/// Sums the weights of repeated edges, if they come soon after each other.
-#[derive(Default)]
-struct Sums {
-    /// The order of the edges must follow from the seed alone.
-    open: HashMap<(u32, u32), u64, FixedState>,
-    edges: Edges,
-}
-
-impl Sums {
-    #[inline]
-    fn add(&mut self, from: u32, to: u32, weight: u64) {
-        *self.open.entry((from, to)).or_default() += weight;
-        if self.open.len() > OPEN_SUMS_MAX {
-            self.set_aside();
-        }
-    }
-
-    fn set_aside(&mut self) {
-        self.edges.extend(self.open.drain().map(|((from, to), weight)| Edge { from, to, weight }));
-    }
-
-    fn finish(mut self) -> Edges {
-        self.set_aside();
-        self.edges
-    }
 }
 
 /// The weight of this worker's edges that lie inside communities. `also` sees each visit, which follows leading links.

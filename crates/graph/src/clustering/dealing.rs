@@ -1,5 +1,6 @@
 //! Deals edges out to the partitions of their ends. Every byte passes through the store and its three replicas, so a
-//! worker first sorts its links, sums the repeated ones, and sends each row's as one *run*.
+//! worker first sorts its links, sums the repeated ones, and sends each row's as one *run*. They stay in the store, as a
+//! [`Depot`], so that any worker can take a partition on at any time.
 //!
 //! ```text
 //! parcel   the usual bits of a step and of a weight; runs; a count of zero
@@ -11,6 +12,7 @@
 //! Counts and weights are most often one, so that changes places with zero, which takes the fewest [`bits`].
 
 use anyhow::Result;
+use farline_group::Depot;
 
 use super::bits::{self, PADDING_BYTES, Reader, Writer};
 use super::owners::Shape;
@@ -51,20 +53,52 @@ impl Weight for u64 {
     }
 }
 
+/// How a level's links are written.
 #[derive(Clone, Copy)]
-struct Packing {
+pub struct Packing {
+    shape: Shape,
     end_bits: u32,
     weighted: bool,
 }
 
 impl Packing {
-    /// A link has its row in the high half, and its far end in the low. Each parcel has about `parcel_bytes`.
-    fn pack(
-        self,
-        mut links: Vec<(u64, impl Weight)>,
-        first_vertex: u32,
-        parcel_bytes: usize,
-    ) -> Vec<Vec<u8>> {
+    /// It is `weighted` if some edge may have a weight other than one.
+    pub fn new(shape: Shape, weighted: bool) -> Self {
+        Self { shape, end_bits: bits::width(shape.vertices.into()), weighted }
+    }
+
+    /// Each worker brings any edges, and each edge becomes a link at both of its ends. Of earlier depots, only those to `retain` are left.
+    pub fn deal(self, crew: &mut Crew, edges: Edges, retain: &[Depot]) -> Result<Depot> {
+        crew.deposit(self.parcels(edges), retain)
+    }
+
+    /// From a partition's joined parcels.
+    pub fn pile(self, partition: usize, mut padded: Vec<u8>) -> Pile {
+        padded.extend([0; PADDING_BYTES]);
+        Pile { packing: self, first_vertex: self.shape.range(partition).start, padded }
+    }
+
+    /// By partition.
+    fn parcels(self, edges: Edges) -> Vec<Vec<u8>> {
+        if self.weighted { self.parcels_with::<u64>(edges) } else { self.parcels_with::<()>(edges) }
+    }
+
+    fn parcels_with<W: Weight>(self, edges: Edges) -> Vec<Vec<u8>> {
+        let mut links = vec![Vec::new(); self.shape.partitions()];
+        for bundle in edges.bundles {
+            for Edge { from, to, weight } in bundle.edges() {
+                for (from, to) in [(from, to), (to, from)] {
+                    let (partition, row) = self.shape.locate(from);
+                    links[partition].push(((row as u64) << 32 | u64::from(to), W::new(weight)));
+                }
+            }
+        }
+        let pack = |(partition, links)| self.pack(links, self.shape.range(partition).start);
+        links.into_iter().enumerate().map(pack).collect()
+    }
+
+    /// A link has its row in the high half, and its far end in the low.
+    fn pack(self, mut links: Vec<(u64, impl Weight)>, first_vertex: u32) -> Vec<u8> {
         links.sort_unstable_by_key(|link| link.0);
         links.dedup_by(|next, kept| {
             let both = next.1.get().zip(kept.1.get()).filter(|_| next.0 == kept.0);
@@ -74,34 +108,25 @@ impl Packing {
         let span = links.last().map_or(0, |link| link.0 >> 32);
         let step_bits = bits::width(span / (1 + rows.clone().count() as u64) / 2);
         let weight_bits = bits::usual_width(links.iter().filter_map(|link| Some(link.1.get()? ^ 1)));
-        let run_links_max = (8 * parcel_bytes).div_ceil(self.end_bits as usize);
-        let mut runs = rows.flat_map(|row| row.chunks(run_links_max)).peekable();
-        let (mut parcels, mut parcel) = (Vec::new(), Writer::default());
-        while runs.peek().is_some() {
-            [step_bits, weight_bits].into_iter().for_each(|bits| parcel.number(bits.into(), 0));
-            let mut last_row = 0;
-            for run in runs.by_ref() {
-                let row = run[0].0 >> 32;
-                parcel.number(run.len() as u64 ^ 1, 0);
-                parcel.number(row - std::mem::replace(&mut last_row, row), step_bits);
-                for &(ends, weight) in run {
-                    let Some(weight) = weight.get() else {
-                        parcel.field(ends, self.end_bits);
-                        continue;
-                    };
-                    let is_loop = ends as u32 == first_vertex + row as u32;
-                    parcel.field(is_loop.into(), 1);
-                    parcel.field(ends, if is_loop { 0 } else { self.end_bits });
-                    parcel.number(weight ^ 1, weight_bits);
-                }
-                if parcel.byte_count() >= parcel_bytes {
-                    break;
-                }
+        let (mut parcel, mut last_row) = (Writer::default(), 0);
+        [step_bits, weight_bits].into_iter().for_each(|bits| parcel.number(bits.into(), 0));
+        for run in rows {
+            let row = run[0].0 >> 32;
+            parcel.number(run.len() as u64 ^ 1, 0);
+            parcel.number(row - std::mem::replace(&mut last_row, row), step_bits);
+            for &(ends, weight) in run {
+                let Some(weight) = weight.get() else {
+                    parcel.field(ends, self.end_bits);
+                    continue;
+                };
+                let is_loop = ends as u32 == first_vertex + row as u32;
+                parcel.field(is_loop.into(), 1);
+                parcel.field(ends, if is_loop { 0 } else { self.end_bits });
+                parcel.number(weight ^ 1, weight_bits);
             }
-            parcel.number(NO_MORE_RUNS ^ 1, 0);
-            parcels.push(parcel.take());
         }
-        parcels
+        parcel.number(NO_MORE_RUNS ^ 1, 0);
+        parcel.finish()
     }
 }
 
@@ -113,8 +138,12 @@ pub struct Pile {
 }
 
 impl Pile {
+    pub fn is_weighted(&self) -> bool {
+        self.packing.weighted
+    }
+
     pub fn links(&self) -> impl Iterator<Item = Link> + Clone {
-        let (Packing { end_bits, weighted }, mut reader) = (self.packing, Reader::new(&self.padded));
+        let (Packing { end_bits, weighted, .. }, mut reader) = (self.packing, Reader::new(&self.padded));
         let (mut usual_bits, mut row, mut left_in_run) = (None, 0, 0);
         std::iter::from_fn(move || {
             while left_in_run == NO_MORE_RUNS {
@@ -140,101 +169,24 @@ impl Pile {
     }
 }
 
-/// The links that a worker has been dealt, by partition.
-pub struct Hand {
-    shape: Shape,
-    packing: Packing,
-    piles: Vec<Vec<u8>>,
-}
-
-impl Hand {
-    pub fn new(shape: Shape, weighted: bool) -> Self {
-        let end_bits = bits::width(shape.vertices.into());
-        Self { shape, packing: Packing { end_bits, weighted }, piles: vec![Vec::new(); shape.partitions()] }
-    }
-
-    /// Each worker brings any edges, and each edge becomes a link at those of its ends whose partitions are `wanted`.
-    pub fn deal(&mut self, crew: &mut Crew, edges: Edges, wanted: &[bool]) -> Result<()> {
-        let parcels = self.pack(edges, wanted, crew.group.plan().window_bytes / crew.holders.len());
-        Ok(crew.group.exchange(crew.client, parcels, None, |_, parcel| {
-            self.receive(parcel.partition, parcel.bytes);
-            Ok(())
-        })?)
-    }
-
-    /// The partitions take turns, so that all are sent as much in each window.
-    fn pack(
-        &self,
-        edges: Edges,
-        wanted: &[bool],
-        parcel_bytes: usize,
-    ) -> impl Iterator<Item = (u32, Vec<u8>)> + use<> {
-        let mut parcels = match self.packing.weighted {
-            true => self.pack_as::<u64>(edges, wanted, parcel_bytes),
-            false => self.pack_as::<()>(edges, wanted, parcel_bytes),
-        };
-        parcels.sort_by_key(|&(turn, _)| turn);
-        parcels.into_iter().map(|(_, parcel)| parcel)
-    }
-
-    fn pack_as<W: Weight>(
-        &self,
-        edges: Edges,
-        wanted: &[bool],
-        parcel_bytes: usize,
-    ) -> Vec<(usize, (u32, Vec<u8>))> {
-        let mut links = vec![Vec::new(); wanted.len()];
-        for bundle in edges.bundles {
-            for Edge { from, to, weight } in bundle.edges() {
-                for (from, to) in [(from, to), (to, from)] {
-                    let (partition, row) = self.shape.locate(from);
-                    if wanted[partition] {
-                        links[partition].push(((row as u64) << 32 | u64::from(to), W::new(weight)));
-                    }
-                }
-            }
-        }
-        let parcels = (0..).zip(links).flat_map(|(partition, links)| {
-            let first_vertex = self.shape.range(partition as usize).start;
-            std::iter::repeat(partition).zip(self.packing.pack(links, first_vertex, parcel_bytes)).enumerate()
-        });
-        parcels.collect()
-    }
-
-    fn receive(&mut self, partition: u32, parcel: &[u8]) {
-        self.piles[partition as usize].extend_from_slice(parcel);
-    }
-
-    /// Whether some edge of the graph may have a weight other than one.
-    pub fn is_weighted(&self) -> bool {
-        self.packing.weighted
-    }
-
-    pub fn take(&mut self, partition: usize) -> Pile {
-        let mut padded = std::mem::take(&mut self.piles[partition]);
-        padded.extend([0; PADDING_BYTES]);
-        Pile { packing: self.packing, first_vertex: self.shape.range(partition).start, padded }
-    }
-}
-
 #[cfg(test)]
 pub mod tests {
     use super::*;
 
-    /// As a worker that is alone would have it.
-    pub fn hand(shape: Shape, weighted: bool, all: &[(u32, u32, u64)], wanted: &[bool]) -> Hand {
-        let (mut hand, mut edges) = (Hand::new(shape, weighted), Edges::default());
+    /// By partition, if one worker has all the edges, and stands between two that have none.
+    pub fn piles(shape: Shape, weighted: bool, all: &[(u32, u32, u64)]) -> impl Fn(usize) -> Pile + use<> {
+        let (packing, mut edges) = (Packing::new(shape, weighted), Edges::default());
         edges.extend(all.iter().map(|&(from, to, weight)| Edge { from, to, weight }));
-        hand.pack(edges, wanted, 20).for_each(|(partition, parcel)| hand.receive(partition, &parcel));
-        hand
+        let sent = [Edges::default(), edges, Edges::default()].map(|edges| packing.parcels(edges));
+        move |partition| packing.pile(partition, sent.each_ref().map(|it| &it[partition][..]).concat())
     }
 
     #[test]
-    fn the_largest_and_smallest_links_survive_packing_and_so_do_rows_that_fill_several_parcels() {
+    fn the_largest_and_smallest_links_survive_packing_and_so_do_long_rows() {
         for vertices in [3, 256, 257, 70_000, u32::MAX] {
             let (shape, last) = (Shape { vertices, range_length: vertices }, vertices - 1);
             let links = |weighted, edges: &[_]| {
-                let pile = hand(shape, weighted, edges, &[true]).take(0);
+                let pile = piles(shape, weighted, edges)(0);
                 Vec::from_iter(pile.links().map(|link| (link.row as u32, link.to, link.weight)))
             };
             for weight in [1, 127, 128, u64::MAX] {

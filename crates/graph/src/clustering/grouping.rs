@@ -35,16 +35,6 @@ pub fn coarse_vertices(crew: &mut Crew, level: &Level, groups: Vec<u32>) -> Resu
     look_up(crew, level, groups, |_, entry| entry.coarse - 1)
 }
 
-/// The same, for the groups of these vertices.
-pub fn coarse_vertices_of(
-    crew: &mut Crew,
-    level: &Level,
-    vertices: impl Iterator<Item = u32>,
-) -> Result<Vec<u32>> {
-    let groups = level.read(crew, Fetch::MARKS, vertices)?.iter().map(|entry| entry.group).collect();
-    coarse_vertices(crew, level, groups)
-}
-
 /// Reads each group's record once.
 fn look_up(
     crew: &mut Crew,

@@ -19,7 +19,9 @@ pub fn columns(crew: &mut Crew, levels: &[Shape], has_levels: bool) -> Result<Ve
     let (mut columns, mut places) = (Vec::new(), Vec::from_iter(owners.vertices()));
     for (depth, pair) in levels.windows(2).enumerate().filter(|_| has_levels) {
         let level = Level::open(crew, Role::Communities, depth, pair[0])?;
-        places = grouping::coarse_vertices_of(crew, &level, places.into_iter())?;
+        let groups =
+            level.read(crew, Fetch::MARKS, places.into_iter())?.iter().map(|entry| entry.group).collect();
+        places = grouping::coarse_vertices(crew, &level, groups)?;
         let keys = places.iter().zip(&communities).map(|(&place, &community)| [place, community]);
         let offers = Vec::from_iter(keys.zip(owners.vertices()));
         columns.push(Owners::new(pair[1], &crew.holders, crew.rank).least(crew, &offers)?);

@@ -1,22 +1,17 @@
-//! The rows that a worker holds of each level up to the present one, and how it comes by those that it lacks.
-//!
-//! The store has only the graph's own edges. The rows of a lost partition of level 0 are dealt again from those, and the
-//! rows of any higher one are contracted again from the level below, whose table says which vertices belong to it.
+//! The rows that a worker holds of each level up to the present one. It reads those that it lacks from the level's depot.
 
 use anyhow::Result;
+use farline_group::Depot;
 
-use super::dealing::Hand;
-use super::level::{Level, Role};
+use super::dealing::Packing;
 use super::owners::Owners;
 use super::share::{Scale, Share};
-use super::state::{Outline, State};
-use super::{contracting, grouping};
+use super::state::State;
 use crate::crew::Crew;
-use crate::edges::Edges;
 
-/// By depth. Each share has the origin of its level.
+/// From the lowest level up, though some may be missing. Each share has the depot of its level.
 #[derive(Default)]
-pub struct Ladder(Vec<((u32, u64), Share)>);
+pub struct Ladder(Vec<(Depot, Share)>);
 
 impl Ladder {
     /// The present level's.
@@ -24,53 +19,28 @@ impl Ladder {
         &self.0.last().expect("the ladder has been mended").1
     }
 
-    /// Frees the rows of all but the lowest `levels`.
-    pub fn truncate(&mut self, levels: usize) {
-        self.0.truncate(levels);
+    /// Frees the rows of the levels that the run has left.
+    pub fn prune(&mut self, state: &State) {
+        self.0.retain(|(depot, _)| state.levels.iter().any(|level| level.depot == *depot));
     }
 
-    /// Adds a new level, of which each worker brings any edges.
-    pub fn extend(&mut self, crew: &mut Crew, outline: Outline, edges: Edges) -> Result<()> {
-        let mut hand = Hand::new(outline.shape, true);
-        hand.deal(crew, edges, &vec![true; outline.shape.partitions()])?;
-        let owners = Owners::new(outline.shape, &crew.holders, crew.rank);
-        self.0.push((outline.origin, Share::assemble(owners, self.top().scale, None, hand)));
-        Ok(())
-    }
-
-    /// Leaves every worker with the rows of its partitions, on each level. If any are missing on level 0,
-    /// every worker's `input` must give its share of the graph's edges.
-    pub fn mend(
-        &mut self,
-        crew: &mut Crew,
-        state: &State,
-        scale: Scale,
-        mut input: impl FnMut(&mut Crew) -> Result<Edges>,
-    ) -> Result<()> {
-        let valid = self.0.iter().zip(&state.levels).take_while(|(held, outline)| held.0 == outline.origin);
-        self.truncate(valid.count());
-        for (depth, &Outline { shape, origin, .. }) in state.levels.iter().enumerate() {
-            let owners = Owners::new(shape, &crew.holders, crew.rank);
-            let held = self.0.get(depth).map_or(&[][..], |(_, share)| &share.owners.own);
-            let missing = Vec::from_iter(owners.own.iter().copied().filter(|it| !held.contains(it)));
-            let mut wanted = vec![false; shape.partitions()];
-            crew.gather(missing)?.into_iter().flatten().for_each(|partition| wanted[partition] = true);
-
-            let mut hand = Hand::new(shape, depth > 0 || state.graph.is_weighted);
-            if wanted.contains(&true) {
-                let edges = match depth.checked_sub(1) {
-                    None => input(crew)?,
-                    Some(below) => {
-                        let share = &self.0[below].1;
-                        let level = Level::open(crew, Role::Communities, below, share.owners.shape)?;
-                        let coarse = grouping::coarse_vertices_of(crew, &level, share.owners.vertices())?;
-                        contracting::contract(crew, &level, share, &coarse, Some((shape, &wanted)))?.edges
-                    }
-                };
-                hand.deal(crew, edges, &wanted)?;
-            }
-            let before = (depth < self.0.len()).then(|| self.0.remove(depth).1);
-            self.0.insert(depth, (origin, Share::assemble(owners, scale, before, hand)));
+    /// Leaves this worker with the rows of its partitions of the present level.
+    pub fn mend(&mut self, crew: &mut Crew, state: &State, scale: Scale) -> Result<()> {
+        self.prune(state);
+        let (top, below) = state.levels.split_last().expect("there is a level");
+        let owners = Owners::new(top.shape, &crew.holders, crew.rank);
+        let mut held = self.0.last_mut().filter(|(depot, _)| *depot == top.depot).map(|(_, share)| share);
+        if let Some(share) = held.as_mut().filter(|share| share.owners.own == owners.own) {
+            share.owners = owners;
+            return Ok(());
+        }
+        let packing = Packing::new(top.shape, !below.is_empty() || state.graph.is_weighted);
+        let share = Share::assemble(owners, scale, held.as_deref(), |partition| {
+            Ok(packing.pile(partition, crew.group.withdraw(crew.client, top.depot, partition)?))
+        })?;
+        match held {
+            Some(held) => *held = share,
+            None => self.0.push((top.depot, share)),
         }
         Ok(())
     }

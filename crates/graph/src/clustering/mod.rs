@@ -11,7 +11,7 @@
 //! | `block` | the pipelined reads and updates of visits |
 //! | `level` | one level's table, and the check of its totals |
 //! | `owners` | a level's partitions, and who has them |
-//! | `share`, `dealing`, `bits`, `ladder` | a worker's edges, how they reach it, and how they do so again after a loss |
+//! | `share`, `dealing`, `bits`, `ladder` | a worker's edges, and how they reach it |
 //! | `numbering` | the small hash tables of blocks and visits |
 
 mod bits;
@@ -20,7 +20,7 @@ mod calls;
 mod choosing;
 mod connecting;
 mod contracting;
-mod dealing;
+pub mod dealing;
 mod forest;
 mod grouping;
 pub mod hierarchy;

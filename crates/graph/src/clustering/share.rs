@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::dealing::{Hand, Link};
+use anyhow::Result;
+
+use super::dealing::{Link, Pile};
 use super::numbering::Tally;
 use super::owners::Owners;
 
@@ -52,25 +54,27 @@ pub struct Share {
 }
 
 impl Share {
-    /// Takes each of this worker's partitions from `before` if it is there, and otherwise from `hand`.
-    pub fn assemble(owners: Owners, scale: Scale, before: Option<Share>, mut hand: Hand) -> Self {
-        if before.as_ref().is_some_and(|before| before.owners.own == owners.own) {
-            return Self { owners, ..before.expect("it has been looked at") };
-        }
+    /// Takes each of this worker's partitions from `before` if it is there, and otherwise has it fetched.
+    pub fn assemble(
+        owners: Owners,
+        scale: Scale,
+        before: Option<&Share>,
+        mut fetch: impl FnMut(usize) -> Result<Pile>,
+    ) -> Result<Self> {
         let (first_rows, own) = (vec![0; owners.shape.partitions()], owners.own.clone());
         let (neighbours, weights, degrees) = Default::default();
         let mut share = Self { owners, scale, first_rows, starts: vec![0], neighbours, weights, degrees };
         for partition in own {
             share.first_rows[partition] = share.degrees.len();
             let vertices = share.owners.shape.range(partition);
-            match before.as_ref().filter(|before| before.owners.own.contains(&partition)) {
+            match before.filter(|before| before.owners.own.contains(&partition)) {
                 Some(before) => share.copy(vertices, before),
-                None => share.build(vertices, hand.take(partition).links(), hand.is_weighted()),
+                None => share.build(vertices, &fetch(partition)?),
             }
         }
         share.neighbours.shrink_to_fit();
         share.weights.shrink_to_fit();
-        share
+        Ok(share)
     }
 
     fn copy(&mut self, vertices: Range<u32>, other: &Share) {
@@ -83,7 +87,8 @@ impl Share {
         self.degrees.extend_from_slice(&other.degrees[rows]);
     }
 
-    fn build(&mut self, vertices: Range<u32>, links: impl Iterator<Item = Link> + Clone, weighted: bool) {
+    fn build(&mut self, vertices: Range<u32>, pile: &Pile) {
+        let (links, weighted) = (pile.links(), pile.is_weighted());
         let half_row = |link: Link| {
             let from = vertices.start + link.row as u32;
             // The parity gives every vertex about as many of each kind, whatever its number.
@@ -199,21 +204,25 @@ impl Share {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clustering::dealing::tests::hand;
+    use crate::clustering::dealing::tests::piles;
     use crate::clustering::owners::Shape;
 
     /// Worker 0's, of five vertices in three partitions.
-    fn share(holders: [u32; 3], before: Option<Share>, dealt: [bool; 3]) -> Share {
+    fn share(holders: [u32; 3], before: Option<&Share>, dealt: [bool; 3]) -> Share {
         let shape = Shape { vertices: 5, range_length: 2 };
-        let hand = hand(shape, true, &[(4, 1, 2), (2, 2, 5), (4, 0, 1), (1, 4, 3)], &dealt);
+        let piles = piles(shape, true, &[(4, 1, 2), (2, 2, 5), (4, 0, 1), (1, 4, 3)]);
         let scale = Scale { graph_degree: 22.0, resolution: 1.0 };
-        Share::assemble(Owners::new(shape, &holders.into(), 0), scale, before, hand)
+        let fetch = |partition: usize| {
+            assert!(dealt[partition]);
+            Ok(piles(partition))
+        };
+        Share::assemble(Owners::new(shape, &holders.into(), 0), scale, before, fetch).unwrap()
     }
 
     #[test]
     fn repeated_links_are_summed_and_each_edge_leads_once_also_in_rows_that_were_inherited() {
         let before = share([1, 1, 0], None, [true; 3]);
-        for share in [share([0; 3], None, [true; 3]), share([0; 3], Some(before), [true, true, false])] {
+        for share in [share([0; 3], None, [true; 3]), share([0; 3], Some(&before), [true, true, false])] {
             assert_eq!([0, 1, 2, 3, 4].map(|vertex| share.degree(vertex)), [1, 5, 10, 0, 6]);
             assert_eq!((share.neighbours(share.links(4)), share.loop_weight(2)), (&[1, 0][..], 5));
             let leading = (0..5).flat_map(|vertex| share.leading_links(vertex));

@@ -4,14 +4,17 @@
 
 use anyhow::Result;
 
+use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
 use super::moving::{GAIN_MIN, Mover, Pace, Start};
 use super::owners::{Owners, Shape};
+use super::share::Scale;
 use super::splitting::Split;
 use super::state::{Outline, Stage, State};
 use super::{connecting, contracting, grouping, refining, splitting};
 use crate::Method;
+use crate::balancing::Loans;
 use crate::crew::Crew;
 
 /// Two sums for one modularity differ by less than this.
@@ -29,6 +32,7 @@ const REFINEMENT_MIN_ONE_IN: u32 = 20;
 #[derive(Default)]
 pub struct Memory {
     pub ladder: Ladder,
+    pub loans: Loans,
     /// With the number of its stage.
     mover: Option<(u64, Mover)>,
 }
@@ -53,6 +57,7 @@ pub struct Step<'a, 'b> {
     /// Whether an earlier generation may have begun this stage.
     pub is_resumed: bool,
     pub method: Method,
+    pub scale: Scale,
     pub seed: u64,
     pub is_repeatable: bool,
     pub tell: &'a mut dyn FnMut(&mut Crew, &State, News) -> Result<()>,
@@ -60,6 +65,7 @@ pub struct Step<'a, 'b> {
 
 impl Step<'_, '_> {
     pub fn take(mut self) -> Result<Stage> {
+        self.take_shares()?;
         match self.state.stage {
             Stage::Begin { is_top } => self.begin(is_top),
             Stage::Settle { is_inherited } => self.settle(is_inherited),
@@ -73,6 +79,14 @@ impl Step<'_, '_> {
             Stage::Connect => self.finish(),
             Stage::Input | Stage::Output | Stage::Done(_) => unreachable!("it is no stage of the algorithm"),
         }
+    }
+
+    /// Relieves the parts that have been slow, and leaves this worker with the rows of its partitions.
+    fn take_shares(&mut self) -> Result<()> {
+        if let Some(text) = self.memory.loans.review(self.crew, self.state.graph.edges)? {
+            self.say(text)?;
+        }
+        self.memory.ladder.mend(self.crew, self.state, self.scale)
     }
 
     fn depth(&self) -> usize {
@@ -148,24 +162,32 @@ impl Step<'_, '_> {
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
             (false, _) => Start::Alone,
         };
-        let Memory { ladder, mover: kept } = &mut *self.memory;
-        let share = ladder.top();
+        let Memory { ladder, mover: kept, .. } = &mut *self.memory;
         kept.take_if(|(number, _)| *number != self.number);
-        let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(share, pace, start)));
+        let (_, mover) = kept.get_or_insert_with(|| (self.number, Mover::new(ladder.top(), pace, start)));
         if self.is_resumed {
             mover.rejoin(self.crew)?;
         }
         // What is left of a sweep that was cut short says little of what the next would gain.
         let mut is_whole = !self.is_resumed;
-        loop {
-            let has_settled = mover.sweep(self.crew, &level, share, pace)?;
-            let modularity = self.state.summary.modularity + mover.all.gain;
-            (self.tell)(self.crew, self.state, News::Swept(mover.all.count, modularity))?;
+        let all = loop {
+            let (_, mover) = self.memory.mover.as_mut().expect("it has been made");
+            let (has_settled, all) =
+                (mover.sweep(self.crew, &level, self.memory.ladder.top(), pace)?, mover.all);
+            (self.tell)(
+                self.crew,
+                self.state,
+                News::Swept(all.count, self.state.summary.modularity + all.gain),
+            )?;
             if std::mem::replace(&mut is_whole, true) && has_settled {
-                break;
+                break all;
             }
-        }
-        let (all, summary) = (mover.all, &mut self.state.summary);
+            // Later most vertices are asleep, and those of a partition that changes hands would all wake.
+            if all.count == 1 {
+                self.take_shares()?;
+            }
+        };
+        let summary = &mut self.state.summary;
         summary.visits += all.visits;
         summary.moves += all.moves;
         summary.modularity += all.gain;
@@ -178,7 +200,7 @@ impl Step<'_, '_> {
         }
         // On level 0 the next stage does that.
         if depth > 0 {
-            level.audit(self.crew, share, Fetch::LABELS_AND_TOTALS)?;
+            level.audit(self.crew, self.memory.ladder.top(), Fetch::LABELS_AND_TOTALS)?;
         }
         Ok(self.descend())
     }
@@ -220,9 +242,7 @@ impl Step<'_, '_> {
         let groups = Vec::from_iter(groups.entries.iter().map(|entry| entry.label));
         grouping::form(self.crew, &level, share, &mut audited.entries, &groups, (&occupied, census.before))?;
         drop((audited, cells));
-        let coarse = grouping::coarse_vertices(self.crew, &level, groups)?;
-        let contracted = contracting::contract(self.crew, &level, share, &coarse, None)?;
-        drop(coarse);
+        let contracted = contracting::contract(self.crew, &level, share, &groups)?;
         let own = [contracted.inside, contracted.edges.count()];
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - communities.penalty;
@@ -233,9 +253,9 @@ impl Step<'_, '_> {
         }
         self.state.summary.modularity = modularity;
         let shape = Shape::new(vertices, edges, self.crew.size, self.crew.holders.len());
-        let above = Outline { shape, edges, origin: (self.crew.view.generation, self.number), modularity };
-        self.memory.ladder.extend(self.crew, above, contracted.edges)?;
-        self.state.levels.push(above);
+        let below = Vec::from_iter(self.state.levels.iter().map(|outline| outline.depot));
+        let depot = Packing::new(shape, true).deal(self.crew, contracted.edges, &below)?;
+        self.state.levels.push(Outline { shape, edges, depot, modularity });
         self.state.caution = 0;
         Ok(Stage::Begin { is_top: false })
     }

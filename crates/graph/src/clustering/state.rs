@@ -1,5 +1,6 @@
 //! Where a run stands. The group commits this after each stage, and with the tables it is all that any worker needs to go on.
 
+use farline_group::Depot;
 use serde::{Deserialize, Serialize};
 
 use super::owners::Shape;
@@ -9,7 +10,7 @@ use crate::edges::Graph;
 /// What is to be done next. Those that concern a level concern the last of [`State::levels`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Stage {
-    /// Read the files, and keep their edges and names in the store.
+    /// Read the files or generate the graph, and keep its links and names in the store.
     #[default]
     Input,
     /// Give the level its first labels. If it `is_top`, they are also its last.
@@ -41,8 +42,8 @@ pub struct Outline {
     pub shape: Shape,
     /// With those that join the same two vertices counted apart.
     pub edges: u64,
-    /// The generation and stage that made it. A try that was never committed may have numbered the vertices otherwise.
-    pub origin: (u32, u64),
+    /// It has the level's links.
+    pub depot: Depot,
     /// That of its first labels.
     pub modularity: f64,
 }

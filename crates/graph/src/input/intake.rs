@@ -1,4 +1,4 @@
-//! A run's first stage, in which the workers read the files together, and keep the graph in the store.
+//! A run's first stage, in which the workers read the files together, and keep the names in the store.
 
 use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
@@ -32,8 +32,12 @@ struct Reading<'a> {
     survey: Survey,
 }
 
-/// Every worker has as many `rounds`, and one task or none in each. Returns the graph, and the notes on its tasks for the user.
-pub fn take_in(crew: &mut Crew, parts: usize, rounds: &[Option<Task>]) -> Result<(Graph, Vec<String>)> {
+/// Every worker has as many `rounds`, and one task or none in each. Returns the graph, this worker's edges, and the notes on its tasks for the user.
+pub fn take_in(
+    crew: &mut Crew,
+    parts: usize,
+    rounds: &[Option<Task>],
+) -> Result<(Graph, Edges, Vec<String>)> {
     let mut readings = rounds.iter().map(|task| read(crew, task.as_ref())).collect::<Result<Vec<_>>>()?;
     let mut own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
     let are_whole_numbers = crew.reduce(own_names.all(names::is_whole_number), |one, other| one && other)?;
@@ -68,8 +72,8 @@ pub fn take_in(crew: &mut Crew, parts: usize, rounds: &[Option<Task>]) -> Result
     })?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
     ensure!(graph.degree > 0, crate::crew::Refusal(format!("the graph has no {lack}")));
-    kept::keep(crew, graph, edges, first_named, &names)?;
-    Ok((graph, notes))
+    kept::keep(crew, graph, first_named, &names)?;
+    Ok((graph, edges, notes))
 }
 
 fn read<'a>(crew: &mut Crew, task: Option<&'a Task>) -> Result<Reading<'a>> {

@@ -85,7 +85,7 @@ fn append_lines(
         Ok(())
     };
     match order.files {
-        Some(_) => kept::names(crew, add)?,
+        Some(_) => kept::names(crew, &owners, add)?,
         None => owners
             .vertices()
             .try_for_each(|vertex| add(vertex, itoa::Buffer::new().format(vertex).as_bytes()))?,

@@ -14,13 +14,14 @@ use super::charter::{Charter, Run};
 use super::manifest::Written;
 use super::progress::Progress;
 use super::{entering, gathering, output};
+use crate::clustering::dealing::Packing;
 use crate::clustering::owners::Shape;
 use crate::clustering::share::Scale;
 use crate::clustering::stages::{Memory, News, Step};
 use crate::clustering::state::{Outline, Stage, State};
 use crate::crew::{Crew, Refusal};
 use crate::edges::{Edges, Graph};
-use crate::input::{Files, intake, kept};
+use crate::input::{Files, intake};
 use crate::{Planted, Summary};
 
 /// For how long a worker tries again while the cluster does not answer.
@@ -183,7 +184,7 @@ impl Worker<'_> {
         ensure!(token == order.token, "another process has taken this part's place in the run {}", order.run);
         let view = group.join(client)?.context("the run's group has been closed")?;
         *outage = None;
-        let mut crew = Crew::new(client, group, &view);
+        let mut crew = Crew::new(client, group, &view, order.charter.settings.workers);
         crew.reads = self.reads;
         let result = self.work(&mut crew);
         self.reads = crew.reads;
@@ -199,6 +200,7 @@ impl Worker<'_> {
         }
         self.voice.announce(crew, &state)?;
         gathering::check_outputs(crew, order)?;
+        self.memory.loans.renew(crew)?;
         for number in view.stage.. {
             self.voice.show(crew, &state, number, None)?;
             state.stage = match state.stage {
@@ -224,25 +226,33 @@ impl Worker<'_> {
                 true => crew.group.commit(crew.client, number + 1, &encoded)?,
                 false => crew.group.commit_with_next_call(number + 1, &encoded)?,
             }
-            self.memory.ladder.truncate(state.levels.len());
+            self.memory.ladder.prune(&state);
         }
         unreachable!("the stages have no end")
     }
 
     fn input(&mut self, crew: &mut Crew, state: &mut State) -> Result<Stage> {
-        let graph = match self.order.planted() {
-            Some(Planted { vertices, edges, .. }) => {
-                Graph { vertices, edges, degree: 2 * edges, is_weighted: false }
+        let (graph, edges) = match self.order.planted() {
+            Some(planted @ Planted { vertices, edges, .. }) => {
+                let mut own = Edges::default();
+                own.extend(planted.edges(crew.rank, crew.size)?);
+                crew.barrier()?;
+                (Graph { vertices, edges, degree: 2 * edges, is_weighted: false }, own)
             }
             None => {
                 let rounds = gathering::share_out_files(crew, self.order, &self.voice.run)?;
-                let (graph, notes) = intake::take_in(crew, self.order.charter.settings.parts, &rounds)?;
+                let (graph, own, notes) = intake::take_in(crew, self.order.charter.settings.parts, &rounds)?;
                 notes.into_iter().try_for_each(|note| self.voice.say(crew, note))?;
-                graph
+                (graph, own)
             }
         };
-        let (shape, origin) = (Shape::of(graph, crew), (crew.view.generation, 0));
-        state.levels = vec![Outline { shape, edges: graph.edges, origin, modularity: 0.0 }];
+        self.voice.start_clock(0.0)?;
+        let shape = Shape::of(graph, crew);
+        let depot = Packing::new(shape, graph.is_weighted).deal(crew, edges, &[])?;
+        // The work so far did not go by partitions.
+        crew.restart_stopwatch();
+        state.summary.seconds = self.voice.seconds();
+        state.levels = vec![Outline { shape, edges: graph.edges, depot, modularity: 0.0 }];
         (state.graph, state.summary.vertices, state.summary.edges) =
             (graph, graph.vertices.into(), graph.edges);
         state.summary.seed = self.order.charter.seed;
@@ -252,18 +262,7 @@ impl Worker<'_> {
     fn cluster(&mut self, crew: &mut Crew, state: &mut State, number: u64) -> Result<Stage> {
         let Self { order, voice, memory, .. } = self;
         let Charter { settings, seed, .. } = order.charter;
-        if number == crew.view.stage.max(1) {
-            let scale = Scale { graph_degree: state.graph.degree as f64, resolution: settings.resolution };
-            memory.ladder.mend(crew, state, scale, |crew| {
-                let mut edges = Edges::default();
-                match order.planted() {
-                    Some(planted) => edges.extend(planted.edges(crew.rank, crew.size)?),
-                    None => edges = kept::edges(crew)?,
-                }
-                crew.barrier()?;
-                voice.start_clock(0.0).map(|()| edges)
-            })?;
-        }
+        let scale = Scale { graph_degree: state.graph.degree as f64, resolution: settings.resolution };
         let mut final_seconds = None;
         let tell = &mut |crew: &mut Crew, state: &State, news| match news {
             News::Swept(count, modularity) => voice.show(crew, state, number, Some((count, modularity))),
@@ -276,8 +275,8 @@ impl Worker<'_> {
         let (method, is_resumed) = (settings.method, number == crew.view.stage);
         let is_repeatable = settings.seed.is_some() && settings.parts * settings.workers == 1;
         crew.is_in_order = is_repeatable;
-        let next =
-            Step { crew, state, memory, number, is_resumed, method, seed, is_repeatable, tell }.take()?;
+        let next = Step { crew, state, memory, number, is_resumed, method, scale, seed, is_repeatable, tell }
+            .take()?;
         state.summary.seconds = final_seconds.unwrap_or(voice.seconds());
         if matches!(next, Stage::Output) || matches!(next, Stage::Contract { .. }) && state.levels.len() == 1
         {
