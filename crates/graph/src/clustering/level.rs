@@ -20,6 +20,7 @@ use crate::crew::Crew;
 const CHUNK_RECORDS: RangeInclusive<usize> = 32_768..=131_072;
 /// And in one load.
 const LOAD_RECORDS: usize = 1 << 20;
+const READS_IN_FLIGHT_MAX: usize = 3;
 const MOVES_IN_FLIGHT_MAX: usize = 16_384;
 
 /// What a record holds. A field that was not fetched counts as zero.
@@ -204,12 +205,22 @@ impl Level {
 
     /// Reads any number of records. It takes several reads, so nothing may be moving.
     pub fn read(&self, crew: &mut Crew, fetch: Fetch, ids: impl Iterator<Item = u32>) -> Result<Vec<Entry>> {
-        let (mut ids, mut entries) = (ids.peekable(), Vec::new());
-        while ids.peek().is_some() {
+        let (fields, mut ids, mut entries, mut open) = (self.fields(fetch)?, ids.peekable(), Vec::new(), 0);
+        while open > 0 || ids.peek().is_some() {
             crew.group.check()?;
-            let chunk = ids.by_ref().take(crew.scaled(CHUNK_RECORDS));
-            let records = crew.client.read_fields(&self.fields(fetch)?, None, chunk.map(u64::from))?;
-            entries.extend(self.entries_in(&records, fetch));
+            while open < READS_IN_FLIGHT_MAX && ids.peek().is_some() {
+                let chunk = Vec::from_iter(ids.by_ref().take(crew.scaled(CHUNK_RECORDS)).map(u64::from));
+                let first = entries.len();
+                entries.resize(first + chunk.len(), Entry::default());
+                crew.client.submit_read_fields(first as u64, &fields, None, chunk)?;
+                open += 1;
+            }
+            crew.client.poll(Duration::from_millis(100));
+            while let Some(Completion::Read { tag: first, result }) = crew.client.next_completion() {
+                let places = entries[first as usize..].iter_mut();
+                places.zip(self.entries_in(&result?, fetch)).for_each(|(place, entry)| *place = entry);
+                open -= 1;
+            }
         }
         crew.reads += entries.len() as u64;
         Ok(entries)
