@@ -348,6 +348,7 @@ fn a_run_that_fails_or_is_stopped_leaves_the_old_output() {
     for signal in [Signal::INT, Signal::KILL] {
         let mut run = scene.start_stepped("louvain --workers 2 --out out");
         let _held = run.lead_to(stepping::READING);
+        assert!(!scene.tables().is_empty());
         common::signal(run.part.id(), signal);
         assert!(!run.part.wait().unwrap().success());
         assert_eq!((scene.read("out"), scene.sandbox.files().len()), ("old".into(), 1));

@@ -107,6 +107,33 @@ fn kept_parcels_are_replaced_by_the_next_of_their_name_and_go_when_forgotten() {
     });
 }
 
+#[test]
+fn any_member_reads_a_depot_until_a_later_one_does_not_retain_it() {
+    let cluster = common::cluster(Disorder::Mild);
+    together(
+        &cluster,
+        "pair",
+        &Plan { silence: Duration::from_secs(60), ..plan(4, 2) },
+        |group, client, view| {
+            // One piece takes several reads.
+            let pieces = |rank| {
+                [0, 1500, 9_000_000 * rank]
+                    .map(|length| Vec::from_iter((0..length).map(|at| (at % 251 + rank) as u8)))
+            };
+            let first = group.deposit(client, pieces(view.rank).into(), &[]).unwrap();
+            let second = group.deposit(client, vec![vec![7]], &[first]).unwrap();
+            for (partition, (one, other)) in pieces(0).into_iter().zip(pieces(1)).enumerate() {
+                assert!(group.withdraw(client, first, partition).unwrap() == [one, other].concat());
+            }
+            assert!(matches!(group.withdraw(client, first, 3), Err(Error::Invalid(_))));
+            group.deposit(client, Vec::new(), &[second]).unwrap();
+            assert_eq!(table_names(client, "pair/depot/").len(), 2);
+            assert!(matches!(group.withdraw(client, first, 1), Err(Error::NoSuchTable(_))));
+            assert_eq!(group.withdraw(client, second, 0).unwrap(), [7, 7]);
+        },
+    );
+}
+
 /// They are too many for the first ledger.
 #[test]
 fn members_that_race_for_the_same_keys_apply_each_once() {

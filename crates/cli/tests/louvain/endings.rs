@@ -16,6 +16,7 @@ fn a_signal_ends_a_run_whose_cluster_does_not_answer_and_the_tables_are_named() 
     let scene = Scene::new();
     let mut run = scene.start_stepped("louvain --workers 2 --run test");
     let _held = run.lead_to(READING);
+    assert!(!scene.tables().is_empty());
     scene.cluster.pids().into_iter().for_each(common::stop);
     let signalled = Instant::now();
     common::signal(run.part.id(), Signal::TERM);
@@ -90,26 +91,29 @@ fn a_run_under_nohup_outlives_a_hangup() {
 }
 
 /// As by Ctrl-Z, or a batch system. It lasts longer than a call's timeout, and than a part may stay silent.
+/// One run is in its first sweep. Of another, one part has started its workers, and the other has yet to reach the cluster.
 #[test]
 fn a_run_that_is_suspended_goes_on() {
     let scene = Scene::new();
     let first = scene.start("louvain --workers 2 --run test --parts 2 --part 0");
     let mut second = scene.start_stepped("louvain --workers 2 --run test --parts 2 --part 1");
     let held = second.hold_among(4);
-    let run = Vec::from_iter(
-        [&first, &second.part]
-            .into_iter()
-            .flat_map(|part| common::children(part).into_iter().chain([part.id()])),
-    );
+    let mut early = scene.start_stepped("louvain --vertices 3000 --workers 2 --run new --parts 2 --part 0");
+    common::wait_until("the workers have started", || common::children(&early.part).len() == 2);
     // So every process has a call under way.
     scene.cluster.pids().into_iter().for_each(common::stop);
     drop(held);
+    let late = scene.start("louvain --vertices 3000 --workers 2 --run new --parts 2 --part 1");
+    let parts = [&first, &second.part, &early.part, &late].into_iter();
+    let run = Vec::from_iter(parts.flat_map(|part| [part.id()].into_iter().chain(common::children(part))));
     std::thread::sleep(Duration::from_millis(600));
     run.iter().copied().for_each(common::stop);
     scene.cluster.pids().into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
     std::thread::sleep(Duration::from_secs(32));
     run.into_iter().for_each(|pid| common::signal(pid, Signal::CONT));
-    [first, second.set_free()].into_iter().for_each(|part| drop(succeed(part)));
+    let second = second.set_free();
+    let held = early.lead_to(READING);
+    [first, second, early.set_free_among(held, 4), late].into_iter().for_each(|part| drop(succeed(part)));
 }
 
 #[test]

@@ -65,6 +65,12 @@ pub fn send(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }
 
+fn await_members(group: &Group, client: &mut Client, count: usize) {
+    common::wait_until("the workers have joined", || {
+        group.living_members(client).unwrap().is_some_and(|living| living.len() == count)
+    });
+}
+
 impl Held {
     /// Nothing if the worker has died meanwhile.
     fn accept(mut connection: UnixStream) -> Option<Self> {
@@ -142,9 +148,7 @@ impl Stepped {
     /// Keeps the part where it is held until the run has so many living workers.
     pub fn await_workers(&mut self, _held: &Held, count: usize) {
         let group = self.group();
-        common::wait_until("the workers have joined", || {
-            group.living_members(&mut self.client).unwrap().is_some_and(|living| living.len() == count)
-        });
+        await_members(&group, &mut self.client, count);
     }
 
     /// Holds the part in its first sweep, in which so many workers take part.
@@ -153,6 +157,14 @@ impl Stepped {
         self.await_workers(&held, workers);
         drop(held);
         self.lead_to(MOVING)
+    }
+
+    /// Sets it free, but for the worker that is held, which follows once the run has so many.
+    pub fn set_free_among(mut self, _held: Held, workers: usize) -> Child {
+        let group = self.group();
+        drop(self.gate);
+        await_members(&group, &mut self.client, workers);
+        self.part
     }
 
     /// From now on, its workers wait only where they are held already.

@@ -163,6 +163,31 @@ fn a_part_that_was_taken_for_lost_or_is_started_again_rejoins() {
 }
 
 #[test]
+fn a_slow_part_lends_partitions_and_then_each_part_loses_a_worker() {
+    let scene = Scene::new();
+    let expected = prepare(&scene);
+    let arguments = |part| {
+        format!("louvain share{part} --workers 2 --json --out out{part} --run test --parts 2 --part {part}")
+    };
+    let (quick, mut slow) = (scene.start(&arguments(0)), scene.start_stepped(&arguments(1)));
+    let mut held = slow.lead_to(READING);
+    slow.await_workers(&held, 4);
+    // Once is enough, unless the other part happens to be as slow.
+    while !matches!(&held.report, Report::Line(line) if line.contains("go to quicker parts")) {
+        if let Report::Progress(DEALING.., _) = held.report {
+            std::thread::sleep(Duration::from_secs(2));
+        }
+        drop(held);
+        held = slow.next_report().expect("it has lent nothing");
+    }
+    [&quick, &slow.part].into_iter().for_each(|part| send(common::children(part)[0], Signal::KILL));
+    drop(held);
+    let found = modularity(slow.set_free());
+    assert_eq!(modularity(quick), found);
+    assert_as_good(&expected, found, &scene.read_by_manifest("out1"));
+}
+
+#[test]
 fn one_node_is_killed_in_a_sweep_and_another_is_stopped_in_a_contraction() {
     let scene = Scene::new();
     let expected = prepare(&scene);
