@@ -23,3 +23,29 @@ on a virtual machine that shows only SSE2, and would be a third way to keep righ
 By arithmetic, a request's heading, its response's and the name of its queue take about 50 packed bytes, and on 64 machines a move has about one of each.
 A table of each link's recent keys and queues would bring them to about 23. That is under 3% of the 1,050 bytes that a move took there.
 Five of the benchmark's twelve words are random checks, so its reads alone keep about 530 bytes, however they are framed.
+
+# Templates
+
+**The problem.** On 64 machines a move took 787 bytes, and the aim was 700. The slowest machines' networks fill while their cores are half idle, so bytes matter more there than CPU.
+A capture of one uplink among 64 local nodes showed what a word's half byte of length costs: 7 of a record's 66 bytes, and 9 of the 32 in a request for one lock. The second stamp took 2 more.
+
+The table has that capture: 107 writes of requests, and 66 of responses. Times are nanoseconds a word for responses, on one core of a crowded AMD EPYC with AVX-512, and vary by a third from run to run.
+
+| | Bytes of requests | Of responses | Packing + unpacking |
+| --- | --: | --: | --- |
+| Lengths for each word, as above | 203,552 | 67,136 | 0.42 + 0.22 |
+| That and then zlib, with one stream for the link | 133,612 | 54,610 | Not timed. At the usual 30 MB/s it would triple a move's CPU. |
+| Templates, finding every row's kind | 173,560 | 56,872 | 4.0 + 1.0 |
+| And a record first tries the shortest template of its response | 173,560 | 57,400 | 2.3 + 1.0 |
+| **And a line at a time with AVX-512** | 173,560 | 57,400 | 1.9 + 0.8, in a run in which the old way took 0.55 + 0.31 |
+
+Those include the learning. The same writes a second time took 166,048 and 56,480.
+On 64 local nodes, six workers beside one node went from **819 bytes a move to 712**, of which about 100 are the nodes' own traffic at that low rate. On five nodes it was 605 and 556.
+
+**What it costs.** By arithmetic a move has 150 words, so it pays 0.3 µs more. That is 3% of a relayed move on one machine, and 1% of the 31 µs that one took on 64. A link keeps up to 110 KB of templates each way.
+A write that cannot be shortened now grows by a byte in 128. The simulator still counts a length for each word, so it now overstates bytes by about a seventh.
+
+**What gave nothing.** Guessing a row's template from the one before, a loop over only the words that vary, and keeping the places of the bytes in registers were all within the noise.
+Left to itself with AVX-512, the compiler unpacked with gather instructions, which was slower than word by word.
+
+**What is left.** zlib's lead on requests is probably the hot communities' entries, which repeat only because the benchmark's weights have 127 values. A lock names its slot twice, which is 4 bytes.

@@ -1,7 +1,7 @@
 //! The frames that only links use, beside the requests and RPCs of [`verbs`](farline_verbs::outbox).
 //!
-//! In a frame that carries an outcome, the header's key is a status: zero before a response's words,
-//! and otherwise the kind of fault before its text.
+//! In a frame that carries an outcome, the low byte of the header's key is a status: zero before a response's words,
+//! and otherwise the kind of fault before its text. The rest of the key may be a [`Stride`].
 
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
@@ -34,7 +34,6 @@ pub const BRIDGE: u16 = 13;
 /// To an agent or a relay, which sends it back as it is. Unlike a ping, it shows that a way carries data.
 pub const ECHO: u16 = 14;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
-/// The key says whether a new [glossary](crate::glossary) begins with them.
 pub const PACKED: u16 = 16;
 /// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
 /// the answer their number. A gateway does not answer it, and only learns that its caller is a relay.
@@ -69,6 +68,28 @@ impl QueueName {
     }
 }
 
+/// Says that a response has records of one length, so that it can be [packed](crate::packing) record by record. It is only a hint.
+#[derive(Clone, Copy, Debug)]
+pub struct Stride {
+    /// Where the first begins in the body.
+    pub start: usize,
+    /// The length of each, which is not zero.
+    pub words: usize,
+}
+
+impl Stride {
+    /// The key of a response.
+    pub fn key(stride: Option<Stride>) -> u64 {
+        stride.map_or(0, |Stride { start, words }| (start as u64) << 32 | (words as u64) << 8)
+    }
+
+    #[inline]
+    pub fn of(header: Header) -> Option<Stride> {
+        let (start, words) = ((header.key >> 32) as usize, header.key as u32 as usize >> 8);
+        (header.kind == RESPONSE && words > 0).then_some(Stride { start, words })
+    }
+}
+
 /// A header whose length is filled in when the frame is queued.
 pub fn header(kind: u16, peer: u16, tag: u64) -> Header {
     Header { body_words: 0, kind, peer, tag, key: 0 }
@@ -96,7 +117,7 @@ pub fn decode_fault(header: Header, body: &[u64]) -> Fault {
 }
 
 pub fn decode_outcome(header: Header, body: &[u64]) -> Result<&[u64], Fault> {
-    if header.key == 0 { Ok(body) } else { Err(decode_fault(header, body)) }
+    if header.key as u8 == 0 { Ok(body) } else { Err(decode_fault(header, body)) }
 }
 
 /// Text, padded with zeros to whole words.

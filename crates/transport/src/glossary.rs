@@ -1,6 +1,6 @@
 //! Replaces the long words that keep coming back at the start of a link's frames by one byte each.
 //!
-//! Keys, the names of queues and the headings of verbs are long, so [packing](crate::packing) gains nothing on them, and
+//! Keys, the names of queues and the headings of verbs are long and take turns, so [packing](crate::packing) gains nothing on them, and
 //! in a large cluster a frame has few records to spread them over. Both ends learn such words in the same way, from the
 //! frames themselves. A frame that is packed has no checksum of its own, so that word has a bit for each that is replaced.
 
@@ -49,14 +49,15 @@ impl Glossary {
         is_known.then_some(entry as u64)
     }
 
-    /// Abbreviates whole frames that have no checksums. Adds each word that it changes to `originals`, with its position.
-    pub fn abbreviate(&mut self, frames: &mut [u64], originals: &mut Vec<(usize, u64)>) {
+    /// Abbreviates whole frames that have no checksums. Adds their `headers` as they were.
+    pub fn abbreviate(&mut self, frames: &mut [u64], headers: &mut Vec<Header>) {
         let mut start = 0;
-        while let Some((words, looked_at)) = Header::parse(&frames[start..]).map(extent) {
-            let mut marks = 0;
+        while let Some(header) = Header::parse(&frames[start..]) {
+            let ((words, looked_at), mut marks) = (extent(header), 0);
+            headers.push(header);
             for (index, word) in frames[start..][..looked_at].iter_mut().enumerate() {
                 if let Some(entry) = self.meet(*word) {
-                    originals.push((start + index, std::mem::replace(word, entry)));
+                    *word = entry;
                     marks |= 1 << index;
                 }
             }
@@ -122,7 +123,7 @@ mod tests {
 
     fn any_frame() -> impl Strategy<Value = (Header, Vec<u64>)> {
         let word = || prop_oneof![0..300u64, (1..20u64).prop_map(|it| it << 40), any::<u64>()];
-        // A long body that packing cannot shorten has its whole write sent as it is.
+        // A very short write is sent as it is.
         let body = prop_oneof![8 => prop::collection::vec(word(), 0..20), 1 => Just(vec![u64::MAX; 2000])];
         (1..4u16, 0..3u16, word(), word(), body)
             .prop_map(|(kind, peer, tag, key, body)| (Header { key, ..frame::header(kind, peer, tag) }, body))

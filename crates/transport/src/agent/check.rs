@@ -1,8 +1,12 @@
 //! Checks a whole request before any of it touches memory.
 
+use crate::frame::Stride;
 use farline_verbs::outbox::{self, Action};
 use farline_verbs::{BODY_WORDS_MAX, Fault, Region, RegionId, Registry};
 use std::sync::Arc;
+
+/// Shorter records are best packed several at a time.
+const STRIDE_WORDS_MIN: usize = 5;
 
 /// A region as it was when a request was checked. The request keeps to it, so its bounds still
 /// hold if the node registers another region in its place during a gap.
@@ -13,10 +17,14 @@ pub struct Target {
     pub has_doorbell: bool,
 }
 
-/// Returns the length of the response, and adds a target for each run of verbs on one region. The region
+/// Returns the length of the response and its stride, and adds a target for each run of verbs on one region. The region
 /// to which a verb's pointers lead counts as that of a verb behind it.
-pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Result<usize, Fault> {
-    let mut response_words = 0usize;
+pub fn check(
+    body: &[u64],
+    registry: &Registry,
+    targets: &mut Vec<Target>,
+) -> Result<(usize, Option<Stride>), Fault> {
+    let (mut response_words, mut stride) = (0usize, None);
     for (index, verb) in outbox::parse(body).enumerate() {
         let verb = verb?;
         let id = verb.region;
@@ -42,6 +50,12 @@ pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Re
             Action::Gather(gather) => check_offsets(gather.offsets(), gather.block_words(), region_bytes),
         }
         .map_err(invalid)?;
+        let words = match verb.action {
+            Action::Read { words, .. } => words,
+            Action::Gather(gather) => gather.wanted_words(),
+            Action::Write { .. } | Action::CompareAndSwap { .. } => 0,
+        };
+        stride = stride.or((words >= STRIDE_WORDS_MIN).then_some(Stride { start: response_words, words }));
         response_words = response_words.saturating_add(verb.action.response_words());
         if response_words > BODY_WORDS_MAX {
             return Err(invalid(format!(
@@ -49,7 +63,7 @@ pub fn check(body: &[u64], registry: &Registry, targets: &mut Vec<Target>) -> Re
             )));
         }
     }
-    Ok(response_words)
+    Ok((response_words, stride))
 }
 
 fn check_offsets(offsets: impl Iterator<Item = u64>, words: usize, region_bytes: u64) -> Result<(), String> {

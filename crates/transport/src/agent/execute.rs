@@ -5,6 +5,7 @@ use super::held::Held;
 use super::lines::{LateLine, Lines};
 use super::pass::{Access, Pass};
 use crate::connection::Outbound;
+use crate::frame::Stride;
 use crate::{Disorder, frame};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key};
@@ -64,7 +65,9 @@ impl Executor {
         let progress = Progress { verbs_done: 0, hold: self.lines.dice.hold(), park: self.lines.dice.park() };
         let header = frame::header(frame::RESPONSE, header.peer, header.tag);
         let served = access.enter().map_err(Stop::Refused).and_then(|pass| {
-            let response_words = check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
+            let (response_words, stride) =
+                check(body, &pass.registry, &mut self.targets).map_err(Stop::Refused)?;
+            let header = Header { key: Stride::key(stride), ..header };
             outbound.push_with(header, response_words, |response| {
                 self.proceed(pass, (header, body), progress, held, response)
             })

@@ -1,9 +1,10 @@
 //! The buffer in which frames arrive, and are checked and unpacked.
 
 use crate::checksum::{self, HEADING_WORDS, Place};
+use crate::frame;
 use crate::glossary::Glossary;
+use crate::packing::{ROW_WORDS, Templates};
 use crate::socket::read_some;
-use crate::{frame, packing};
 use farline_verbs::outbox::{HEADER_WORDS, Header};
 use farline_verbs::{BODY_WORDS_MAX, Fault};
 use std::io::{self, Read};
@@ -29,7 +30,7 @@ pub struct Inbound {
     /// The frames that came in the last packed one, and which of its words are still to be taken.
     unpacked: Vec<u64>,
     untaken: Range<usize>,
-    glossary: Option<Box<Glossary>>,
+    learnt: Option<Box<(Glossary, Templates)>>,
     /// What was damaged, once either end has found something that is.
     pub damage: Option<String>,
 }
@@ -87,13 +88,14 @@ impl Inbound {
                 frame::DAMAGED => return Err(self.damaged("a frame reached the other side damaged".into())),
                 _ => return Ok(Some((header, &self.words[body]))),
             }
-            // Half a byte for each word at least, so that here too a length alone claims no memory.
-            let words = (header.tag as usize).min(16 * body.len() + 1).min(BODY_WORDS_MAX + 1);
-            self.unpacked.resize(words.max(self.unpacked.len()), 0);
-            packing::unpack(&self.words[body], &mut self.unpacked[..words])
-                .ok_or_else(|| self.invalid("is packed wrongly"))?;
-            self.glossary.take_if(|_| header.key != 0);
-            self.glossary.get_or_insert_default().expand(&mut self.unpacked[..words]);
+            // A byte for each row at least, so that here too a length alone claims no memory.
+            let words = (header.tag as usize).min(8 * ROW_WORDS * body.len() + 1).min(BODY_WORDS_MAX + 1);
+            self.unpacked.resize((words + ROW_WORDS).max(self.unpacked.len()), 0);
+            let (glossary, templates) = &mut **self.learnt.get_or_insert_default();
+            if templates.unpack(&self.words[body], words, &mut self.unpacked).is_none() {
+                return Err(self.invalid("is packed wrongly"));
+            }
+            glossary.expand(&mut self.unpacked[..words]);
             self.untaken = 0..words;
         }
         let frame = self.first_frame(&self.unpacked[self.untaken.clone()], HEADING_WORDS)?;
@@ -173,50 +175,51 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn frames_survive_any_cutting(
-            lengths in prop::collection::vec(prop_oneof![0..4u64, 0..6000u64], 0..8),
-            piece_bytes in prop::collection::vec(prop_oneof![1..30usize, 1..50_000usize], 1..6),
-            packed: bool,
-        ) {
-            let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
-            let mut outbound = Outbound::default();
-            bodies.iter().for_each(|body| outbound.push(frame::header(frame::RESPONSE, 0, 0), body));
-            outbound.finish(packed);
-            prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
-        }
-
-        #[test]
-        fn a_burst_of_damage_lets_only_the_frames_before_it_through(
-            lengths in prop::collection::vec(0..600usize, 1..6),
-            (place, burst) in (any::<prop::sample::Index>(), 1..=u32::MAX),
-        ) {
-            let mut outbound = Outbound::default();
-            lengths.iter().for_each(|&length| outbound.push(frame::header(frame::RESPONSE, 0, 0), &vec![7; length]));
-            outbound.finish(false);
-            let mut bytes = outbound.unsent().to_vec();
-            let half_word = place.index(bytes.len() / 4);
-            bytes[4 * half_word..].iter_mut().zip(burst.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
-            let (mut inbound, mut rest) = (Inbound::default(), &bytes[..]);
-            while !rest.is_empty() {
-                inbound.fill(&mut rest).unwrap();
+            #[test]
+            fn frames_survive_any_cutting(
+                lengths in prop::collection::vec(prop_oneof![0..4u64, 0..6000u64], 0..8),
+                piece_bytes in prop::collection::vec(prop_oneof![1..30usize, 1..50_000usize], 1..6),
+                packed: bool,
+            ) {
+                let bodies: Vec<Vec<u64>> = lengths.iter().map(|&length| (0..length).map(|word| !word >> (word % 64)).collect()).collect();
+                let mut outbound = Outbound::default();
+                bodies.iter().for_each(|body| outbound.push(frame::header(frame::RESPONSE, 0, 0), body));
+                outbound.finish(packed);
+                prop_assert_eq!(carry(outbound, &piece_bytes), Ok(bodies));
             }
-            while let Ok(Some(_)) = inbound.next_frame() {}
-            prop_assert!(inbound.damage.is_some() && inbound.start_words <= half_word / 2);
-        }
 
-        #[test]
-        fn garbage_yields_no_more_than_was_sent(words in prop::collection::vec(prop_oneof![0..9u64, any::<u64>()], 0..40)) {
-            let mut outbound = Outbound::default();
-            // In a packed frame, where no checksum stops it from being parsed.
-            let mut room = vec![0; packing::room_words(words.len())];
-            let packed = packing::pack(&words, &mut room);
-            outbound.push(frame::header(frame::PACKED, 0, words.len() as u64), &room[..packed]);
-            outbound.finish(false);
-            match carry(outbound, &[5]) {
-                Ok(bodies) => prop_assert!(bodies.concat().len() + HEADING_WORDS * bodies.len() <= words.len()),
-                Err(fault) => prop_assert!(matches!(fault, Fault::Invalid(_))),
+            #[test]
+            fn a_burst_of_damage_lets_only_the_frames_before_it_through(
+                lengths in prop::collection::vec(0..600usize, 1..6),
+                (place, burst) in (any::<prop::sample::Index>(), 1..=u32::MAX),
+            ) {
+                let mut outbound = Outbound::default();
+                lengths.iter().for_each(|&length| outbound.push(frame::header(frame::RESPONSE, 0, 0), &vec![7; length]));
+                outbound.finish(false);
+                let mut bytes = outbound.unsent().to_vec();
+                let half_word = place.index(bytes.len() / 4);
+                bytes[4 * half_word..].iter_mut().zip(burst.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
+                let (mut inbound, mut rest) = (Inbound::default(), &bytes[..]);
+                while !rest.is_empty() {
+                    inbound.fill(&mut rest).unwrap();
+                }
+                while let Ok(Some(_)) = inbound.next_frame() {}
+                prop_assert!(inbound.damage.is_some() && inbound.start_words <= half_word / 2);
+            }
+
+            #[test]
+            fn garbage_yields_no_more_than_was_sent(words in prop::collection::vec(prop_oneof![0..9u64, any::<u64>()], HEADING_WORDS..40)) {
+                let mut outbound = Outbound::default();
+                // In a packed frame, where no checksum stops it from being parsed.
+                let mut room = vec![0; crate::packing::room_words(words.len())];
+                let header = Header { body_words: (words.len() - HEADING_WORDS) as u32, ..frame::header(0, 0, 0) };
+    let packed = Templates::default().pack(&words, &[header], &mut room);
+                outbound.push(frame::header(frame::PACKED, 0, words.len() as u64), &room[..packed]);
+                outbound.finish(false);
+                match carry(outbound, &[5]) {
+                    Ok(bodies) => prop_assert!(bodies.concat().len() + HEADING_WORDS * bodies.len() <= words.len()),
+                    Err(fault) => prop_assert!(matches!(fault, Fault::Invalid(_))),
+                }
             }
         }
-    }
 }

@@ -1,15 +1,18 @@
 //! The buffer in which frames are built, and are packed and given their checksums before they leave.
 
 use crate::checksum::{self, HEADING_WORDS, Place};
+use crate::frame;
 use crate::glossary::Glossary;
-use crate::{frame, packing};
+use crate::packing::{self, Templates};
 use farline_verbs::outbox::Header;
 use farline_verbs::{BODY_WORDS_MAX, Fault};
 use std::convert::Infallible;
 use zerocopy::IntoBytes;
 
 /// Packing less than this saves less than its own frame costs.
-const PACKED_WORDS_MIN: usize = 16;
+const PACKED_WORDS_MIN: usize = 8;
+/// So many still fit in a frame if packing makes them longer.
+const PACKED_WORDS_MAX: usize = BODY_WORDS_MAX / 2;
 
 /// Frames that the socket has not yet taken.
 #[derive(Debug, Default)]
@@ -24,9 +27,10 @@ pub struct Outbound {
     /// That of the first of them.
     pub(super) place: Place,
     packed: Vec<u64>,
-    glossary: Option<Box<Glossary>>,
-    /// What that has replaced in the frames that are being packed.
-    originals: Vec<(usize, u64)>,
+    /// What the other end has learnt from the packed frames so far.
+    learnt: Option<Box<(Glossary, Templates)>>,
+    /// Those of the frames that are being packed.
+    headers: Vec<Header>,
 }
 
 impl Outbound {
@@ -93,9 +97,9 @@ impl Outbound {
     }
 
     /// Gives the frames that were queued since the last send their checksums. If it `may_pack`, it first replaces
-    /// them by one packed frame, if that is shorter.
+    /// them by one packed frame.
     pub(crate) fn finish(&mut self, may_pack: bool) {
-        if may_pack && (PACKED_WORDS_MIN..=BODY_WORDS_MAX).contains(&(self.end_words - self.fresh_words)) {
+        if may_pack && (PACKED_WORDS_MIN..=PACKED_WORDS_MAX).contains(&(self.end_words - self.fresh_words)) {
             self.pack();
         }
         checksum::stamp(&mut self.words[self.fresh_words..self.end_words], &mut self.place);
@@ -103,22 +107,16 @@ impl Outbound {
     }
 
     fn pack(&mut self) {
-        let (frames, is_new) = (&mut self.words[self.fresh_words..self.end_words], self.glossary.is_none());
-        self.originals.clear();
-        self.glossary.get_or_insert_default().abbreviate(frames, &mut self.originals);
+        let frames = &mut self.words[self.fresh_words..self.end_words];
+        let (glossary, templates) = &mut **self.learnt.get_or_insert_default();
+        self.headers.clear();
+        glossary.abbreviate(frames, &mut self.headers);
         let mut packed = std::mem::take(&mut self.packed);
         packed.resize(packing::room_words(frames.len()).max(packed.len()), 0);
-        let words = packing::pack(frames, &mut packed);
-        if HEADING_WORDS + words < frames.len() {
-            let header =
-                Header { key: is_new.into(), ..frame::header(frame::PACKED, 0, frames.len() as u64) };
-            self.end_words = self.fresh_words;
-            self.push(header, &packed[..words]);
-        } else {
-            // The other end learns nothing from these, so both begin again.
-            self.originals.iter().for_each(|&(position, word)| frames[position] = word);
-            self.glossary = None;
-        }
+        let words = templates.pack(frames, &self.headers, &mut packed);
+        let header = frame::header(frame::PACKED, 0, frames.len() as u64);
+        self.end_words = self.fresh_words;
+        self.push(header, &packed[..words]);
         self.packed = packed;
     }
 

@@ -5,6 +5,7 @@ use crate::proxy::Proxy;
 use crate::rig::{Client, Node, Outcome, REGION, REGION_BYTES, assert_fault, eventually, listener, secret};
 use farline_transport::{AgentOptions, Disorder};
 use farline_verbs::Fault;
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -59,19 +60,25 @@ fn carry(way: Way, mut from: &TcpStream, mut to: &TcpStream, flip: &Flip) {
 
 /// Small numbers, so that an uplink packs them.
 const WORDS: [u64; 20] = [0x0505; 20];
+/// Verbs take these and those in turn, since an uplink leaves out what is always the same.
+const OTHER_WORDS: [u64; 20] = [0x0a0a; 20];
 
 /// Does a WRITE, a CAS and a READ, and asserts that nothing else came of them.
 fn verbs(node: &Node, client: &mut Client, case: &str) -> Outcome {
+    thread_local!(static TURNS: Cell<[[u64; 20]; 2]> = const { Cell::new([WORDS, OTHER_WORDS]) });
+    let [words, next] = TURNS.get();
+    TURNS.set([next, words]);
     node.region.write(0, &[0; WORDS.len() + 1]);
     let outcome = client.ask(|request| {
-        request.write(REGION, 8, &WORDS).compare_and_swap(REGION, 0, 9, [0]).read(REGION, WORDS.len(), [8])
+        request.write(REGION, 8, &words).compare_and_swap(REGION, 0, 9, [0]).read(REGION, WORDS.len(), [8])
     });
     let mut memory = vec![0; REGION_BYTES as usize / 8];
     node.region.read(0, &mut memory);
-    let asked = [&[9][..], &WORDS].concat();
-    let wrong = (0..).zip(memory).find(|&(index, word)| word != 0 && Some(&word) != asked.get(index));
+    let asked = [WORDS, OTHER_WORDS].map(|words| [&[9][..], &words].concat());
+    let was_asked = |index: usize, word| asked.iter().any(|asked| asked.get(index) == Some(&word));
+    let wrong = (0..).zip(memory).find(|&(index, word)| word != 0 && !was_asked(index, word));
     assert_eq!(wrong, None, "{case}: memory holds a word that nobody wrote");
-    assert!(outcome.iter().all(|response| response[0] == 0 && response[1..] == WORDS), "{case}: {outcome:?}");
+    assert!(outcome.iter().all(|response| response[0] == 0 && response[1..] == words), "{case}: {outcome:?}");
     outcome
 }
 

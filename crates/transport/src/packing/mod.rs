@@ -1,0 +1,254 @@
+//! Leaves out the bytes that the other end can guess, on links where bytes are scarcer than processor time.
+//!
+//! Frames are cut into *rows*, such as a heading or one record. Rows with small and large numbers in the same places are
+//! of one *kind*, and both ends keep a *template* for each kind that they have met. It says how many low bytes of each word
+//! have ever varied, and only those are sent. This knows no more of records than the agent does.
+//!
+//! ```text
+//! row      its template's number, and the bytes that vary
+//!    or    WIDER, its template's number, lengths, and the bytes that vary from now on
+//!    or    NEW, its count of words less one (4 bits) | echoes (2), lengths, and all but the leading zero bytes
+//! lengths  half a byte for each word
+//! ```
+//!
+//! New templates take the numbers in turn. What was tried is in journal/packing.md.
+
+mod template;
+
+pub use template::ROW_WORDS;
+
+use crate::checksum::HEADING_WORDS;
+use crate::frame::Stride;
+use farline_verbs::LINE_WORDS;
+use farline_verbs::outbox::Header;
+use fearless_simd::{Level, Simd, dispatch};
+use foldhash::HashMap;
+use template::{Row, Template, WINDOW_BYTES};
+use zerocopy::IntoBytes;
+
+const WIDER: u8 = 254;
+const NEW: u8 = 255;
+const TEMPLATES: usize = WIDER as usize;
+
+/// What one end of a link knows of the rows that go one way.
+#[derive(Debug, Default)]
+pub struct Templates {
+    all: Vec<Template>,
+    made: usize,
+    /// At the sender: the number of each kind's.
+    numbers: HashMap<u64, u8>,
+    /// Which instructions it uses. The bytes do not depend on that.
+    level: Option<Level>,
+}
+
+/// The room that [`Templates::pack`] may need for so many words. No row grows by more than three bytes for each.
+pub fn room_words(words: usize) -> usize {
+    words + words / 2 + WINDOW_BYTES / 4
+}
+
+/// The first of `items`, or if there are too few, a copy that has anything behind them.
+#[inline(always)]
+fn first_or_padded<'a, T: Copy, const N: usize>(items: &'a [T], padded: &'a mut [T; N]) -> &'a [T; N] {
+    items.first_chunk().unwrap_or_else(|| {
+        padded[..items.len()].copy_from_slice(items);
+        padded
+    })
+}
+
+impl Templates {
+    fn level(&mut self) -> Level {
+        *self.level.get_or_insert_with(Level::new)
+    }
+
+    /// Packs whole `frames` into the start of `room`, and returns how many words of it that took. Their `headers` come
+    /// apart, since those may have been abbreviated.
+    pub fn pack(&mut self, frames: &[u64], headers: &[Header], room: &mut [u64]) -> usize {
+        let room = room.as_mut_bytes();
+        let end = dispatch!(self.level(), simd => self.pack_rows(simd, frames, headers, room));
+        room[end..end.next_multiple_of(8)].fill(0);
+        end.div_ceil(8)
+    }
+
+    #[inline(always)]
+    fn pack_rows<S: Simd>(
+        &mut self,
+        simd: S,
+        mut frames: &[u64],
+        headers: &[Header],
+        room: &mut [u8],
+    ) -> usize {
+        let (mut end, mut padded) = (0, [0; ROW_WORDS]);
+        for &header in headers {
+            let (mut left, stride) = (HEADING_WORDS + header.body_words as usize, Stride::of(header));
+            let mut run = stride.map_or(left, |stride| HEADING_WORDS + stride.start);
+            // Most records fit the shortest template that one of them has had, which spares finding their kind.
+            let (mut longest, mut is_record, mut usual) = (ROW_WORDS, false, TEMPLATES);
+            while left > 0 {
+                if let (0, Some(stride)) = (run, stride) {
+                    (run, is_record) = (stride.words, true);
+                    // A GATHER leaves a word of each line out.
+                    longest =
+                        ROW_WORDS - if run <= ROW_WORDS || run.is_multiple_of(LINE_WORDS) { 0 } else { 2 };
+                }
+                let words = run.min(left).min(longest);
+                let row = first_or_padded(frames, &mut padded);
+                (frames, run, left) = (&frames[words..], run - words, left - words);
+                if let Some(template) = self.all.get(usual)
+                    && usize::from(template.words) == words
+                    && template.fits(row)
+                {
+                    room[end] = usual as u8;
+                    end += 1 + template.put(simd, row, &mut room[end + 1..]);
+                    continue;
+                }
+                let (number, bytes) = self.pack_by_kind(simd, row, words, &mut room[end..]);
+                if is_record && self.all.get(usual).is_none_or(|usual| bytes <= usual.bytes.into()) {
+                    usual = number;
+                }
+                end += bytes;
+            }
+        }
+        end
+    }
+
+    /// Packs the first so many `words` of `next`. Returns their template's number, and how many bytes they took.
+    #[inline(always)]
+    fn pack_by_kind<S: Simd>(
+        &mut self,
+        simd: S,
+        next: &Row,
+        words: usize,
+        room: &mut [u8],
+    ) -> (usize, usize) {
+        let (row, kind) = template::classify(next, words);
+        let Some(&number) = self.numbers.get(&kind) else { return self.pack_first(simd, row, kind, room) };
+        let template = &mut self.all[usize::from(number)];
+        room[0] = number;
+        let start = if template.fits(next) { 1 } else { template.widen(&row, [WIDER, number], room) };
+        (number.into(), start + template.put(simd, next, &mut room[start..]))
+    }
+
+    #[inline(always)]
+    fn pack_first<S: Simd>(&mut self, simd: S, row: Row, kind: u64, room: &mut [u8]) -> (usize, usize) {
+        let number = self.made % TEMPLATES;
+        self.all.get(number).map(|former| self.numbers.remove(&former.kind));
+        self.numbers.insert(kind, number as u8);
+        let template = self.make(kind as u8);
+        template.kind = kind;
+        let start = template.widen(&row, [NEW, kind as u8], room);
+        let end = start + template.put(simd, &row, &mut room[start..]);
+        template.expect(row);
+        (number, end)
+    }
+
+    fn make(&mut self, outline: u8) -> &mut Template {
+        let number = self.made % TEMPLATES;
+        self.made = number + 1;
+        self.all.resize_with(self.all.len().max(self.made), Template::default);
+        self.all[number] = Template::new(outline);
+        &mut self.all[number]
+    }
+
+    /// Puts so many `words` at the start of `room`, which must have a row to spare. Returns `None` if `packed` is not
+    /// what [`pack`](Self::pack) made of so many.
+    pub fn unpack(&mut self, packed: &[u64], words: usize, room: &mut [u64]) -> Option<()> {
+        dispatch!(self.level(), simd => self.unpack_rows(simd, packed, words, room))
+    }
+
+    #[inline(always)]
+    fn unpack_rows<S: Simd>(
+        &mut self,
+        simd: S,
+        packed: &[u64],
+        words: usize,
+        room: &mut [u64],
+    ) -> Option<()> {
+        let (mut packed, mut end, mut padded) = (packed.as_bytes(), 0, [0; WINDOW_BYTES]);
+        while end < words {
+            let code = *packed.split_off_first()?;
+            let template = match code {
+                NEW => self.make(*packed.split_off_first()?),
+                WIDER => self.all.get_mut(usize::from(*packed.split_off_first()?))?,
+                number => self.all.get_mut(usize::from(number))?,
+            };
+            if code >= WIDER {
+                template.take_lengths(&mut packed)?;
+            }
+            let row = room[end..].first_chunk_mut().expect("there is a row to spare");
+            template.take(simd, first_or_padded(packed, &mut padded), row);
+            packed = packed.get(template.bytes.into()..)?;
+            if code == NEW {
+                template.expect(*row);
+            }
+            end += usize::from(template.words);
+        }
+        (end == words).then_some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame;
+    use proptest::prelude::*;
+
+    /// Sends one response, requires that it arrives as it was, and returns how many bytes that took.
+    fn carry([sender, receiver]: &mut [Templates; 2], stride: Option<Stride>, body: &[u64]) -> usize {
+        let header = frame::header(frame::RESPONSE, 0, 1);
+        let header = Header { body_words: body.len() as u32, key: Stride::key(stride), ..header };
+        let words = [&header.words()[..], &[0], body].concat();
+        let (mut room, mut back) = (vec![7; room_words(words.len())], vec![7; words.len() + ROW_WORDS]);
+        let packed = sender.pack(&words, &[header], &mut room);
+        assert_eq!(receiver.unpack(&room[..packed], words.len(), &mut back), Some(()));
+        assert_eq!(back[..words.len()], words);
+        8 * packed
+    }
+
+    #[test]
+    fn a_record_takes_one_byte_more_than_what_varies_in_it_and_its_stamp_goes_once() {
+        let (mut random, mut link) = (fastrand::Rng::with_seed(1), Default::default());
+        let mut record = |_| {
+            let (stamp, label, check) =
+                (random.u64(1..1 << 16), random.u64(1 << 16..1 << 24), random.u64(..));
+            [stamp, label, 0, 0, u64::MAX, 0, 0, stamp, check, 0, 5, 0, 0, 0]
+        };
+        let stride = Some(Stride { start: 0, words: 14 });
+        let [_, bytes] =
+            [(); 2].map(|()| carry(&mut link, stride, &Vec::from_iter((0..1000).flat_map(&mut record))));
+        assert_eq!(bytes, 1000 * (1 + 2 + 3 + 8) + 8);
+    }
+
+    fn any_word() -> impl Strategy<Value = u64> {
+        prop_oneof![0..3u64, (any::<u64>(), 0..64u32).prop_map(|(word, shift)| word >> shift)]
+    }
+
+    proptest! {
+        #[test]
+        fn words_come_back_while_templates_are_widened_and_replaced_on_any_processors(
+            writes in prop::collection::vec(
+                (0..30usize, 0..40usize, prop::collection::vec(any_word(), 0..400), 1..30usize, any::<u64>()),
+                1..30,
+            ),
+            are_plainest: [bool; 2],
+        ) {
+            let mut link = are_plainest.map(|it| Templates { level: it.then(Level::baseline), ..Templates::default() });
+            for (start, words, mut body, period, noise) in writes {
+                let stride = (words > 0).then_some(Stride { start, words });
+                carry(&mut link, stride, &body);
+                body.iter_mut().step_by(period).for_each(|word| *word ^= noise & *word >> (noise % 32));
+                carry(&mut link, stride, &body);
+            }
+        }
+
+        #[test]
+        fn garbage_is_refused_or_fills_no_more_than_a_row_for_each_byte(
+            bytes in prop::collection::vec(prop_oneof![0..3u8, WIDER..=NEW, any::<u8>()], 0..400),
+            words in 0..200usize,
+        ) {
+            let bytes = [&[NEW], &bytes[..]].concat();
+            let packed = Vec::from_iter(bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
+            let outcome = Templates::default().unpack(&packed, words, &mut vec![0; words + ROW_WORDS]);
+            prop_assert!(outcome.is_none() || words <= ROW_WORDS * bytes.len());
+        }
+    }
+}
