@@ -58,6 +58,7 @@ def commands() -> list[list[str]]:
         [ruff, "format", "--check", *due("ruff", python)],
         [ruff, "check", *due("ruff", python)],
         ["shellcheck", *due("shellcheck", files_in({".sh", ".bash"}, "(ba|da)?sh"))],
+        [str(HERE / "links.py")],
     ]
     mypy = [str(VENV / "bin/mypy"), "--strict", "--scripts-are-modules", "--follow-imports=silent"]
     mypy += [f"--cache-dir={VENV / 'cache'}"]
