@@ -2,8 +2,8 @@
 
 use crate::board::Board;
 use crate::client::Snapshot;
-use crate::error::{UpdateId, exception_like};
-use crate::read_array::{ReadArray, indexes};
+use crate::error::{UpdateId, exception, exception_like};
+use crate::read_array::{ReadArray, concatenate, indexes};
 use crate::steps::ArrayStep;
 use crate::table::Fields;
 use farline::{Error, Feed, Outcome, Records, Result, Table, Update, Updates};
@@ -16,6 +16,8 @@ use std::time::Duration;
 
 /// An array of reads is submitted in pieces of this many sets, with at most two in flight.
 const SETS_AT_ONCE: usize = 1 << 13;
+/// So few records are copied in less time than it takes to get the GIL back from another thread.
+const COPIED_WITH_GIL_MAX: usize = 256;
 
 /// What became of an update. A code from 0 up is the condition that refused it.
 const COMMITTED: i32 = -1;
@@ -59,16 +61,15 @@ impl Read {
         end: usize,
     ) -> PyResult<Bound<'py, PyArray1<u8>>> {
         let records = self.records()?;
-        Ok(PyArray1::from_vec(python, python.detach(|| concatenate(records, start..end))))
+        copied(python, end - start, || Ok(concatenate([(records, start..end)].into_iter())))
     }
 
     /// A row of these fields for each record.
     fn rows<'py>(&self, python: Python<'py>, fields: &Fields) -> PyResult<Bound<'py, PyArray1<u8>>> {
         let (records, mut rows) = (self.records()?, Vec::new());
-        python
-            .detach(|| fields.0.append_rows(records, 0..records.len(), &mut rows))
-            .map_err(crate::error::exception)?;
-        Ok(PyArray1::from_vec(python, rows))
+        copied(python, records.len(), || {
+            fields.0.append_rows(records, 0..records.len(), &mut rows).map(|()| rows)
+        })
     }
 
     fn snapshot(&self) -> PyResult<Snapshot> {
@@ -76,11 +77,14 @@ impl Read {
     }
 }
 
-fn concatenate(records: &Records, range: Range<usize>) -> Vec<u8> {
-    let record_bytes = range.clone().next().map_or(0, |first| records.bytes(first).len());
-    let mut bytes = Vec::with_capacity(range.len() * record_bytes);
-    range.for_each(|index| bytes.extend_from_slice(records.bytes(index)));
-    bytes
+/// Runs a `copy` of so many records, without the GIL if they are many.
+fn copied(
+    python: Python<'_>,
+    count: usize,
+    copy: impl FnOnce() -> Result<Vec<u8>> + Send,
+) -> PyResult<Bound<'_, PyArray1<u8>>> {
+    let bytes = if count <= COPIED_WITH_GIL_MAX { copy() } else { python.detach(copy) };
+    Ok(PyArray1::from_vec(python, bytes.map_err(exception)?))
 }
 
 /// An array of updates, each atomic on its own.
@@ -211,7 +215,7 @@ impl Flights {
     pub fn submit_sets(&mut self, table: &Table, ids: &[u64], bounds: &[usize]) -> Result<ReadArray> {
         let count = bounds.len() - 1;
         let first_tag = self.take_tags(count);
-        let array = ReadArray::new(first_tag, bounds.iter().map(|it| it * table.record_bytes()).collect());
+        let array = ReadArray::new(first_tag, count);
         for start in (0..count).step_by(SETS_AT_ONCE) {
             self.wait_until(|| array.0.lock().in_flight <= SETS_AT_ONCE);
             if array.0.lock().failure.is_some() {

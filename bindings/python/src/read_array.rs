@@ -5,6 +5,7 @@ use farline::{Error, Records, Result};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use std::ops::Range;
 use std::sync::Arc;
 
 #[pyclass(frozen, module = "farline._native")]
@@ -13,9 +14,8 @@ pub struct ReadArray(pub Arc<Mutex<Sets>>);
 
 pub struct Sets {
     first_tag: u64,
-    /// The records of all the sets, and where each set begins in that, and the last ends.
-    bytes: Vec<u8>,
-    bounds: Vec<usize>,
+    /// By row. They are copied only when they are asked for.
+    found: Vec<Option<Records>>,
     pub in_flight: usize,
     /// The rows that have been read since the last `take`.
     fresh: Vec<usize>,
@@ -24,12 +24,10 @@ pub struct Sets {
 }
 
 impl ReadArray {
-    pub fn new(first_tag: u64, bounds: Vec<usize>) -> ReadArray {
-        let bytes = vec![0; bounds.last().copied().unwrap_or_default()];
+    pub fn new(first_tag: u64, rows: usize) -> ReadArray {
         ReadArray(Arc::new(Mutex::new(Sets {
             first_tag,
-            bytes,
-            bounds,
+            found: vec![None; rows],
             in_flight: 0,
             fresh: Vec::new(),
             failure: None,
@@ -42,12 +40,7 @@ impl ReadArray {
         sets.in_flight -= 1;
         match result {
             Ok(records) => {
-                let mut room = &mut sets.bytes[sets.bounds[row]..sets.bounds[row + 1]];
-                for record in (0..records.len()).map(|index| records.bytes(index)) {
-                    room.split_off_mut(..record.len())
-                        .expect("the room was measured")
-                        .copy_from_slice(record);
-                }
+                sets.found[row] = Some(records);
                 sets.fresh.push(row);
             }
             Err(error) => _ = sets.failure.get_or_insert(error),
@@ -63,20 +56,34 @@ impl ReadArray {
 
     fn bytes<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyArray1<u8>>> {
         let sets = self.0.lock();
-        let bytes =
-            sets.failure.as_ref().map_or_else(|| Ok(sets.bytes.clone()), |it| Err(exception_like(it)));
+        let bytes = sets.failure.as_ref().map_or_else(
+            || Ok(concatenate(sets.found.iter().flatten().map(all_of))),
+            |it| Err(exception_like(it)),
+        );
         drop(sets);
         Ok(PyArray1::from_vec(python, bytes?))
     }
 
     fn take<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<isize>>, Bound<'py, PyArray1<u8>>) {
         let mut sets = self.0.lock();
-        let (rows, mut bytes) = (std::mem::take(&mut sets.fresh), Vec::new());
-        rows.iter()
-            .for_each(|&row| bytes.extend_from_slice(&sets.bytes[sets.bounds[row]..sets.bounds[row + 1]]));
+        let rows = std::mem::take(&mut sets.fresh);
+        let bytes = concatenate(rows.iter().flat_map(|&row| &sets.found[row]).map(all_of));
         drop(sets);
         (indexes(python, rows), PyArray1::from_vec(python, bytes))
     }
+}
+
+fn all_of(records: &Records) -> (&Records, Range<usize>) {
+    (records, 0..records.len())
+}
+
+/// The records in each range must be of one table.
+pub fn concatenate<'a>(parts: impl Iterator<Item = (&'a Records, Range<usize>)> + Clone) -> Vec<u8> {
+    let sizes =
+        parts.clone().flat_map(|(records, range)| Some(range.len() * records.bytes(range.min()?).len()));
+    let mut bytes = Vec::with_capacity(sizes.sum());
+    parts.for_each(|(records, range)| range.for_each(|index| bytes.extend_from_slice(records.bytes(index))));
+    bytes
 }
 
 pub fn indexes(python: Python<'_>, rows: Vec<usize>) -> Bound<'_, PyArray1<isize>> {

@@ -3,6 +3,7 @@
 NumPy would round, wrap or cut a value to make it fit. Here that is an error.
 """
 
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -12,15 +13,20 @@ from ._given import Array, converted_items, flat
 from .errors import InvalidError
 
 
+@cache
+def limits(dtype: np.dtype[Any]) -> tuple[int, int]:
+    return np.iinfo(dtype).min, np.iinfo(dtype).max
+
+
 def check_integers(array: Array, low: int, high: int, what: str) -> None:
     if array.size == 0:
         return
     if array.dtype.kind not in "iu":
         raise InvalidError(f"{what} must be integers from {low} to {high}, not {array.dtype}")
-    limits = np.iinfo(array.dtype)
-    if limits.min < low and int(array.min()) < low:
+    least, most = limits(array.dtype)
+    if least < low and int(array.min()) < low:
         worst = array.argmin()
-    elif limits.max > high and int(array.max()) > high:
+    elif most > high and int(array.max()) > high:
         worst = array.argmax()
     else:
         return
@@ -72,8 +78,8 @@ def values(given: ArrayLike, dtype: np.dtype[Any], what: str, amounts: bool) -> 
     array = flat(given, what)
     kind = array.dtype.kind
     if dtype.kind in "iu":
-        limits = np.iinfo(dtype)
-        check_integers(array, -limits.max if amounts and dtype.kind == "u" else limits.min, limits.max, what)
+        least, most = limits(dtype)
+        check_integers(array, -most if amounts and dtype.kind == "u" else least, most, what)
     elif dtype.kind == "f":
         return floats(given, array, dtype, what)
     elif dtype.kind == "S" and array.size > 0:

@@ -19,6 +19,9 @@ Array: TypeAlias = NDArray[Any]
 
 def flat(given: ArrayLike, what: str) -> Array:
     """One value, or a row of them."""
+    # With these, NumPy has no choice.
+    if type(given) in (int, float) or (type(given) is np.ndarray and given.ndim <= 1):
+        return np.asarray(given)
     try:
         array = np.asanyarray(given)
         # Of Python's integers on both sides of 2**63, NumPy makes floats.
