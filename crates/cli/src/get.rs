@@ -1,13 +1,16 @@
 //! `farline get`: prints records from one committed state.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use farline::{FieldSpec, Type};
-use serde_json::{Map, Value, json};
+use farline::Type;
+use serde::{Serialize, Serializer};
+use serde_json::Value;
 
 use crate::cluster::ClusterArguments;
+use crate::files::Column;
 use crate::selection::{FieldNames, parse_ids};
 use crate::value;
 
@@ -29,37 +32,47 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct Object<'a> {
+    fields: BTreeMap<&'a str, Value>,
+    id: u64,
+}
+
 pub fn run(Arguments { cluster, table, ids, fields, json }: Arguments) -> Result<()> {
     let ids: Vec<u64> = ids.into_iter().flatten().take(RECORDS_MAX as usize + 1).collect();
     ensure!(ids.len() as u64 <= RECORDS_MAX, "for more than {RECORDS_MAX} records, use `farline export`");
     let mut client = cluster.connect()?;
     let (fields, mut rows) = (fields.of(&client.open_table(&table)?)?, Vec::new());
     fields.append_rows(&client.read_fields(&fields, None, ids.iter().copied())?, 0..ids.len(), &mut rows)?;
-    let texts = |index: usize| {
-        let record = &rows[index * fields.row_bytes()..];
-        fields.schema().fields().map(move |(field, offset)| {
-            let mut text = String::new();
-            value::write(field.kind, &record[offset..][..field.kind.bytes()], &mut text);
-            (field, text)
-        })
-    };
-    let mut output = BufWriter::new(std::io::stdout().lock());
+    let (columns, mut text) = (Column::all(fields.schema()), String::new());
+    let mut output = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
+    let records = ids.iter().zip(rows.chunks(fields.row_bytes()));
     if json {
-        let object =
-            |(index, id)| json!({ "id": id, "fields": texts(index).map(to_json).collect::<Map<_, _>>() });
-        writeln!(output, "{}", ids.iter().enumerate().map(object).collect::<Value>())?;
+        let objects = records.map(|(&id, record)| {
+            let fields =
+                columns.iter().map(|it| (&*it.name, to_json(it.kind, &record[it.range.clone()], &mut text)));
+            Object { fields: fields.collect(), id }
+        });
+        // A closed pipe must still be told from other errors.
+        serde_json::Serializer::new(&mut output).collect_seq(objects).map_err(std::io::Error::from)?;
+        writeln!(output)?;
     } else {
-        for (index, id) in ids.iter().enumerate() {
-            let fields: String =
-                texts(index).map(|(field, text)| format!(" {}={text}", field.name)).collect();
-            writeln!(output, "{id}:{fields}")?;
+        for (id, record) in records {
+            text.clear();
+            for Column { name, kind, range, .. } in &columns {
+                text.extend([" ", name, "="]);
+                value::write(*kind, &record[range.clone()], &mut text);
+            }
+            writeln!(output, "{id}:{text}")?;
         }
     }
     Ok(output.flush()?)
 }
 
 /// Bytes, and the floats that JSON lacks, stay text.
-fn to_json((field, text): (&FieldSpec, String)) -> (String, Value) {
-    let number = text.parse().ok().filter(|_| !matches!(field.kind, Type::Bytes(_)));
-    (field.name.clone(), number.map_or(Value::String(text), Value::Number))
+fn to_json(kind: Type, value: &[u8], text: &mut String) -> Value {
+    text.clear();
+    value::write(kind, value, text);
+    let number = text.parse().ok().filter(|_| !matches!(kind, Type::Bytes(_)));
+    number.map_or_else(|| text.as_str().into(), Value::Number)
 }
