@@ -157,6 +157,8 @@ def main() -> None:
     parser.add_argument("--turns", type=int, default=3, help="how often each cell is timed (default: 3)")
     arguments = parser.parse_args()
     build()
+    # NumPy's idle threads spin for a while, which would count as Python's CPU.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     print(
         "Items a second. The last column is Python's for each second of its own CPU, as a share of Rust's.\n"
     )
