@@ -10,10 +10,10 @@ use crate::preparation::Preparation;
 use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
-use crate::steps::{ArrayStep, Given};
+use crate::steps::{ArrayStep, Given, whole};
 use crate::table::{Declarations, Fields, Table, schema};
 use crate::transaction;
-use farline::{Error, Options, Result, Update};
+use farline::{Error, Options, Result};
 use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::IntoPyObjectExt;
@@ -353,11 +353,7 @@ impl Client {
 
     fn update(&self, python: Python<'_>, receipt: &Receipt, given: Vec<Given<'_>>) -> PyResult<()> {
         let steps = steps(&given)?;
-        self.change(python, receipt, |client| {
-            let mut update = Update::new();
-            steps.iter().for_each(|step| step.add_all_to(&mut update));
-            client.update(update).map(Some).map(code)
-        })
+        self.change(python, receipt, |client| client.update(whole(&steps)).map(Some).map(code))
     }
 
     fn outcome(&self, python: Python<'_>, receipt: &Receipt, update: &UpdateId) -> PyResult<()> {

@@ -4,9 +4,9 @@ use crate::board::Board;
 use crate::client::Snapshot;
 use crate::error::{UpdateId, exception, exception_like};
 use crate::read_array::{ReadArray, concatenate, indexes};
-use crate::steps::ArrayStep;
+use crate::steps::{ArrayStep, whole};
 use crate::table::Fields;
-use farline::{Error, Feed, Outcome, Records, Result, Table, Update, Updates};
+use farline::{Error, Feed, Outcome, Records, Result, Table, Updates};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -261,8 +261,7 @@ impl Flights {
 
     /// Submits all the `steps` as one update, which is the only row of `array`.
     pub fn submit_whole(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
-        let (tag, mut update) = (self.take_tags(1), Update::new());
-        steps.iter().for_each(|step| step.add_all_to(&mut update));
+        let (tag, update) = (self.take_tags(1), whole(steps));
         // That may wait for the cluster, which must not keep the array from being called off.
         self.client.check_update(&update)?;
         let (mut board, mut outcomes) = (self.board.lock(), array.0.lock());

@@ -2,7 +2,7 @@
 
 use crate::client::{Client, duration, steps};
 use crate::error::InvalidError;
-use crate::steps::Given;
+use crate::steps::{Given, whole};
 use farline::{Error, Result, Update};
 use farline_group::{Applied, Operation, Parcels, Plan, Policy, Reducible};
 use numpy::{Element, PyArray1, PyReadonlyArray1};
@@ -19,6 +19,9 @@ type Settings = (u32, u32, f64, f64, usize, String);
 /// How an update that is to happen once has ended. A code from 0 up is the condition that refused it.
 const NOW: i64 = -1;
 const BEFORE: i64 = -2;
+
+const OPERATIONS: [(&str, Operation); 3] =
+    [("sum", Operation::Sum), ("min", Operation::Min), ("max", Operation::Max)];
 
 /// Its lock is taken only in the client's turn, which keeps threads, forks and nested calls away.
 #[pyclass(frozen, module = "farline._native")]
@@ -58,9 +61,7 @@ impl Group {
     ) -> PyResult<i64> {
         let steps = steps(given)?;
         self.call(python, |group, client| {
-            let mut update = Update::new();
-            steps.iter().for_each(|step| step.add_all_to(&mut update));
-            Ok(match work(group, client, &update)? {
+            Ok(match work(group, client, &whole(&steps))? {
                 Applied::Now => NOW,
                 Applied::Before => BEFORE,
                 Applied::Refused { condition } => condition as i64,
@@ -144,13 +145,36 @@ impl Group {
     }
 
     fn all_reduce<'py>(&self, values: &Bound<'py, PyAny>, operation: &str) -> PyResult<Bound<'py, PyAny>> {
-        let operations = [("sum", Operation::Sum), ("min", Operation::Min), ("max", Operation::Max)];
-        let operation = choose("operation", &operations, operation)?;
+        let operation = choose("operation", &OPERATIONS, operation)?;
         match (values.extract::<PyReadonlyArray1<i64>>(), values.extract::<PyReadonlyArray1<u64>>()) {
             (Ok(signed), _) => self.reduce(&signed, operation),
             (_, Ok(unsigned)) => self.reduce(&unsigned, operation),
             _ => self.reduce(&values.extract::<PyReadonlyArray1<f64>>()?, operation),
         }
+    }
+
+    /// The same for the bits of numbers of this NumPy `kind`. All get `None` unless they have asked alike.
+    fn all_reduce_if_alike<'py>(
+        &self,
+        words: PyReadonlyArray1<'py, u64>,
+        kind: char,
+        operation: &str,
+    ) -> PyResult<Option<Bound<'py, PyArray1<u64>>>> {
+        let (python, words, operation) =
+            (words.py(), words.as_slice()?, choose("operation", &OPERATIONS, operation)?);
+        let asked = (kind, operation as u8, words.len());
+        let combine = |(one, other): (u64, u64)| match kind {
+            'f' => operation.combine(f64::from_bits(one), f64::from_bits(other)).to_bits(),
+            'i' => operation.combine(one.cast_signed(), other.cast_signed()).cast_unsigned(),
+            _ => operation.combine(one, other),
+        };
+        let all = self.call(python, |group, client| {
+            group.all_reduce_with(client, Some((asked, words.to_vec())), |one, other| {
+                let (one, other) = one.zip(other).filter(|(one, other)| [one.0, other.0] == [asked; 2])?;
+                Some((asked, one.1.into_iter().zip(other.1).map(combine).collect()))
+            })
+        })?;
+        Ok(all.map(|(_, words)| PyArray1::from_vec(python, words)))
     }
 
     fn gather(&self, python: Python<'_>, value: Vec<u8>) -> PyResult<Vec<Vec<u8>>> {

@@ -104,10 +104,10 @@ impl<'a> ArrayStep<'a> {
         }
     }
 
-    pub fn add_all_to(&self, update: &mut Update) {
+    fn as_one(&self) -> Update {
         let mut updates = Updates::new();
         self.add_to(&mut updates);
-        update.append(&updates.as_one());
+        updates.as_one()
     }
 
     /// A transaction has no conditions but what it has read.
@@ -127,4 +127,12 @@ impl<'a> ArrayStep<'a> {
             *fetch.0.lock() = Kept::Each(receipts);
         }
     }
+}
+
+/// All of them as one update.
+pub fn whole(steps: &[ArrayStep<'_>]) -> Update {
+    let mut parts = steps.iter().map(ArrayStep::as_one);
+    let mut update = parts.next().unwrap_or_default();
+    parts.for_each(|part| _ = update.append(&part));
+    update
 }

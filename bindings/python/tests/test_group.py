@@ -81,6 +81,8 @@ def test_collective_calls_take_numbers_and_arrays(cluster, name):
         assert group.all_reduce(sum(0.25 for _ in view.partitions)) == 0.5
         assert group.all_reduce(view.rank == 1) == 1
         assert group.all_reduce(np.uint64(2**63 + view.rank), "max") == 2**63 + 2
+        assert group.all_reduce(view.rank - 1.5, "min") == -1.5
+        assert group.all_reduce(np.uint64(5) if view.rank else -1, "min") == -1
         grid = np.arange(6, dtype="i2").reshape(2, 3).T
         assert np.array_equal(group.all_reduce(grid - view.rank, "min"), grid - 2)
         assert group.gather(b"x" * view.rank) == [b"", b"x", b"xx"]

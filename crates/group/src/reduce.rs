@@ -46,7 +46,8 @@ macro_rules! reducible {
 reducible!(u64: u64::wrapping_add, i64: i64::wrapping_add, f64: std::ops::Add::add);
 
 impl Operation {
-    fn combine<T: Reducible>(self, one: T, other: T) -> T {
+    /// What it makes of two numbers.
+    pub fn combine<T: Reducible>(self, one: T, other: T) -> T {
         let is_no_number = other.partial_cmp(&other).is_none();
         match self {
             Operation::Sum => one.plus(other),

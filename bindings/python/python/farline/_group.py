@@ -94,6 +94,10 @@ def _bytes(contents: Contents) -> bytes:
     return bytes(contents)
 
 
+def _widened(array: Array, to_floats: bool, to_unsigned: bool) -> Array:
+    return np.array(array, "f8" if to_floats else "u8" if to_unsigned else "i8", order="C").reshape(-1)
+
+
 def _key(key: object) -> bytes:
     """Text and bytes are as in Rust and C. The other kinds begin with a byte that no text has."""
     if isinstance(key, str | bytes):
@@ -215,12 +219,16 @@ class Group:
         array = np.asarray(values)
         if array.dtype.kind not in "biuf":
             raise InvalidError(f"only numbers of up to 64 bits can be combined, not {array.dtype}")
-        # A member with no partition has the sum 0 where the others have floats.
-        kinds = [array.dtype.kind == "f", array.dtype == np.uint64, (array < 0).any()]
-        has_floats, has_unsigned, has_negatives = self._group.all_reduce(np.array(kinds, np.int64), "max")
-        integer = np.uint64 if has_unsigned else np.int64
-        common = np.float64 if has_floats or (has_unsigned and has_negatives) else integer
-        result = self._group.all_reduce(np.array(array, common, order="C").reshape(-1), operation)
+        own = _widened(array, array.dtype.kind == "f", array.dtype == np.uint64)
+        words = self._group.all_reduce_if_alike(own.view(np.uint64), own.dtype.kind, operation)
+        if words is not None:
+            result = words.view(own.dtype)
+        else:
+            # A member with no partition has the sum 0 where the others have floats.
+            kinds = [own.dtype.kind == "f", own.dtype.kind == "u", (own < 0).any()]
+            has_floats, has_unsigned, has_negatives = self._group.all_reduce(np.array(kinds, np.int64), "max")
+            common = _widened(array, has_floats or (has_unsigned and has_negatives), has_unsigned)
+            result = self._group.all_reduce(common, operation)
         return result.reshape(array.shape) if array.ndim else result.item()
 
     def gather(self, contents: Contents) -> list[bytes]:
