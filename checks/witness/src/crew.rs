@@ -18,6 +18,8 @@ use crate::plan::{LIVES, Shape, fold, lane_of};
 use crate::recording::{Clock, FOREVER, Fault, Harm, MILLISECOND_NS, Span, lane_file};
 
 #[derive(clap::Args, Clone, Deserialize, Serialize)]
+// Its group would have the name of the subcommand's own.
+#[group(skip)]
 pub struct Crew {
     /// The cluster, as for `farline`
     #[arg(long, env = "FARLINE_CLUSTER")]

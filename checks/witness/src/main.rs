@@ -161,6 +161,11 @@ mod tests {
     use crate::recording::{Event, Recorder, Salvage};
 
     #[test]
+    fn the_command_line_is_well_formed() {
+        <Task as clap::CommandFactory>::command().debug_assert();
+    }
+
+    #[test]
     fn a_salvage_that_lost_nothing_does_not_pass() {
         let scratch = tempfile::tempdir().unwrap();
         let shape = Shape { seed: 1, machines: 5, workers_each: 1, books: 1 };
