@@ -63,6 +63,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 **Evidence**
 
 - [promises.md](promises.md): every promise, its evidence, and the commit that was checked.
+- [examiner.md](examiner.md): a checker for the promises that had none, and the last check of them all.
 - [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
 - [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.

@@ -2,7 +2,7 @@
 """Audits the checkout in the current directory against the promises in promises.md. See README.md.
 
     run.py                 builds, runs the standard scenarios, and gives a verdict for each promise
-    run.py NAME[:SEED]...  the same for these scenarios; `all` is every one
+    run.py NAME[:SEED]...  the same for these scenarios; `all` is every one, and `examined` those with the examiner
     run.py --list          lists the scenarios
     run.py --build         only builds
 
@@ -12,7 +12,7 @@ import sys
 sys.dont_write_bytecode = True
 import os, re, shutil, signal, time, traceback
 from pathlib import Path
-import attack, scenarios
+import attack, examined, job, scenarios
 from build import HERE, build, give_up
 from judge import judge
 from lab import Lab, Stuck
@@ -35,7 +35,7 @@ def run(name, work, programs):
     if callable(last_checks):
         last_checks()
     broken = [f"  BROKEN {promises}: {text}" for promises, held, text in lab.checks if not held]
-    shown = [text for promises, held, text in lab.checks if held and (promises in ("B5", "B7", "D2") or "groups legal" in text or "planted" in text)]
+    shown = [text for promises, held, text in lab.checks if held and (promises in ("B5", "B7", "D2") or "groups legal" in text or "planted faults" in text)]
     figures = [f"  {note.split(' ', 2)[2]}" for note in lab.notes if note.split()[1] == "="]
     report = "\n".join([f"{name}: {'BROKEN' if broken else 'held'}, {time.time() - began:.0f} s, {lab.epochs} epochs. " + "; ".join(shown), *figures, *broken])
     print(report, file=open(work / "results.txt", "a")), print(report + f"\n  the record is in {lab.dir}" * bool(broken), flush=True)
@@ -56,6 +56,7 @@ def main(names):
     if names == ["--build"]:
         return build(checkout, work)
     names = list(scenarios.ALL) if names == ["all"] else names or [name for name, entry in scenarios.ALL.items() if entry[3]]
+    names = [each for name in names for each in ([it for it in scenarios.ALL if it.startswith("examined-")] if name == "examined" else [name])]
     if unknown := [name for name in names if name.split(":")[0] not in scenarios.ALL]:
         give_up(f"there is no scenario {unknown}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))  # so that the lab is taken down

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatch
 from pathlib import Path
 from queue import SimpleQueue
-import attack, scenarios
+import attack, examined, job, scenarios
 from build import HERE
 
 REVIEW = os.environ.get("AUDIT_REVIEW")
@@ -82,7 +82,7 @@ def jobs(seed):
         took |= {name: int(seconds) for name, seconds in re.findall(r"^\| `([\w-]+)` \|.*\| (\d+) \|$", path.read_text(), re.M)}
     found = {name: line for name, (_, line) in commands().items()}
     for index, (name, (body, *_)) in enumerate(scenarios.ALL.items()):
-        found[name] = f"checks/audit/run.py {name}" + f":{seed + index}" * ("lab.seed" in inspect.getsource(body))
+        found[name] = f"checks/audit/run.py {name}" + f":{seed + index}" * ("lab.seed" in inspect.getsource(body) or body is examined.examine)
     can_wait = lambda name: name in scenarios.ALL and not scenarios.ALL[name][3] and (took[name] > 100 or fnmatch(name, "host-loses-*") or name.endswith("-harsh"))
     return sorted(found.items(), key=lambda job: (job[0] != "calm", can_wait(job[0]), -took[job[0]]))
 

@@ -81,12 +81,15 @@ def long_steps() -> list[Step]:
     first = [BUILD_RELEASE, BUILD_PYTHON, models, Step("fleet", fleet)]
     known = Step("known", f"{RELEASED} checks/known/run mostly", [BUILD_RELEASE, BUILD_PYTHON], first)
     audit = Step("audit", f"{RELEASED} checks/audit/run.py", [BUILD_RELEASE], [*first, known])
+    examiner = Step(
+        "examiner", f"{RELEASED} checks/audit/run.py examined job", [BUILD_RELEASE], [*first, known, audit]
+    )
     machines = "cargo build --locked --quiet --package farline-lab --bin farline-machines"
-    wheel = Step("wheel", f"{PLAIN} scripts/release && {machines}", after=[audit])
+    wheel = Step("wheel", f"{PLAIN} scripts/release && {machines}", after=[audit, examiner])
     stories = (
         'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
     )
-    return [*first, known, audit, wheel, Step("newcomer", f"{PLAIN} {stories}", [wheel])]
+    return [*first, known, audit, examiner, wheel, Step("newcomer", f"{PLAIN} {stories}", [wheel])]
 
 
 def chosen_steps() -> tuple[list[Step], bool]:
