@@ -98,6 +98,41 @@ and the rate was 7% lower. The two changes were not timed apart. `moves` and `lo
 
 **With TLS** it is not enough. 1,000 writers and five nodes on six cores waited 6.99 s in one run of two, and 6.22 s before these changes, mostly after nodes had rejoined. The handshakes are the suspect, and were not profiled.
 
+## When 2,000 connect at once
+
+**The problem.** With 2,000 Python clients that start within 3 s, updates stalled for 4 to 10 s before any fault. Whether they did
+depended on how fast the host was in that minute, so the options were compared on three cores, where it nearly always showed.
+
+**Where the time goes.** We counted each second's CPU time, profiled the cores, and traced single clients.
+
+- Once all are connected, 2,850 updates a second take 2.2 cores: 1.3 in the clients, 0.6 in the agents and 0.15 in the nodes' loops. An update
+  is nine requests and twelve wakes, and a wake costs 35 µs or more, since each finds its caches cold. No function of ours has over 1%.
+- An idle client costs nothing. The 40 watcher threads take 0.06 cores in all, and the lookup threads 0.2 while clients connect.
+- Connecting, with a first update, is five handshakes and some twenty requests. At 670 clients a second it fills the rest of four cores.
+- Once the cores are full, a client that waits costs more than one that works. It beats, polls and pings, makes a detour on a new link, and is
+  evicted, since its rest of 0.7 s and the wait exceed the 0.8 s. The nodes' threads get no more time than any of the 2,000, so members are found
+  late, and each new map has all join again. There were four to six maps in 8 s, and 0 to 50 updates a second.
+
+So nothing in particular is too dear. The arrivals push the machine into a state that feeds itself. The table has runs of 8 s on three cores of a busy host.
+
+| | Runs with a wait over 1 s | Longest waits in the others | All had begun after |
+|---|--:|---|---|
+| Before | 5 of 6 | 0.32 s | 4 s in that one |
+| Rests by the number that wait now, not that have lately waited | 1 of 1 | | |
+| A new client waits while over 64 are at work | 0 of 1 | 0.12 s | 5 s |
+| That, and any operation waits while over 128 are | 0 of 1 | 0.17 s | 5 s |
+| 64 new clients at a time | 2 of 2 | | |
+| 32 at a time, each for up to 0.25 s | 1 of 1 | | |
+| 32 at a time, each for up to 1 s | 1 of 6 | 0.17 to 0.53 s | 4 to 6 s |
+| 32, or 6 while over 64 wait | 0 of 4 | 0.17 to 0.41 s | 4 to 6 s |
+| 16 at a time, each for up to 1 s. Chosen. | 1 of 6, of 1.2 s | 0.11 to 0.30 s | 4 to 6 s |
+
+The rules that count who is at work did as well, but would hold up a lone new client, or every operation, on a large machine that has time to spare.
+On two cores, where the load is more than the cores can do, holding operations back kept 900 to 1,600 updates a second going where there would be none. It would need
+a sure sign that the cores are full, and was not built.
+
+**What it costs.** The seventeenth client that connects at one moment waits for one of the others. While the cluster does not serve, that is up to 2.5 s, most of which it would have waited anyway.
+
 ## Options that were not built
 
 - **The local node finds out for all.** In the failing case no node is beside the clients, and the local node may be the one that died.

@@ -71,10 +71,12 @@ impl Client {
     /// As [`connect`](Self::connect), with other options than the defaults.
     pub fn connect_with(cluster: &str, options: Options) -> Result<Client> {
         let mut client = Client::new(cluster, options)?;
+        client.connection.await_turn();
         client.connection.driver().is_connecting = true;
         let timeout = client.connection.options.timeout;
         client.set_timeout(timeout.saturating_sub(client.connection.opening_took));
         let tables = client.tables();
+        client.connection.arrival.end(client.connection.now());
         client.set_timeout(timeout);
         client.connection.driver().is_connecting = false;
         match tables {

@@ -1,18 +1,19 @@
 //! The program's side of a client: it takes the [`Driver`] for each call, and waits on its sockets.
 
+use crate::arrival::Arrival;
 use crate::attendant::Attendant;
 use crate::clock::Clock;
-use crate::driver::Driver;
+use crate::driver::{Driver, STOP_MIN};
 use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::Lookup;
 use crate::opening::Opening;
 use crate::shared::Shared;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, random};
 use farline_config::ClusterName;
 use farline_protocol::Time;
 use farline_protocol::wire::message::ClientMetadata;
 use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::Secret;
+use farline_transport::{Secret, machine_back_off};
 use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -26,10 +27,11 @@ pub(crate) struct Connection {
     pub name: ClusterName,
     /// The engine's, as of the last poll.
     pub description: Option<ClientMetadata>,
-    /// How much of the timeout the wait for the configuration store has used.
+    /// How much of the timeout the waits for the configuration store and for its turn have used.
     pub opening_took: Duration,
     /// Where the nodes were said to be when this was opened.
     pub first_addresses: Vec<SocketAddr>,
+    pub arrival: Arrival,
     interrupt: Option<Interrupt>,
     clock: Clock,
 }
@@ -54,7 +56,10 @@ impl Connection {
         let opening =
             Opening::wait(&name, lookup, &clock, &options, &mut interrupt).map_err(|reason| fail(&reason))?;
         let (opening_took, first_addresses) = (opening.took, opening.nodes.addresses.clone());
-        let driver = Driver::new(name.clone(), secret, opening, &mut options, Arc::clone(&attendant));
+        let back_off = machine_back_off(&secret).counting_from(clock.origin());
+        let arrival = Arrival::new(back_off.clone(), random::draw() as u16);
+        let driver =
+            Driver::new(name.clone(), secret, back_off, opening, &mut options, Arc::clone(&attendant));
         let shared = Shared::enrol(driver, attendant);
         Ok(Connection {
             shared,
@@ -63,9 +68,24 @@ impl Connection {
             description: None,
             opening_took,
             first_addresses,
+            arrival,
             interrupt,
             clock,
         })
+    }
+
+    /// Waits until it is this client's turn to [connect](crate::arrival).
+    pub fn await_turn(&mut self) {
+        let (timeout, mut waited) = (self.options.timeout.saturating_sub(self.opening_took), Duration::ZERO);
+        let turn_max = if self.options.timeout_skips_stops { STOP_MIN } else { Duration::MAX };
+        while let Some(pause) = self.arrival.pause(waited, timeout, self.now())
+            && !self.is_interrupted()
+        {
+            let began = self.now();
+            std::thread::sleep(pause);
+            waited += (self.now() - began).min(turn_max);
+        }
+        self.opening_took += waited;
     }
 
     /// None of the program's code may run while this is held.

@@ -11,8 +11,8 @@ use farline_config::ClusterName;
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
 use farline_protocol::model::ids::Epoch;
-use farline_transport::{Endpoint, Ferry, Secret, machine_back_off};
-use farline_verbs::Outbox;
+use farline_transport::{Endpoint, Ferry, Secret};
+use farline_verbs::{BackOff, Outbox};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,13 +55,14 @@ impl Driver {
     pub fn new(
         name: ClusterName,
         secret: Secret,
+        back_off: BackOff,
         opening: Opening,
         options: &mut Options,
         attendant: Arc<Attendant>,
     ) -> Driver {
         let mut engine = ClientEngine::new(random::draw())
             .on_machine(opening.nodes.machine.clone())
-            .backing_off_with(machine_back_off(&secret).counting_from(attendant.clock().origin()))
+            .backing_off_with(back_off)
             .resending_after_pause(options.resend_after_pause);
         opening.cluster.into_iter().for_each(|cluster| engine.expect_cluster(cluster));
         engine.introduce(opening.nodes.addresses);

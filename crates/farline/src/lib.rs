@@ -27,6 +27,7 @@
 //!
 //! Status, checkpoints and the rest of administration are in the crate `farline-admin`.
 
+mod arrival;
 mod attendance;
 mod attendant;
 mod bulk;

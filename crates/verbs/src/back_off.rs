@@ -109,6 +109,16 @@ impl BackOff {
             || take_any(&|seat| seat.is_none_or(|it| now >= it.until))
     }
 
+    /// Frees the seat that `holder` has, if its lease has not gone to another.
+    pub fn leave_seat(&self, subject: impl Hash, holder: u16, now: Duration) {
+        let (hash, now) = (self.scope.hash_one(subject), self.origin + now);
+        for seat in 0..SEATS {
+            self.change(hash.wrapping_add(seat), now, |entry| {
+                entry.filter(|it| it.owner == holder).map(|it| Entry { until: now, ..it })
+            });
+        }
+    }
+
     /// Lets the others know of something, for the next `lifetime`.
     pub fn announce(&self, subject: impl Hash, lifetime: Duration, now: Duration) {
         let (hash, now) = (self.scope.hash_one(subject), self.origin + now);
@@ -221,6 +231,8 @@ mod tests {
         assert_eq!(seated(10..100, 0), Vec::from_iter(10..26));
         assert_eq!(seated(0..25, 90), Vec::from_iter(10..25));
         assert_eq!(seated(50..100, 110), [50]);
+        [10, 11, 99].into_iter().for_each(|holder| back_off.leave_seat("map", holder, at(120)));
+        assert_eq!(seated(60..100, 120), [60, 61]);
     }
 
     #[test]
