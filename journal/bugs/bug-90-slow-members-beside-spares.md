@@ -52,3 +52,15 @@ Neither that nor the head start begins until a fetch or a cut has taken 50 ms.
 In six runs of the audit's `slow-three` the longest waits were 3.2, 3.2, 3.4, 3.6, 3.9 and 5.8 s, so it is still expected to fail now and then.
 In the runs over 5 s that were traced, just before the last of these fixes, the far witnesses were still changing the map when the distance doubled. Each such change takes about a second, and the updates under way start again.
 A far coordinator goes by its own verdicts, and may even take a far member back. Having it ask the near members for theirs has not been tried.
+
+## Two of three turn slow while others wait to join
+
+Seed 2812056735 found it. Two members of three take 0.3 to 0.4 s over each turn, and two well nodes apply. An update waited for over 5 s under 38 of 100 seeds.
+
+**Cause.** We expected too many round trips in the failover, and there were not. The member that was well never suspected the two others, since two of three set what is usual.
+Members that trail can lower that, but applicants could not. So all was left to the slow sequencer, whose clock stands still while it does. The applicants' 0.5 s of probation took it 3.6 s.
+
+**Fix.** While at most three machines are active, applicants count as members that trail do (`node/detector/mod.rs`). With more, two slow machines never pass for usual, and many idle newcomers could make busy members seem late.
+The longest wait under 200 seeds is now 2.5 s.
+
+**Test.** The simulator's `two_of_three_members_that_turn_slow_give_way_to_nodes_that_wait_to_join`.

@@ -175,6 +175,17 @@ fn a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody()
     });
 }
 
+/// The one that is well must see by the newcomers that the two others are slow.
+#[test]
+fn two_of_three_members_that_turn_slow_give_way_to_nodes_that_wait_to_join() {
+    let script: Script = include_str!("two-of-three-turn-slow.ron").parse().unwrap();
+    require_runs_pass((0..48).chain([script.seed]), |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        strictly(run(&script, Detail::Quiet))
+    });
+}
+
 #[test]
 fn a_seed_that_once_waited_outside_the_envelope_is_served_in_time() {
     require_runs_pass([5_000_700_031].into_iter(), |seed| strictly(quietly(seed)));
@@ -388,7 +399,11 @@ fn relays_in_a_grid_keep_every_promise() {
     let summary = require_runs_pass(seeds, |seed| run(&Script::draw(seed).in_a_grid(), Detail::Quiet));
     require_all_happened(
         &summary,
-        ["relay: a gateway has lost an agent", "relay: the way to an agent changes"],
+        [
+            "relay: a gateway has lost an agent",
+            "relay: the way to an agent changes",
+            "relay: a silent gateway is left",
+        ],
     );
 }
 

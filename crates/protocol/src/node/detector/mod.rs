@@ -119,11 +119,13 @@ impl FailureDetector {
     }
 
     fn observe(&mut self, now: Time, nodes: Vec<(Observed, Gauge)>) {
+        // Two of three that are slow would pass for usual, unless the applicants counted.
+        let counts_applicants = self.map.machines_of(self.map.active()) <= COPIES;
         let gauges = nodes.iter().enumerate().map(|(index, (observed, gauge))| {
             let part = match self.map.standings.get(index) {
                 Some(Standing { trailing: None, .. }) => Part::Active(&observed.member.machine),
-                Some(_) => Part::Reserve(&observed.member.machine),
-                None => Part::None,
+                None if !counts_applicants => Part::None,
+                _ => Part::Reserve(&observed.member.machine),
             };
             (*gauge, part)
         });
