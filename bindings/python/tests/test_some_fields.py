@@ -43,9 +43,16 @@ def test_a_mistake_is_named(client, table):
             client.read(table, 0, fields)
     with pytest.raises(farline.InvalidError, match="list of names"):
         client.export(table, fields="last")
-    for ids in [range(-1, 5), range(1001), range(2**62), range(2**70)]:
-        with pytest.raises(farline.InvalidError, match=r"ids|id 1000 is out of range"):
+    for ids, complaint in [
+        (range(-1, 5), "ids of table .* must be from 0 to .*, but item 0 is -1"),
+        (range(1001), "id 1000 is out of range"),
+        (range(2**62), "ids of table .* are out of range: it had 1000 records"),
+        (range(2**70), "ids of table .* must be integers from 0 to"),
+    ]:
+        with pytest.raises(farline.InvalidError, match=complaint):
             client.read(table, ids)
-    for ids in [range(-1, 5), range(1001), range(0, 9, 2), [0, 1]]:
-        with pytest.raises(farline.InvalidError, match=r"range of step 1|id 1000 is out of range"):
+    with pytest.raises(farline.InvalidError, match="id 1000 is out of range"):
+        client.export(table, ids=range(1001))
+    for ids in [range(-1, 5), range(0, 9, 2), [0, 1]]:
+        with pytest.raises(farline.InvalidError, match="range of step 1"):
             client.export(table, ids=ids)

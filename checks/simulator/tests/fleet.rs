@@ -58,6 +58,9 @@ const KNOWN_TO_GROW: [&str; 4] = [
     "node: FetchImages",
 ];
 
+/// The kinds that 16 members do not have at all.
+const ONLY_WHEN_LARGE: [&str; 2] = ["node: Bundle", "node: OpenNext"];
+
 fn census(members: usize, setup: &CensusSetup) -> Vec<Findings> {
     let mut phases = Vec::new();
     setup.count(members, 0, Detail::Quiet, |findings| phases.push(findings)).unwrap();
@@ -69,14 +72,18 @@ fn no_further_kind_of_traffic_grows_faster_than_the_members() {
     use Phase::{Barrier, Crash, Loading, Moving, Rebuild, Silence};
     let phases = vec![Loading, Barrier, Moving, Crash, Rebuild, Silence];
     let setup = CensusSetup { workers: 8, budget: 100, patience: 5, phases, rough: false };
-    let (small, large) = std::thread::scope(|scope| {
-        // The fewest that stay a large cluster throughout, with a little to spare.
-        let small = scope.spawn(|| census(20, &setup));
-        let large = census(64, &setup);
-        (small.join().unwrap(), large)
+    // 20 are the fewest that stay a large cluster throughout, with a little to spare.
+    let [small, least_large, large] = std::thread::scope(|scope| {
+        let setup = &setup;
+        [16, 20, 64].map(|members| scope.spawn(move || census(members, setup))).map(|it| it.join().unwrap())
     });
-    small.iter().chain(&large).for_each(|it| assert!(it.took.is_some() && it.busiest.frames > 0, "{it}"));
-    let growths = small.iter().zip(&large).flat_map(|(small, large)| small.growth_to(large));
+    for findings in [&small, &least_large, &large].into_iter().flatten() {
+        assert!(findings.took.is_some() && findings.busiest.frames > 0, "{findings}");
+    }
+    let growths_from =
+        |from: &[Findings]| Vec::from_iter(from.iter().zip(&large).flat_map(|(from, to)| from.growth_to(to)));
+    let growths = growths_from(&small).into_iter().filter(|it| !ONLY_WHEN_LARGE.contains(&&*it.kind));
+    let growths = growths.chain(growths_from(&least_large));
     // That is half way from linear to quadratic.
     let new = growths.filter(|it| it.power >= 1.5 && !KNOWN_TO_GROW.contains(&&*it.kind));
     let new: Vec<_> = new.map(|it| it.to_string()).collect();

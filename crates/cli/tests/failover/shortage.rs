@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use farline::{Client, Completion, Error, Schema, Table, Type};
-use farline_admin::Admin;
 use farline_admin::local::Plan;
+use farline_admin::{Admin, shortfall};
 use farline_protocol::map::{Cause, Map};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::listing::listed;
@@ -100,13 +100,15 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
     let numbers = Numbers::create(&mut client);
     let before = stop_every_replica(cluster.name(), 5, ShardId(1));
     let victims = before.placement(ShardId(1)).serving();
-    let lost: Vec<_> = before
+    let stranded: Vec<_> = before
         .shard_ids()
         .filter(|&shard| before.complete_replicas(shard).all(|member| victims.contains(&member)))
         .map(|shard| shard.0)
         .collect();
-    let (victims, lost) =
-        (victims.iter().map(|member| &before.members[member.index()]), format!("shards {}", listed(&lost)));
+    let (victims, lost) = (
+        victims.iter().map(|member| &before.members[member.index()]),
+        format!("shards {}", listed(&stranded)),
+    );
 
     kill(&victims.clone().map(|member| member.pid).collect::<Vec<_>>());
     // Empty nodes at the same addresses must not be taken for the old ones.
@@ -124,5 +126,8 @@ fn when_a_shard_has_no_complete_replica_the_cluster_names_it_and_serves_no_zeros
             assert_eq!(records.get(0, numbers.field), 1);
         }
     }
+    // A message names only the first of many.
+    let named = shortfall(cluster.name()).unwrap().shards;
+    assert_eq!(Vec::from_iter(named.iter().map(|it| it.shard)), stranded);
     assert_eq!(map(cluster.name()), before);
 }

@@ -31,6 +31,7 @@ fn the_witnesses_of_a_large_cluster_lead_no_other_shard_and_are_asked_for_no_rec
     let table = rig.create(1000);
     let (map, witnesses) = (rig.map().clone(), rig.witnesses());
     let led = map.shards.iter().filter(|it| map.witnesses().contains(&it.holders[0]));
+    assert!(led.clone().count() <= 2, "among so few machines, a second shard may have no other holders");
     assert!(led.flat_map(|it| &it.holders).all(|it| map.witnesses().contains(it)));
     let has_second_witness = |shard| {
         map.placement(shard).serving().iter().map(|it| map.witnesses().contains(it)).eq([false, true, false])
@@ -43,6 +44,13 @@ fn the_witnesses_of_a_large_cluster_lead_no_other_shard_and_are_asked_for_no_rec
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &places, None);
     rig.run_until(100, |rig| rig.client.has_done());
     assert_eq!(Vec::from_iter(rig.wire.iter().filter(|it| fetches_records(it)).map(|it| it.to)), [late]);
+}
+
+#[test]
+fn the_witnesses_of_32_machines_lead_one_shard_between_them() {
+    let rig = Rig::with_many_shards(32);
+    let map = rig.map();
+    assert_eq!(map.shard_ids().filter(|&shard| map.witnesses().contains(&map.primary(shard))).count(), 1);
 }
 
 /// The client has made one update, on the machine of node 9.
