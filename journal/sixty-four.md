@@ -129,3 +129,7 @@ It finished, but in 28 minutes and 18 s. The build was `a78bf5e7`. Two machines 
 - Shares are fixed, so each stage waits for the slowest machines' workers. In the tail of a sweep the median link carried 17 MB/s.
 - The map changed about 120 times, mostly as one slow member after another was set aside and came back. That was before a large cluster's returns were spaced out.
 - The first machine's memory peaked at 22 GiB, in connecting.
+
+## Eighth look: `bounded`, and a failover after the fixes
+
+Every change of a bounded counter passes the sequencer. Does its link bind on 64 machines? And is the wait of 12.9 s gone, when tables are dropped soon after two machines have been destroyed?
