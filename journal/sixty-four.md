@@ -133,3 +133,12 @@ It finished, but in 28 minutes and 18 s. The build was `a78bf5e7`. Two machines 
 ## Eighth look: `bounded`, and a failover after the fixes
 
 Every change of a bounded counter passes the sequencer. Does its link bind on 64 machines? And is the wait of 12.9 s gone, when tables are dropped soon after two machines have been destroyed?
+
+The build was `a7a3bf1d`, with 128 million records and a window of 2,048. The median machine lost 13% of its time, and the worst eight 33 to 65%. `moves` made 5.16 M a second, with 70 ms in the post, and two to four members were late at once.
+
+- **`bounded` collapsed**, to 0.66 M a second with a p99 of 14 s and a longest wait of 22 s. The sequencer's link carried only 24 MB/s, so it was not the link. [bounded.md](bounded.md#on-64-machines) has the cause.
+- The sequencer's machine and another were cut off from all. The longest wait was 3.3 s, and the long wait did not return.
+
+## Ninth look: the arbiter's backlog
+
+One machine never builds up the backlog that the arbiter had on 64. With each waiting petition gone through only once, does `bounded` reach half the rate of `moves`?

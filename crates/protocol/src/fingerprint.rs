@@ -22,7 +22,7 @@ use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::{Changes, Enclosures, Posts};
 use crate::wire::layout::{self, control};
 use crate::wire::message::{self, Command, Rejection, Request, Response};
-use crate::wire::petition::{Petition, Run};
+use crate::wire::petition::{OpenRuns, Petition};
 use crate::wire::version::PROTOCOL;
 use crate::wire::{checks, forwarding, log};
 use farline_verbs::{Key, Outbox, Peer, Tag};
@@ -250,8 +250,7 @@ fn layouts() -> Vec<String> {
     let mut petition = Petition { unreported: 2, ..Petition::default() };
     petition.asked.push(Counter::at(steps[0].place, steps[0].span));
     Forms::default().with(&steps, |update| {
-        petition.runs.push(Run::like(update));
-        petition.runs[0].push(update);
+        OpenRuns::default().add(&mut petition.runs, update);
     });
     forwarding::push(&mut forwarding, RequestId(8), steps.iter().copied());
     posts.encode(

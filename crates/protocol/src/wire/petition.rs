@@ -2,14 +2,17 @@
 //!
 //! The sequencer's link carries those of the whole cluster. So consecutive updates of one form make a *run*, which has
 //! their steps once, and a column for whatever may differ. A move with a size limit then takes about ten bytes.
+//! An update with no bound is only so many changes to the arbiter, so each of those joins a run of one step. A load then takes about six bytes a counter.
 
+use crate::HashMap;
 use crate::model::bounded::{Counter, RULING_BYTES_MAX, guard_bits, ruling_bytes};
-use crate::model::form::Filled;
+use crate::model::form::{Filled, Form};
 use crate::model::ids::TableId;
 use crate::model::schema::RECORD_BYTES_MAX;
-use crate::model::update::{Action, STEPS_MAX, Span};
+use crate::model::update::{Action, STEPS_MAX, Span, Step};
 use farline_verbs::LINE_BYTES;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 /// A number for each update of a run. The last stands for all that follow it.
@@ -67,7 +70,7 @@ pub struct Run {
 
 impl Run {
     /// An empty one, for updates of this one's form.
-    pub fn like(Filled { form, .. }: Filled) -> Run {
+    fn like(Filled { form, .. }: Filled) -> Run {
         let counters = form.bounded().counters.iter().map(|&(record, span)| RunCounter {
             table: form.table(record as usize),
             span,
@@ -81,8 +84,24 @@ impl Run {
         Run { updates: 0, counters: counters.collect(), steps: steps.collect() }
     }
 
+    /// An empty one, for updates that have only such a step.
+    fn of_step(Step { place, span, action, .. }: Step) -> Run {
+        Run {
+            updates: 0,
+            counters: vec![RunCounter { table: place.table, span, lines: Column::default() }],
+            steps: vec![RunStep { counter: 0, action, operands: Column::default() }],
+        }
+    }
+
     #[inline]
-    pub fn push(&mut self, Filled { form, places, operands, .. }: Filled) {
+    fn push_step(&mut self, Step { place, span, operand, .. }: Step) {
+        self.counters[0].lines.put(self.updates as usize, (place.offset / LINE_BYTES) as i64);
+        self.steps[0].operands.put(self.updates as usize, span.signed(operand));
+        self.updates += 1;
+    }
+
+    #[inline]
+    fn push(&mut self, Filled { form, places, operands, .. }: Filled) {
         let (update, bounded) = (self.updates as usize, form.bounded());
         for (counter, &(record, _)) in self.counters.iter_mut().zip(&bounded.counters) {
             counter.lines.put(update, (places[record as usize].offset / LINE_BYTES) as i64);
@@ -116,11 +135,61 @@ pub struct Petition {
     pub unreported: u8,
     /// The counters that the batch fetches, each once.
     pub asked: Vec<Counter>,
-    /// In the order in which the updates take effect.
+    /// In an order in which the updates take effect.
     pub runs: Vec<Run>,
 }
 
+/// Puts the updates of a batch in runs.
+#[derive(Debug, Default)]
+pub struct OpenRuns {
+    /// That of the last run, if that has bounds.
+    form: Option<Arc<Form>>,
+    /// The last run of each field, since the last with bounds.
+    by_field: HashMap<(TableId, Span), usize>,
+}
+
+impl OpenRuns {
+    pub fn clear(&mut self) {
+        self.form = None;
+        self.by_field.clear();
+    }
+
+    /// The changes of each counter stay in their order, and on their side of every bound.
+    #[inline]
+    pub fn add(&mut self, runs: &mut Vec<Run>, update: Filled) {
+        let part = update.form.bounded();
+        if part.bounds.is_empty() {
+            self.form = None;
+            return part.steps.iter().for_each(|&(step, _)| self.add_step(runs, update.step(step as usize)));
+        }
+        if !self.form.as_ref().is_some_and(|form| Arc::ptr_eq(form, update.form)) {
+            self.clear();
+            self.form = Some(Arc::clone(update.form));
+            runs.push(Run::like(update));
+        }
+        runs.last_mut().expect("its form has a run").push(update);
+    }
+
+    #[inline]
+    fn add_step(&mut self, runs: &mut Vec<Run>, step: Step) {
+        let run = self.by_field.entry((step.place.table, step.span)).or_insert(runs.len());
+        if runs.get(*run).is_none_or(|it| it.steps[0].action != step.action) {
+            *run = runs.len();
+            runs.push(Run::of_step(step));
+        }
+        runs[*run].push_step(step);
+    }
+}
+
 impl Petition {
+    pub fn steps(&self) -> usize {
+        self.total(|run| run.steps.len())
+    }
+
+    fn total(&self, per_update: fn(&Run) -> usize) -> usize {
+        self.runs.iter().map(|run| run.updates as usize * per_update(run)).fold(0, usize::saturating_add)
+    }
+
     /// Whether it only changes counters, and so gets no ruling.
     pub fn is_blind(&self) -> bool {
         self.asked.is_empty() && self.runs.iter().all(|run| run.guard_bits() == 0)
@@ -140,13 +209,10 @@ impl Petition {
     /// The reverse, unless no writer could have sent these words.
     pub fn from_words(words: &[u64]) -> Option<Petition> {
         let petition: Petition = postcard::from_bytes(words.as_bytes()).ok()?;
-        let total = |each: fn(&Run) -> usize| {
-            petition.runs.iter().map(|run| run.updates as usize * each(run)).fold(0, usize::saturating_add)
-        };
         let is_sound = petition.runs.iter().all(Run::is_sound)
             && petition.asked.iter().all(|counter| is_sound_span(counter.span))
-            && total(|run| run.steps.len()) <= STEPS_MAX
-            && ruling_bytes(total(Run::guard_bits), petition.asked.len()) <= RULING_BYTES_MAX;
+            && petition.steps() <= STEPS_MAX
+            && ruling_bytes(petition.total(Run::guard_bits), petition.asked.len()) <= RULING_BYTES_MAX;
         is_sound.then_some(petition)
     }
 }

@@ -8,14 +8,12 @@ use crate::model::form::Form;
 use crate::model::ids::{BatchNumber, MemberIndex};
 use crate::model::update::{Action, Outcome, Step};
 use crate::wire::inbox::Posted;
-use crate::wire::petition::{Petition, Run};
-use std::sync::Arc;
+use crate::wire::petition::{OpenRuns, Petition};
 
 #[derive(Debug, Default)]
 pub struct Petitioning {
     petition: Petition,
-    /// That of its last run.
-    form: Option<Arc<Form>>,
+    open_runs: OpenRuns,
     asked_index: Index,
     /// How many bits of the ruling its guarded updates have.
     bits: usize,
@@ -30,7 +28,8 @@ impl Petitioning {
     pub fn begin(&mut self, unreported: usize) {
         self.asked_index.reset(self.petition.asked.len());
         self.petition = Petition { unreported: unreported as u8, ..Petition::default() };
-        (self.form, self.bits, self.is_asking, self.ruling) = (None, 0, false, None);
+        self.open_runs.clear();
+        (self.bits, self.is_asking, self.ruling) = (0, false, None);
     }
 
     /// Whether the ruling would still fit, with an update of this form.
@@ -52,11 +51,7 @@ impl Petitioning {
             return Guard::NONE;
         }
         let Petition { runs, asked, .. } = &mut self.petition;
-        if !self.form.as_ref().is_some_and(|form| Arc::ptr_eq(form, update.form)) {
-            self.form = Some(Arc::clone(update.form));
-            runs.push(Run::like(update));
-        }
-        runs.last_mut().expect("its form has a run").push(update);
+        self.open_runs.add(runs, update);
         for step in
             steps_of(pending).filter(|step| matches!(step.action, Action::Fetch(_))).take(part.fetches)
         {

@@ -1,4 +1,4 @@
-//! READs from their primaries the values that the arbiter lacks.
+//! READs the values that the arbiter lacks, each from the replica that responds to cuts soonest.
 
 use crate::model::ids::CutNumber;
 use crate::model::slot;
@@ -34,8 +34,16 @@ pub struct Lookups {
 }
 
 impl Lookups {
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, settled: CutNumber) {
-        while let Some((_, lookup)) = self.held.pop_front_if(|(cut, _)| *cut <= settled) {
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        outbox: &mut Outbox,
+        settled: Option<CutNumber>,
+    ) {
+        while let Some((_, lookup)) =
+            self.held.pop_front_if(|(cut, _)| *cut <= settled.unwrap_or(role.map.began))
+        {
             self.unsent.push(lookup);
         }
         if !self.failed.is_empty() && shared.is_due(self.next_try) {
@@ -44,7 +52,11 @@ impl Lookups {
         self.fanout.clear();
         for (&Lookup { place, span, .. }, item) in self.unsent.iter().zip(0..) {
             let offset = place.offset + 8 * slot::position(span.word()) as u64;
-            self.fanout.push(role.map.primary(place.shard), place, offset, item);
+            // Until a cut has settled in this epoch, only the primary is sure to have caught up.
+            let replicas = role.map.placement(place.shard).serving().iter().filter(|_| settled.is_some());
+            let quickest = replicas
+                .min_by_key(|it| shared.cut_delays.gauges[it.index()].response_time(shared.clock.now));
+            self.fanout.push(quickest.copied().unwrap_or(role.map.primary(place.shard)), place, offset, item);
         }
         for part in self.fanout.parts() {
             let serial = shared.serials.take(purpose::LOOKUP);
@@ -54,10 +66,6 @@ impl Lookups {
             self.sent.insert(serial, part.items.iter().map(|&item| self.unsent[item as usize]).collect());
         }
         self.unsent.clear();
-    }
-
-    pub fn are_under_way(&self) -> bool {
-        !self.sent.is_empty()
     }
 
     /// Those of a request that has ended. If it has failed, they are kept to be sent again.

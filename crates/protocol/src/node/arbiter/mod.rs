@@ -39,6 +39,20 @@ pub enum Obstacle {
     Malformed,
 }
 
+/// A petition that has yet to be heard.
+#[derive(Debug)]
+pub struct Case {
+    pub petition: Petition,
+    /// Keys whose values it has been found to lack. While one is being read, there is no need to look at the rest.
+    lacking: Vec<u64>,
+}
+
+impl Case {
+    pub fn new(petition: Petition) -> Case {
+        Case { petition, lacking: Vec::new() }
+    }
+}
+
 /// What has come of a petition.
 #[derive(Debug, Default)]
 pub struct Heard {
@@ -65,6 +79,8 @@ pub struct Arbiter {
     /// Those of the counters in hand.
     keys: Vec<u64>,
     cells: Vec<usize>,
+    /// The keys among them that have no value.
+    lacking: Vec<u64>,
 }
 
 impl Arbiter {
@@ -80,6 +96,7 @@ impl Arbiter {
             field_numbers: HashMap::default(),
             keys: Vec::new(),
             cells: Vec::new(),
+            lacking: Vec::new(),
         }
     }
 
@@ -95,21 +112,27 @@ impl Arbiter {
         }
     }
 
-    pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox, settled: CutNumber) {
+    /// `settled` is the last cut that has, if that is of this epoch.
+    pub fn drive(
+        &mut self,
+        shared: &mut Shared,
+        role: &Role,
+        outbox: &mut Outbox,
+        settled: Option<CutNumber>,
+    ) {
         // Those that it has kept waiting must be looked at again, even if its last step asks for nothing.
         let was_behind = self.is_behind;
         self.await_some();
         shared.wake = if was_behind || self.is_behind { shared.now } else { shared.wake };
-        self.lookups.drive(shared, role, outbox, settled);
+        // All that one cut lacks takes one request to each member.
+        if !self.is_behind {
+            self.lookups.drive(shared, role, outbox, settled);
+        }
     }
 
     /// Whether it has yet to ask for some value that was found lacking before its last turn.
     pub fn is_behind(&self) -> bool {
         self.is_behind
-    }
-
-    pub fn is_reading(&self) -> bool {
-        self.lookups.are_under_way()
     }
 
     fn await_some(&mut self) {
@@ -133,7 +156,11 @@ impl Arbiter {
     }
 
     /// Finds the values that a petition needs, and has those read that are lacking.
-    pub fn prepare(&mut self, metadata: &Metadata, petition: &Petition) -> Result<(), Obstacle> {
+    pub fn prepare(
+        &mut self,
+        metadata: &Metadata,
+        Case { petition, lacking }: &mut Case,
+    ) -> Result<(), Obstacle> {
         self.keys.clear();
         for &Counter { table, line, span } in &petition.asked {
             self.add_keys(table, span, [line].into_iter())?;
@@ -141,17 +168,26 @@ impl Arbiter {
         for RunCounter { table, span, lines } in petition.runs.iter().flat_map(|run| &run.counters) {
             self.add_keys(*table, *span, lines.numbers())?;
         }
-        self.find_cells(metadata, petition.is_blind())
+        let result = self.find_cells(metadata, petition.is_blind());
+        lacking.clone_from(&self.lacking);
+        result
+    }
+
+    /// Whether a value that it lacked when it was last prepared is still being read.
+    pub fn still_lacks(&mut self, Case { lacking, .. }: &mut Case) -> bool {
+        let is_awaited = |(index, &key): (usize, &u64)| {
+            self.values.prefetch_if_due(index, lacking[index..].iter().copied());
+            self.is_behind || self.values.find(key) == Found::Awaited
+        };
+        let known = lacking.iter().enumerate().position(is_awaited).unwrap_or(lacking.len());
+        lacking.drain(..known);
+        !lacking.is_empty()
     }
 
     /// Decides the updates of a batch that goes in this `cut`, or else none of them.
-    pub fn hear(
-        &mut self,
-        metadata: &Metadata,
-        petition: &Petition,
-        cut: CutNumber,
-    ) -> Result<Heard, Obstacle> {
-        self.prepare(metadata, petition)?;
+    pub fn hear(&mut self, metadata: &Metadata, case: &mut Case, cut: CutNumber) -> Result<Heard, Obstacle> {
+        self.prepare(metadata, case)?;
+        let petition = &case.petition;
         if petition.is_blind() && Rule::B4.holds() {
             self.last_blind = cut;
         }
@@ -229,11 +265,12 @@ impl Arbiter {
 
     fn find_cells(&mut self, metadata: &Metadata, is_blind: bool) -> Result<(), Obstacle> {
         self.cells.clear();
+        self.lacking.clear();
         for (index, &key) in self.keys.iter().enumerate() {
             self.values.prefetch_if_due(index, self.keys[index..].iter().copied());
             match self.values.find(key) {
                 Found::Cell(cell) => self.cells.push(cell),
-                Found::Awaited => {}
+                Found::Awaited => self.lacking.push(key),
                 Found::Nothing(cell) if is_blind => self.cells.push(cell),
                 Found::Nothing(_) => {
                     let (table, span) = self.fields[(key >> LINE_BITS) as usize - 1];
@@ -241,10 +278,11 @@ impl Arbiter {
                     let place =
                         place.filter(|it| span.lies_within(it.record_words())).ok_or(Obstacle::Malformed)?;
                     self.wanted.push_back(Lookup { key, place, span });
+                    self.lacking.push(key);
                 }
             }
         }
-        if self.cells.len() == self.keys.len() { Ok(()) } else { Err(Obstacle::Waits) }
+        if self.lacking.is_empty() { Ok(()) } else { Err(Obstacle::Waits) }
     }
 }
 

@@ -189,7 +189,7 @@ impl Sequencer {
         let (standing, running) = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, standing, running);
-        self.arbiter.drive(shared, role, outbox, self.settled.unwrap_or(role.map.began));
+        self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
         if self.open.is_none() && self.combiner.has_ready_batch() {

@@ -22,9 +22,9 @@ const _: () = assert!(
     HEADING_BYTES + STEPS_MAX * (ENTRY_BYTES_MAX + 8 * crate::wire::forwarding::STEP_WORDS + 8)
         <= LARGE_PLACE_BYTES as usize
 );
-// Or it becomes such an entry, of 26 bytes with its guard, and 30 bytes of a petition.
+// Or it becomes such an entry, of 26 bytes with its guard, and 36 bytes of a petition.
 const _: () =
-    assert!(2 * RULING_BYTES_MAX + STEPS_MAX * 26 + BOUNDED_STEPS_MAX * 30 <= LARGE_PLACE_BYTES as usize);
+    assert!(2 * RULING_BYTES_MAX + STEPS_MAX * 26 + BOUNDED_STEPS_MAX * 36 <= LARGE_PLACE_BYTES as usize);
 const _: () = assert!(2 * RULING_BYTES_MAX <= KEPT_OF_A_PLACE_BYTES_MIN as usize);
 
 /// Whether a post of so many words lies wholly in its cell. The room for a ruling is always in the small place.
@@ -111,6 +111,10 @@ impl Posted {
 
     pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
         inboxes.settled(self.entries_end(), self.forwarding_words).collect()
+    }
+
+    pub fn has_petition(self) -> bool {
+        self.petition_words > 0
     }
 
     pub fn petition(self, inboxes: &Region) -> Vec<u64> {

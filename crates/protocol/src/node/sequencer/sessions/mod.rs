@@ -139,12 +139,16 @@ impl Sessions {
                 draft.record(Event::Decided(writer_id, incarnation, outcomes));
             }
         }
-        // B5: the petitions and the combiner take turns at the bounded counters.
-        if !draft.combiner.has_decided_on_bounded() && !draft.arbiter.is_behind() {
+        let is_arbiter_free = !draft.combiner.has_decided_on_bounded() && !draft.arbiter.is_behind();
+        if is_arbiter_free {
             draft.arbiter.note_progress(draft.cut.number, draft.cut.settled);
+        }
+        let silent = self.take_ready_lines(shared.now, &mut shared.totals, draft);
+        // B5: the combiner has a turn at the bounded counters when every writer has had one.
+        if is_arbiter_free && self.room.rulings.has_gone_round() {
             draft.combiner.give_turn();
         }
-        for writer_id in self.take_ready_lines(shared.now, &mut shared.totals, draft) {
+        for writer_id in silent {
             let awaited = draft.combiner.holders_waited_for_since(Some(self.running));
             let has_lock = awaited.contains(&self.writers[&writer_id].incarnation);
             self.evict(

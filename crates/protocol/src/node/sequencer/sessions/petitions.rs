@@ -3,13 +3,14 @@
 use super::room::Turns;
 use crate::model::activity::Totals;
 use crate::model::bounded::Ruling;
-use crate::model::ids::{BatchNumber, CutNumber};
-use crate::node::arbiter::{Heard, Obstacle};
+use crate::model::ids::BatchNumber;
+use crate::node::arbiter::{Case, Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::petition::Petition;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// How far a writer's batches go in the cut.
@@ -22,56 +23,81 @@ pub struct Taken {
     pub has_guarded: bool,
 }
 
-/// `turns` has the room that is left for rulings.
-pub fn take(
-    draft: &mut Draft,
-    inboxes: &Region,
-    turns: &mut Turns,
-    totals: &mut Totals,
-    (writer, ready): (Session, RangeInclusive<u64>),
-) -> Taken {
-    let mut taken = Taken { last: BatchNumber(ready.start() - 1), obstacle: None, has_guarded: false };
-    for batch in ready.map(BatchNumber) {
-        let posted = Posted::find(inboxes, writer, batch);
-        if let Some(words) = posted.map(|posted| posted.petition(inboxes)).filter(|words| !words.is_empty()) {
-            // B5: the combiner's changes would be applied after these, though they were counted before.
-            let may_be_heard = taken.obstacle.is_none()
-                && !(draft.combiner.has_decided_on_bounded() && Rule::B5.holds())
-                && turns.take(writer.writer_id, 0);
-            match hear(draft, &words, may_be_heard) {
-                Ok(Heard { ruling, guarded, refused }) => {
-                    totals.updates_committed += guarded - refused;
-                    totals.updates_refused += refused;
-                    taken.has_guarded |= guarded > 0;
-                    if guarded > 0 || !ruling.values.is_empty() {
-                        turns.take(writer.writer_id, ruling.bytes());
-                        draft.rule(Ruling { writer_id: writer.writer_id, batch, ..ruling });
+/// The arbiter's time is shared out with the room for rulings: so many steps count as a byte.
+const STEPS_PER_BYTE: usize = 8;
+
+/// The petitions of one writer's next batches, which are ready and have had to wait.
+#[derive(Debug, Default)]
+pub struct Docket(BTreeMap<BatchNumber, Case>);
+
+impl Docket {
+    /// `turns` has the room that is left for rulings.
+    pub fn take(
+        &mut self,
+        draft: &mut Draft,
+        inboxes: &Region,
+        turns: &mut Turns,
+        totals: &mut Totals,
+        (writer, ready): (Session, RangeInclusive<u64>),
+    ) -> Taken {
+        let mut taken = Taken { last: BatchNumber(ready.start() - 1), obstacle: None, has_guarded: false };
+        let mut take_room = |bytes: usize| turns.take(writer.writer_id, bytes);
+        for batch in ready.map(BatchNumber) {
+            let posted = Posted::find(inboxes, writer, batch);
+            if let Some(posted) = posted.filter(|posted| posted.has_petition()) {
+                // B5: the combiner's changes would be applied after these, though they were counted before.
+                let may_be_heard = taken.obstacle.is_none()
+                    && !(draft.combiner.has_decided_on_bounded() && Rule::B5.holds());
+                let words = || posted.petition(inboxes);
+                match self.hear(draft, batch, words, may_be_heard, &mut take_room) {
+                    Ok(Heard { ruling, guarded, refused }) => {
+                        totals.updates_committed += guarded - refused;
+                        totals.updates_refused += refused;
+                        taken.has_guarded |= guarded > 0;
+                        if guarded > 0 || !ruling.values.is_empty() {
+                            take_room(ruling.bytes());
+                            draft.rule(Ruling { writer_id: writer.writer_id, batch, ..ruling });
+                        }
                     }
+                    Err(obstacle) => taken.obstacle = taken.obstacle.or(Some(obstacle)),
                 }
-                Err(obstacle) => taken.obstacle = taken.obstacle.or(Some(obstacle)),
+            }
+            if taken.obstacle.is_none() {
+                taken.last = batch;
+                posted.inspect(|posted| draft.combiner.take_forwarding(writer, posted.forwarding(inboxes)));
             }
         }
-        if taken.obstacle.is_none() {
-            taken.last = batch;
-            posted.inspect(|posted| draft.combiner.take_forwarding(writer, posted.forwarding(inboxes)));
-        }
+        taken
     }
-    taken
-}
 
-/// Whether to pass over a petition that had to wait as this `cut` was drafted. Where no cut is open, one is drafted at every
-/// response, and to look each time would take far longer than to hear it.
-pub fn still_waits(draft: &Draft, cut: CutNumber) -> bool {
-    let is_same_draft = draft.cut.number == cut && draft.cut.advances.is_empty();
-    draft.arbiter.is_behind() || (is_same_draft && draft.arbiter.is_reading())
-}
-
-/// One that has to wait has its values read meanwhile.
-fn hear(draft: &mut Draft, words: &[u64], may_be_heard: bool) -> Result<Heard, Obstacle> {
-    let petition = Petition::from_words(words).ok_or(Obstacle::Malformed)?;
-    if may_be_heard {
-        draft.arbiter.hear(draft.metadata, &petition, draft.cut.number)
-    } else {
-        draft.arbiter.prepare(draft.metadata, &petition).and(Err(Obstacle::Waits))
+    /// One that has to wait has its values read meanwhile. It is not gone through again until they have come, so
+    /// a cut's work does not grow with the backlog.
+    fn hear(
+        &mut self,
+        draft: &mut Draft,
+        batch: BatchNumber,
+        words: impl FnOnce() -> Vec<u64>,
+        may_be_heard: bool,
+        mut take_room: impl FnMut(usize) -> bool,
+    ) -> Result<Heard, Obstacle> {
+        let waits = match self.0.get_mut(&batch) {
+            Some(case) => !may_be_heard || draft.arbiter.still_lacks(case),
+            None => draft.arbiter.is_behind(),
+        };
+        if waits || !take_room(0) {
+            return Err(Obstacle::Waits);
+        }
+        let case = self.0.remove(&batch).or_else(|| Petition::from_words(&words()).map(Case::new));
+        let mut case = case.ok_or(Obstacle::Malformed)?;
+        take_room(case.petition.steps() / STEPS_PER_BYTE);
+        let result = if may_be_heard {
+            draft.arbiter.hear(draft.metadata, &mut case, draft.cut.number)
+        } else {
+            draft.arbiter.prepare(draft.metadata, &mut case).and(Err(Obstacle::Waits))
+        };
+        if result.is_err() {
+            self.0.insert(batch, case);
+        }
+        result
     }
 }

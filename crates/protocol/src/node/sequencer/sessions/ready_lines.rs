@@ -1,7 +1,7 @@
 //! Reads the writers' ready lines: which batches are ready, and how long ago each writer is known to have run.
 
 use super::Sessions;
-use super::petitions::{self, Taken};
+use super::petitions::Taken;
 use crate::Time;
 use crate::model::activity::{Statistics, Totals};
 use crate::model::ids::{BatchNumber, WriterId};
@@ -54,9 +54,7 @@ impl Sessions {
             if !(is_news || (watched.is_put_off && !is_old)) {
                 continue;
             }
-            if !self.room.may_name(writer_id)
-                || watched.waited_in.is_some_and(|cut| petitions::still_waits(draft, cut))
-            {
+            if !self.room.may_name(writer_id) {
                 watched.is_put_off = true;
                 continue;
             }
@@ -77,8 +75,7 @@ impl Sessions {
             watched.is_put_off |= imaged < wanted;
             let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
             let Taken { last: batch, obstacle, has_guarded } =
-                petitions::take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
-            watched.waited_in = obstacle.map(|_| draft.cut.number);
+                watched.docket.take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
             watched.is_put_off |= obstacle.is_some();
             watched.has_guarded |= has_guarded;
             silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));

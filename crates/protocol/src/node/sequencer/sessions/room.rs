@@ -36,6 +36,11 @@ impl Turns {
         self.turn = self.next_turn.take().unwrap_or_default();
     }
 
+    /// Whether the next cut begins with the first writer again.
+    pub fn has_gone_round(&self) -> bool {
+        self.next_turn.is_none()
+    }
+
     /// Takes room for a writer, if any is left for it. Writers must come in rising order.
     pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
         let fits = writer_id >= self.turn && self.left_bytes > 0;

@@ -1,8 +1,9 @@
 //! What the sequencer knows of one writer that has a session.
 
+use super::petitions::Docket;
 use crate::Time;
 use crate::model::activity::Statistics;
-use crate::model::ids::{CutNumber, Incarnation};
+use crate::model::ids::Incarnation;
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
 
@@ -14,8 +15,7 @@ pub struct Watched {
     has_rejoined: bool,
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
-    /// The cut for which its next petition was last looked at, if that had to wait.
-    pub(super) waited_in: Option<CutNumber>,
+    pub(super) docket: Docket,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -45,7 +45,7 @@ impl Watched {
             previous,
             has_rejoined: previous.is_some(),
             has_guarded: false,
-            waited_in: None,
+            docket: Docket::default(),
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
