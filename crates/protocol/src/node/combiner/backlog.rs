@@ -39,12 +39,31 @@ struct Blocked {
     is_bounded: bool,
 }
 
+/// How many items of the backlog each writer has, if any.
+#[derive(Debug, Default)]
+struct Owners(BTreeMap<Session, usize>);
+
+impl Owners {
+    fn add(&mut self, writer: Session) {
+        *self.0.entry(writer).or_default() += 1;
+    }
+
+    fn remove(&mut self, writer: Session) {
+        let count = self.0.get_mut(&writer).expect("every item of the backlog has been counted");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(&writer);
+        }
+    }
+}
+
 /// A writer has only so many updates and steps out at a time, which bounds both queues.
 #[derive(Debug, Default)]
 pub struct Backlog {
     /// Both in order of arrival.
     forwardings: VecDeque<ForwardedUpdates>,
     blocked: Vec<Blocked>,
+    owners: Owners,
     /// Whether a blocked update may have all its locks now.
     pub lock_won: bool,
     /// Whether one may be waiting for the arbiter.
@@ -83,10 +102,12 @@ impl Backlog {
     pub fn push(&mut self, writer: Session, words: Vec<u64>) {
         if !words.is_empty() {
             self.forwardings.push_back(ForwardedUpdates { writer, words, position: 0 });
+            self.owners.add(writer);
         }
     }
 
     pub fn abandon(&mut self, writer: Incarnation, holdings: &mut Holdings) {
+        self.owners.0.retain(|session, _| session.incarnation != writer);
         self.forwardings.retain(|forwarding| forwarding.writer.incarnation != writer);
         for update in self.blocked.extract_if(.., |update| update.writer.incarnation == writer) {
             update.wanted.into_iter().for_each(|index| holdings.leave(index));
@@ -94,13 +115,12 @@ impl Backlog {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.forwardings.is_empty() && self.blocked.is_empty()
+        self.owners.0.is_empty()
     }
 
-    /// Those who have updates here, some of them many times over.
+    /// Those who have updates here.
     pub fn writers(&self) -> impl Iterator<Item = Session> {
-        let forwarders = self.forwardings.iter().map(|forwarding| forwarding.writer);
-        forwarders.chain(self.blocked.iter().map(|update| update.writer))
+        self.owners.0.keys().copied()
     }
 
     /// Whether [`decide`](Self::decide) has anything to look at.
@@ -126,18 +146,21 @@ impl Backlog {
                 self.forwardings.push_front(forwarding);
                 break;
             }
+            self.owners.remove(forwarding.writer);
         }
         decided
     }
 
     fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) {
         self.blocked.retain_mut(|Blocked { writer, request_id, steps, wanted, held, is_bounded }| {
+            let had_all = *held == wanted.len();
             *held += wanted[*held..].iter().take_while(|&&index| batch.holdings.is_held(index)).count();
             if *held < wanted.len() {
                 return true;
             }
             self.awaits_arbiter |= *is_bounded;
-            if *is_bounded && batch.arbiter.is_none() {
+            // It needs no turn at the bounded counters to be refused for a plain field, as the loser of a race is.
+            if *is_bounded && had_all && batch.arbiter.is_none() {
                 return true;
             }
             self.lock_won = self.lock_won || !batch.room.take(steps.len());
@@ -157,6 +180,7 @@ impl Backlog {
                 Attempt::LacksLock | Attempt::Malformed => {}
             }
             wanted.iter().for_each(|&index| batch.holdings.leave(index));
+            self.owners.remove(*writer);
             false
         });
     }
@@ -190,6 +214,7 @@ impl Backlog {
                     let wanted = locked.map(|step| batch.holdings.want(step.place)).collect();
                     let (writer, steps) = (forwarding.writer, steps.clone());
                     self.blocked.push(Blocked { writer, request_id, steps, wanted, held: 0, is_bounded });
+                    self.owners.add(writer);
                 }
                 Attempt::Malformed => {}
             }
