@@ -142,3 +142,9 @@ The build was `a7a3bf1d`, with 128 million records and a window of 2,048. The me
 ## Ninth look: the arbiter's backlog
 
 One machine never builds up the backlog that the arbiter had on 64. With each waiting petition gone through only once, does `bounded` reach half the rate of `moves`?
+
+It did not: 0.47 M against 4.38 M for `moves`, though loading took 11 s and not 35. The profile showed the combiner's backlog, and not the arbiter's.
+
+## Tenth look: a bound on that backlog, and batches that go round a slow member
+
+Does `bounded` hold its rate once the losers of races cannot flood the combiner? And do real machines gain what the simulated ones do, when the updates that need a slow member go in batches of their own?
