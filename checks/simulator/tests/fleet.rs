@@ -14,6 +14,7 @@ const SMALL: MovesSetup = MovesSetup {
     budget: 100,
     starved: None,
     unreserved: false,
+    bounded: false,
 };
 
 fn moves(calm: bool) -> Figures {

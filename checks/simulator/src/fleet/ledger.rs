@@ -4,7 +4,7 @@
 //! that of two states of a record it is plain which is the later.
 //!
 //! ```text
-//! line 0   label: moves, community | total       | arrivals and departures
+//! line 0   label: moves, community | total       | arrivals and departures | the total again, if moves are bounded
 //! line 1   label's check           | total's check
 //! ```
 //!
@@ -22,6 +22,7 @@ const WORDS: usize = 12;
 const LABEL: usize = 0;
 const TOTAL: usize = 1;
 const TRAFFIC: usize = 2;
+const BOUNDED_TOTAL: usize = 3;
 const LABEL_CHECK: usize = 6;
 const TOTAL_CHECK: usize = 7;
 const COUNTERS: [usize; 3] = [TOTAL, TRAFFIC, TOTAL_CHECK];
@@ -61,6 +62,8 @@ pub struct Move {
 #[derive(Debug)]
 pub struct Ledger {
     pub shape: Shape,
+    /// Whether each move has a bound, which is never false.
+    pub is_bounded: bool,
     /// How many vertices the draws are from. Those for which the table has no room share records.
     vertices: u64,
     accounts: Vec<Account>,
@@ -71,7 +74,11 @@ pub struct Ledger {
 pub fn spec(record_count: u64) -> TableSpec {
     let schema = (0..WORDS).fold(Schema::new(), |schema, word| {
         let name = format!("word {word}");
-        if COUNTERS.contains(&word) { schema.counter(name, Type::U64) } else { schema.plain(name, Type::U64) }
+        match word {
+            BOUNDED_TOTAL => schema.bounded(name, Type::U64),
+            _ if COUNTERS.contains(&word) => schema.counter(name, Type::U64),
+            _ => schema.plain(name, Type::U64),
+        }
     });
     TableSpec { name: "records".into(), schema, record_count, nonce: 0 }
 }
@@ -99,6 +106,7 @@ impl Ledger {
     pub fn new(shape: Shape, vertices: u64) -> Ledger {
         Ledger {
             shape,
+            is_bounded: false,
             vertices,
             accounts: vec![Account::default(); shape.record_count as usize],
             in_doubt: BTreeSet::new(),
@@ -135,6 +143,7 @@ impl Ledger {
         let changes = ((words[LABEL] >> 32) + words[TRAFFIC]) as u32;
         let flaw = if words[LABEL_CHECK] != words[LABEL].wrapping_mul(key(id))
             || words[TOTAL_CHECK] != total_check(id, words[TOTAL], words[TRAFFIC])
+            || words[BOUNDED_TOTAL] != words[TOTAL] * u64::from(self.is_bounded)
         {
             "is torn"
         } else if changes < floor {
@@ -174,7 +183,12 @@ impl Ledger {
         for (id, total) in [(from, -weight(vertex) as u64), (to, weight(vertex) as u64)] {
             let additions = COUNTERS.into_iter().zip([total, 1, total_check(id, total, 1)]);
             steps.extend(additions.map(|(word, it)| step(id, word, Action::Counter(Change::AddInteger), it)));
+            steps.extend(
+                self.is_bounded.then(|| step(id, BOUNDED_TOTAL, Action::Bounded(Change::AddInteger), total)),
+            );
         }
+        let below = Action::Bound(Comparison::Less, Collation::Signed);
+        steps.extend(self.is_bounded.then(|| step(to, BOUNDED_TOTAL, below, i32::MAX as u64)));
         let next = ((label >> 32) + 1) << 32 | u64::from(to);
         steps.push(step(vertex, LABEL, Action::Plain(Change::Set), next));
         steps.push(step(vertex, LABEL_CHECK, Action::Plain(Change::Set), next.wrapping_mul(key(vertex))));
@@ -225,6 +239,7 @@ impl Ledger {
         (due[LABEL], due[TOTAL], due[TRAFFIC]) = (label, total, account.traffic.into());
         (due[LABEL_CHECK], due[TOTAL_CHECK]) =
             (label.wrapping_mul(key(id)), total_check(id, total, due[TRAFFIC]));
+        due[BOUNDED_TOTAL] = total * u64::from(self.is_bounded);
         if account.moves_claimed > account.moves {
             return Err(format!(
                 "a move of record {id} was refused, though no other came first: {account:?}"

@@ -54,6 +54,9 @@ pub struct MovesSetup {
     /// A move's lock is not reserved beside its read.
     #[arg(long)]
     pub unreserved: bool,
+    /// Each move also tests and changes bounded counters. The arbiter's own time is not simulated.
+    #[arg(long)]
+    pub bounded: bool,
 }
 
 /// What one draw of machines has measured, or several together.
@@ -97,6 +100,7 @@ impl MovesSetup {
         let ballast = TableSpec { name: "ballast".into(), ..ledger::spec(vertices - records) };
         let ballast = Some(ballast).filter(|it| will_copy && it.record_count > 0);
         fleet.create(ballast.into_iter().chain([ledger::spec(records)]).collect(), vertices)?;
+        fleet.ledger.iter_mut().for_each(|ledger| ledger.is_bounded = self.bounded);
         fleet.add_movers(usize::from(self.workers) * machines.count);
         fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
