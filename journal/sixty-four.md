@@ -148,3 +148,9 @@ It did not: 0.47 M against 4.38 M for `moves`, though loading took 11 s and not 
 ## Tenth look: a bound on that backlog, and batches that go round a slow member
 
 Does `bounded` hold its rate once the losers of races cannot flood the combiner? And do real machines gain what the simulated ones do, when the updates that need a slow member go in batches of their own?
+
+Neither. `bounded` made 0.7 to 0.8 M, since the locks of evicted writers now waited for the few forwarded updates that could free them. Deferred batches made 4.24 and 4.01 M, against 3.94 and 4.02 without.
+
+## Eleventh look: `bounded` again, and the job's new stages
+
+Writers now free stale locks, and the arbiter looks ahead. Is that enough? And at a sixteenth of its size, which of the job's stages still leave the links idle?

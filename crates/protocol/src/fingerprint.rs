@@ -106,6 +106,7 @@ const FINGERPRINTS: &[&str] = &[
     "abc150ea502dc3d1",
     "9bad5e887df118bf",
     "cd68ac63991bd7f7",
+    "a8168f914867db49",
 ];
 
 #[test]

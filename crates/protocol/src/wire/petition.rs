@@ -2,7 +2,7 @@
 //!
 //! The sequencer's link carries those of the whole cluster. So consecutive updates of one form make a *run*, which has
 //! their steps once, and a column for whatever may differ. A move with a size limit then takes about ten bytes.
-//! An update with no bound is only so many changes to the arbiter, so each of those joins a run of one step. A load then takes about six bytes a counter.
+//! An update with no bound is only so many changes to the arbiter, so each of those joins a run of one step. A load then takes about five bytes a counter.
 
 use crate::HashMap;
 use crate::model::bounded::{Counter, RULING_BYTES_MAX, guard_bits, ruling_bytes};
@@ -11,24 +11,43 @@ use crate::model::ids::TableId;
 use crate::model::schema::RECORD_BYTES_MAX;
 use crate::model::update::{Action, STEPS_MAX, Span, Step};
 use farline_verbs::LINE_BYTES;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use std::sync::Arc;
 use zerocopy::IntoBytes;
 
 /// A number for each update of a run. The last stands for all that follow it.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Deserialize)]
+#[serde(from = "SentColumn")]
 pub struct Column(Vec<i64>);
 
-impl Column {
-    /// Which of the numbers is that of an update.
-    #[inline]
-    pub fn position(&self, update: usize) -> usize {
-        update.min(self.0.len() - 1)
-    }
+/// The least number and, if there are several, a width in bytes and each one's excess in that width.
+/// The sequencer would take several times as long over numbers of varying length.
+#[derive(Serialize, Deserialize)]
+struct SentColumn(i64, #[serde(with = "serde_bytes")] Vec<u8>);
 
+impl Serialize for Column {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let least = self.0.iter().copied().min().unwrap_or_default();
+        let excesses = self.0.iter().map(|number| number.abs_diff(least));
+        let width = (u64::BITS - excesses.clone().max().unwrap_or_default().leading_zeros()).div_ceil(8);
+        let mut bytes = Vec::from_iter((width > 0).then_some(width as u8));
+        excesses.for_each(|excess| bytes.extend_from_slice(&excess.to_le_bytes()[..width as usize]));
+        SentColumn(least, bytes).serialize(serializer)
+    }
+}
+
+impl From<SentColumn> for Column {
+    fn from(SentColumn(least, bytes): SentColumn) -> Column {
+        let Some((&width @ 1.., excesses)) = bytes.split_first() else { return Column(vec![least]) };
+        let number = |excess: &[u8]| excess.iter().rfold(0, |high, &byte| high << 8 | i64::from(byte));
+        Column(excesses.chunks_exact(width.into()).map(|excess| least.wrapping_add(number(excess))).collect())
+    }
+}
+
+impl Column {
     #[inline]
     pub fn get(&self, update: usize) -> u64 {
-        self.0[self.position(update)] as u64
+        self.0[update.min(self.0.len() - 1)] as u64
     }
 
     #[inline]

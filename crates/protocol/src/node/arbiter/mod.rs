@@ -71,6 +71,8 @@ pub struct Arbiter {
     /// The values that have been found lacking, and have no entry yet. Some may come twice.
     wanted: VecDeque<Lookup>,
     is_behind: bool,
+    /// The last cut that was drafted while values were being asked for.
+    last_asked: Option<CutNumber>,
     /// The last cut with a blind batch, which may have changed any value that is not here.
     last_blind: CutNumber,
     /// The fields that have been named, which are numbered from 1.
@@ -91,6 +93,7 @@ impl Arbiter {
             lookups: Lookups::default(),
             wanted: VecDeque::new(),
             is_behind: false,
+            last_asked: None,
             last_blind: CutNumber(0),
             fields: Vec::new(),
             field_numbers: HashMap::default(),
@@ -135,12 +138,18 @@ impl Arbiter {
         self.is_behind
     }
 
+    /// Whether it has asked for values since the last cut but one, as it may well have to for the next.
+    pub fn is_learning(&self) -> bool {
+        self.last_asked.is_some_and(|cut| cut.next() >= self.values.clock.now)
+    }
+
     fn await_some(&mut self) {
         for index in 0..ENTRIES_PER_STEP {
             self.values.prefetch_if_due(index, self.wanted.iter().map(|it| it.key));
             let Some(lookup) = self.wanted.pop_front() else { break };
             if matches!(self.values.find(lookup.key), Found::Nothing(_)) {
                 self.values.await_value(lookup.key);
+                self.last_asked = Some(self.values.clock.now);
                 self.lookups.held.push_back((self.last_blind, lookup));
             }
         }
@@ -192,26 +201,33 @@ impl Arbiter {
             self.last_blind = cut;
         }
         let (asked, mut cells) = self.cells.split_at(petition.asked.len());
-        let (mut heard, mut bits) = (Heard::default(), 0);
+        let (mut heard, mut bits, mut terms) = (Heard::default(), 0, Vec::new());
         heard.ruling.unreported = petition.unreported;
         heard.ruling.values.extend(asked.iter().map(|&cell| self.values[cell]));
         for run @ Run { updates, counters, steps } in &petition.runs {
             let own_cells =
                 |it: &RunCounter| cells.split_off(..it.lines.numbers().count()).unwrap_or_default();
             let (cells, guard_bits) = (Vec::from_iter(counters.iter().map(own_cells)), run.guard_bits());
+            terms.clear();
+            terms.extend(steps.iter().map(|step| Term {
+                cell: 0,
+                span: counters[step.counter as usize].span,
+                action: step.action,
+                operand: 0,
+            }));
             for update in 0..*updates as usize {
-                let terms = steps.iter().map(|step| {
-                    let RunCounter { span, ref lines, .. } = counters[step.counter as usize];
-                    let cell = cells[step.counter as usize][lines.position(update)];
-                    Term { cell, span, action: step.action, operand: step.operands.get(update) }
-                });
-                let false_bound = bounded::false_bound(terms.clone(), &self.values);
+                for (term, step) in terms.iter_mut().zip(steps) {
+                    let cells = cells[step.counter as usize];
+                    (term.cell, term.operand) =
+                        (cells[update.min(cells.len() - 1)], step.operands.get(update));
+                }
+                let false_bound = bounded::false_bound(terms.iter().copied(), &self.values);
                 if let Some(bound) = false_bound {
                     heard.ruling.refusals.add(Guard(bits as u16 + 1), bound);
                     heard.refused += 1;
                 }
                 if false_bound.is_none() || !Rule::B1.holds() {
-                    bounded::carry_out(terms, &mut self.values, |_| {});
+                    bounded::carry_out(terms.iter().copied(), &mut self.values, |_| {});
                 }
                 bits += guard_bits;
             }

@@ -109,13 +109,13 @@ fn a_damaged_petition_ends_no_node_and_has_nothing_read_outside_its_table() {
 }
 
 #[test]
-fn a_load_of_small_values_sends_the_sequencer_about_six_bytes_a_counter() {
+fn a_load_of_small_values_sends_the_sequencer_about_five_bytes_a_counter() {
     let step = |first: u64| -> [_; 500] {
         std::array::from_fn(|it| (first + it as u64, Action::Bounded(Change::Set), it as u64 % 40))
     };
     let load = petition([RECORDS - 1000, RECORDS - 500].map(step)).petition;
     let bytes = 8 * load.to_words().len();
-    assert!(load.runs.len() == 1 && bytes < 7100, "{bytes}");
+    assert!(load.runs.len() == 1 && bytes < 6100, "{bytes}");
 }
 
 #[test]

@@ -94,7 +94,7 @@ fn hash(key: u64) -> u64 {
 /// Tells when a change has settled. Whatever is decided while it shows one cut is in the next that it shows, or an earlier one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
-    now: CutNumber,
+    pub now: CutNumber,
     /// A cut that it has shown and that has settled, and the next that is to take its place.
     settled: CutNumber,
     settling: CutNumber,

@@ -15,7 +15,7 @@ use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
 use crate::node::arbiter::Arbiter;
 use crate::node::context::{Role, Shared, purpose};
-use crate::timing::RETRY_INTERVAL;
+use crate::timing::{PATIENCE, RETRY_INTERVAL};
 use crate::wire::inbox::{Changes, Enclosures, Posts, Session};
 use crate::wire::occupancy::Occupancy;
 use crate::wire::tags::{self, Label};
@@ -25,6 +25,9 @@ use farline_verbs::rules::Rule;
 use holdings::Holdings;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
+
+/// Petitions that have waited for a batch of the combiner's then have the bounded counters for so many times as long.
+const PETITIONS_SHARE: u32 = 3;
 
 /// A batch that is in no cut yet.
 #[derive(Debug)]
@@ -61,6 +64,10 @@ pub struct Combiner {
     decides_until: Time,
     /// Whether its next batch may have updates of bounded counters.
     has_turn: bool,
+    /// When it made its last such batch, and whether a petition has had to wait for that.
+    last_turn: Time,
+    has_held_up: bool,
+    next_turn: Time,
 }
 
 impl Combiner {
@@ -79,6 +86,9 @@ impl Combiner {
             is_behind: false,
             decides_until: Time::MAX,
             has_turn: false,
+            last_turn: Time::ZERO,
+            has_held_up: false,
+            next_turn: Time::ZERO,
         }
     }
 
@@ -107,9 +117,18 @@ impl Combiner {
         self.posting.iter().any(|batch| batch.has_bounded)
     }
 
-    /// Lets it make one batch of such updates. That is usually ready for the next cut, and so holds no petition up.
-    pub fn give_turn(&mut self) {
-        self.has_turn = true;
+    /// The same, for a petition that would otherwise be heard.
+    pub fn holds_up_a_petition(&mut self) -> bool {
+        self.has_held_up |= self.has_decided_on_bounded();
+        self.has_decided_on_bounded()
+    }
+
+    /// Lets it make one batch of such updates. Among few machines that is usually ready for the next cut, and so holds no petition up.
+    pub fn offer_turn(&mut self, now: Time) {
+        if std::mem::take(&mut self.has_held_up) {
+            self.next_turn = now + (PETITIONS_SHARE * (now - self.last_turn)).min(PATIENCE / 2);
+        }
+        self.has_turn |= now >= self.next_turn;
     }
 
     pub fn has_any_undecided(&self) -> bool {
@@ -249,6 +268,7 @@ impl Combiner {
             std::mem::take(&mut self.has_turn).then_some(arbiter),
         );
         let (decided, has_bounded) = (self.backlog.decide(&mut making), making.has_bounded);
+        self.last_turn = if has_bounded { shared.now } else { self.last_turn };
         let sample = self.backlog.sampled.drain(..).map(|place| (place.table, place.offset));
         shared.most_contended.note(shared.now, sample);
         self.holdings.let_go(shared, number, &mut self.changes);

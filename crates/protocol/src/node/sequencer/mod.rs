@@ -189,6 +189,13 @@ impl Sequencer {
         let (standing, running) = (self.sessions.standing(), self.sessions.running());
         self.combiner.decide(shared, role, &self.metadata, &mut self.arbiter);
         self.combiner.drive(shared, role, outbox, standing, running);
+        if self.open.is_some()
+            && self.arbiter.is_learning()
+            && !self.arbiter.is_behind()
+            && self.sessions.look_ahead(&self.metadata, &mut self.arbiter)
+        {
+            shared.wake = shared.now;
+        }
         self.arbiter.drive(shared, role, outbox, self.settled);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);

@@ -54,6 +54,8 @@ pub struct Sessions {
     last_settled_at: Time,
     /// Whether some member's log is full, so that no further batch is taken.
     is_throttled: bool,
+    /// The writer at whose line it next looks ahead.
+    next_look: WriterId,
 }
 
 impl Sessions {
@@ -73,6 +75,7 @@ impl Sessions {
             last_closed_at: now,
             last_settled_at: now,
             is_throttled: false,
+            next_look: WriterId::default(),
         }
     }
 
@@ -146,7 +149,7 @@ impl Sessions {
         let silent = self.take_ready_lines(shared.now, &mut shared.totals, draft);
         // B5: the combiner has a turn at the bounded counters when every writer has had one.
         if is_arbiter_free && self.room.rulings.has_gone_round() {
-            draft.combiner.give_turn();
+            draft.combiner.offer_turn(shared.now);
         }
         for writer_id in silent {
             let awaited = draft.combiner.holders_waited_for_since(Some(self.running));
@@ -159,9 +162,11 @@ impl Sessions {
             );
         }
         for holder in draft.combiner.holders_waited_for_since(self.running.checked_sub(PATIENCE)) {
+            // A writer whose petition waits here is not the one who is slow.
             draft
                 .metadata
                 .writer_id_of(holder)
+                .filter(|writer_id| self.writers.get(writer_id).is_some_and(|it| it.docket.is_empty()))
                 .into_iter()
                 .for_each(|writer_id| self.evict(shared, draft, writer_id, Eviction::SlowWithLock));
         }

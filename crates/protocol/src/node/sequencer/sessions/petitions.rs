@@ -4,13 +4,14 @@ use super::room::Turns;
 use crate::model::activity::Totals;
 use crate::model::bounded::Ruling;
 use crate::model::ids::BatchNumber;
-use crate::node::arbiter::{Case, Heard, Obstacle};
+use crate::model::metadata::Metadata;
+use crate::node::arbiter::{Arbiter, Case, Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::petition::Petition;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::RangeInclusive;
 
 /// How far a writer's batches go in the cut.
@@ -24,7 +25,7 @@ pub struct Taken {
 }
 
 /// The arbiter's time is shared out with the room for rulings: so many steps count as a byte.
-const STEPS_PER_BYTE: usize = 8;
+const STEPS_PER_BYTE: usize = 32;
 
 /// The petitions of one writer's next batches, which are ready and have had to wait.
 #[derive(Debug, Default)]
@@ -46,8 +47,8 @@ impl Docket {
             let posted = Posted::find(inboxes, writer, batch);
             if let Some(posted) = posted.filter(|posted| posted.has_petition()) {
                 // B5: the combiner's changes would be applied after these, though they were counted before.
-                let may_be_heard = taken.obstacle.is_none()
-                    && !(draft.combiner.has_decided_on_bounded() && Rule::B5.holds());
+                let may_be_heard =
+                    taken.obstacle.is_none() && !(draft.combiner.holds_up_a_petition() && Rule::B5.holds());
                 let words = || posted.petition(inboxes);
                 match self.hear(draft, batch, words, may_be_heard, &mut take_room) {
                     Ok(Heard { ruling, guarded, refused }) => {
@@ -68,6 +69,32 @@ impl Docket {
             }
         }
         taken
+    }
+
+    /// Has the values read that the petitions of these ready batches lack. Returns how many steps it has gone through.
+    pub fn look_ahead(
+        &mut self,
+        arbiter: &mut Arbiter,
+        metadata: &Metadata,
+        inboxes: &Region,
+        (writer, ready): (Session, RangeInclusive<u64>),
+    ) -> usize {
+        let mut steps = 0;
+        for batch in ready.map(BatchNumber) {
+            if let Entry::Vacant(entry) = self.0.entry(batch)
+                && let Some(posted) = Posted::find(inboxes, writer, batch).filter(|it| it.has_petition())
+                && let Some(petition) = Petition::from_words(&posted.petition(inboxes))
+            {
+                steps += petition.steps();
+                // Whatever is in its way is found again when it is to be heard.
+                _ = arbiter.prepare(metadata, entry.insert(Case::new(petition)));
+            }
+        }
+        steps
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// One that has to wait has its values read meanwhile. It is not gone through again until they have come, so

@@ -6,9 +6,9 @@ use crate::Time;
 use crate::model::activity::{Statistics, Totals};
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
-use crate::model::metadata::{Advance, Event};
+use crate::model::metadata::{Advance, Event, Metadata};
 use crate::model::stages::StageTimes;
-use crate::node::arbiter::Obstacle;
+use crate::node::arbiter::{Arbiter, Obstacle};
 use crate::node::sequencer::draft::Draft;
 use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
@@ -16,7 +16,31 @@ use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use farline_verbs::rules::Rule;
 
+/// It looks ahead at about so many steps before the node sees to the open cut again.
+const STEPS_PER_LOOK: usize = 4096;
+
 impl Sessions {
+    /// Goes on round the writers while a cut is open, so that their next petitions find their values. Returns whether any was new.
+    pub fn look_ahead(&mut self, metadata: &Metadata, arbiter: &mut Arbiter) -> bool {
+        let mut steps = 0;
+        for (&writer_id, watched) in self.writers.range_mut(std::mem::take(&mut self.next_look)..) {
+            if steps >= STEPS_PER_LOOK {
+                self.next_look = writer_id;
+                break;
+            }
+            let [incarnation, ready, ..] = self.control.read_line(control::ready(writer_id));
+            if incarnation == watched.incarnation.0
+                && ready > std::mem::replace(&mut watched.looked_at, ready)
+            {
+                let last = metadata.sessions[&writer_id].1.last_batch.0;
+                let writer = Session { writer_id, incarnation: watched.incarnation };
+                let batches = (writer, last + 1..=ready.min(last + BATCHES_IN_FLIGHT as u64));
+                steps += watched.docket.look_ahead(arbiter, metadata, &self.inboxes, batches);
+            }
+        }
+        steps > 0
+    }
+
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
     pub(super) fn take_ready_lines(
         &mut self,

@@ -16,6 +16,8 @@ pub struct Watched {
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
     pub(super) docket: Docket,
+    /// The last batch that was ready when the sequencer last looked ahead.
+    pub(super) looked_at: u64,
     /// Whether it has been told that it has joined.
     is_welcomed: bool,
     pub(super) heartbeat: u64,
@@ -46,6 +48,7 @@ impl Watched {
             has_rejoined: previous.is_some(),
             has_guarded: false,
             docket: Docket::default(),
+            looked_at: 0,
             is_welcomed: false,
             heartbeat: 0,
             heard: running,
