@@ -232,3 +232,23 @@ It also has the sequencer parse and look up most petitions once more, which the 
 - A client that tested 32 million counters once each, 131,000 at a time, had the map change ten times in 40 s on four busy cores, and never with ordinary counters. A member was set aside as late each time, and each new sequencer began with no values.
   With new entries made in steps of 2,048, it changed six times. `perf` then put half of the sequencer's thread in the table's lookups, since waiting batches were looked at again at every response. They now are once a cut, or when no value is being read.
   A change of map still discards every value, even if the sequencer stays.
+
+## On 64 machines
+
+The simulated fleet had said that `bounded` keeps three quarters of the rate. On real machines it kept an eighth, and updates waited for over 20 s with no fault.
+The fleet charges nothing for the sequencer's own time, and scaling a run down hides every limit that is a count. Each row is one run of 14 to 25 s on its own draw, with 128 million records and a window of 2,048.
+
+| What was added | `moves`, M/s | `bounded` | Its p99, s | Commit stage, ms | With the combiner, ms | Loading, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Nothing (`a7a3bf1d`) | 5.16 | 0.66 | 14.5 | 431 | 555 | 35 |
+| A waiting petition is parsed once, and a cut's work is bounded. A load's changes go in columns. Values come from the quickest replica. | 4.38 | 0.47 | 23.8 | 328 | 1,045 | 11 |
+| The losers of races cannot flood the combiner, which refuses them without a turn | 3.9 to 4.2 | 0.67 | 20.7 | 410 | 17 | 12 |
+| Writers free stale locks. The arbiter looks ahead, has four times the room in a cut, and reads columns of fixed width. The combiner's turns are rationed. | 7.28 | 2.92 | 0.9 | 186 | 0 | 5 |
+
+- **Our first guess was the arbiter's backlog, and that mended only the loading.** Its cuts had taken half a second, so three sequencers in turn were set aside as late.
+- **The collapse was the combiner's.** While the arbiter had no values, commits took long enough for the losers of races to give up. The combiner came to hold half of all moves, and decided 18,000 a second.
+  It sat on the locks of the hottest vertices meanwhile, so their next moves gave up too. Scanning that backlog took 60% of the sequencer's thread.
+- **A bound alone starved the moves behind stale locks.** Writers were evicted for holding locks too long, while it was the sequencer that kept their petitions waiting. Such a writer is no longer blamed.
+- The last row's changes were not measured apart. That run made 3.6 to 4.9 M from its third second to its eighth. Then the roles moved to other machines, probably because long drafts made the sequencer look unsteady, and the new arbiter began with no values.
+
+**What binds is the sequencer's thread, and not its link.** A move takes the arbiter about 125 ns when it has every value, and took about 420 while it was learning them. Design 5 would share that out, and has not been built.

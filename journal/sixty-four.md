@@ -154,3 +154,6 @@ Neither. `bounded` made 0.7 to 0.8 M, since the locks of evicted writers now wai
 ## Eleventh look: `bounded` again, and the job's new stages
 
 Writers now free stale locks, and the arbiter looks ahead. Is that enough? And at a sixteenth of its size, which of the job's stages still leave the links idle?
+
+This draw was good: the median machine lost 4 to 7% of its time. `moves` made 7.28 M a second, with a p99 of 166 ms and 678 bytes a move. `bounded` made 2.92 M.
+The job took 48 s, where it had taken 92, and the separate count agreed with its modularity to the last digit.

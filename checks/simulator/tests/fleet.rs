@@ -44,6 +44,13 @@ fn moves_are_answered_rightly_and_machines_that_are_late_show_in_their_waits() {
 }
 
 #[test]
+fn bounded_moves_keep_half_the_rate_while_the_arbiter_learns_its_values() {
+    let (bounded, plain) =
+        (MovesSetup { bounded: true, ..SMALL }.measure(0, Detail::Quiet).unwrap(), moves(false));
+    assert!(bounded.moves_per_second() > plain.moves_per_second() / 2.0, "{bounded}\n{plain}");
+}
+
+#[test]
 fn a_seed_gives_the_same_figures_each_time() {
     assert_eq!(moves(false).to_string(), moves(false).to_string());
 }
