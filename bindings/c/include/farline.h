@@ -471,6 +471,20 @@ FarlineError farline_load_scattered(const struct FarlineClient *client,
                                     const void *records,
                                     size_t records_bytes);
 
+// As farline_load_scattered, with a row of some `fields` for each record. Its other fields stay as they are.
+FarlineError farline_load_fields(const struct FarlineClient *client,
+                                 const struct FarlineFields *fields,
+                                 const uint64_t *ids,
+                                 size_t count,
+                                 const void *records,
+                                 size_t records_bytes);
+
+// Hands `take` the id of each of the table's records that a salvage has given up, in rising order.
+FarlineError farline_lost_ids(const struct FarlineClient *client,
+                              const struct FarlineTable *table,
+                              void (*take)(void *context, uint64_t id),
+                              void *context);
+
 // Hands `sink` the whole table from one committed state, in order and in pieces, which need not be
 // aligned. Updates go on meanwhile. If `sink` returns anything but 0, the error is FARLINE_STOPPED.
 // `sink` is never handed more records than the handle describes: if the table has grown since that was made,

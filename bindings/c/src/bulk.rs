@@ -5,6 +5,7 @@ use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, guard, stopped};
 use crate::fields::FarlineFields;
 use crate::table::FarlineTable;
+use farline::{Fields, Result};
 use std::ffi::c_void;
 
 /// Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
@@ -34,16 +35,58 @@ pub unsafe extern "C" fn farline_load_scattered(
     records: *const c_void,
     records_bytes: usize,
 ) -> FarlineError {
+    // SAFETY: by the header's rules they are arrays of those lengths.
+    guard(|| unsafe {
+        load_rows(client, &given("table", table)?.table.all_fields(), (ids, count), (records, records_bytes))
+    })
+}
+
+/// As farline_load_scattered, with a row of some `fields` for each record. Its other fields stay as they are.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn farline_load_fields(
+    client: Option<&FarlineClient>,
+    fields: Option<&FarlineFields>,
+    ids: *const u64,
+    count: usize,
+    records: *const c_void,
+    records_bytes: usize,
+) -> FarlineError {
+    // SAFETY: by the header's rules they are arrays of those lengths.
+    guard(|| unsafe {
+        load_rows(client, &given("fields", fields)?.0, (ids, count), (records, records_bytes))
+    })
+}
+
+/// # Safety
+/// As for [`array()`], for `ids` and for `records`.
+unsafe fn load_rows(
+    client: Option<&FarlineClient>,
+    fields: &Fields,
+    (ids, count): (*const u64, usize),
+    (records, records_bytes): (*const c_void, usize),
+) -> Result<()> {
+    // SAFETY: the caller's promise is the one that is needed.
+    let (ids, records) = unsafe { (array("ids", ids, count)?, bytes("records", records, records_bytes)?) };
+    let row_bytes = fields.row_bytes();
+    if count.checked_mul(row_bytes) != Some(records_bytes) {
+        return invalid(format!("{count} records of {row_bytes} bytes do not take {records_bytes}"));
+    }
+    let mut client = enter(client)?;
+    let work = client.take_on();
+    client.load_fields(work.handover(), fields, ids.iter().copied().zip(records.chunks(row_bytes)))
+}
+
+/// Hands `take` the id of each of the table's records that a salvage has given up, in rising order.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_lost_ids(
+    client: Option<&FarlineClient>,
+    table: Option<&FarlineTable>,
+    take: Option<extern "C" fn(context: *mut c_void, id: u64)>,
+    context: *mut c_void,
+) -> FarlineError {
     guard(|| {
-        // SAFETY: by the header's rules they are arrays of those lengths.
-        let (ids, records) =
-            unsafe { (array("ids", ids, count)?, bytes("records", records, records_bytes)?) };
-        let table = &given("table", table)?.table;
-        let record_bytes = table.record_bytes();
-        if count.checked_mul(record_bytes) != Some(records_bytes) {
-            return invalid(format!("{count} records of {record_bytes} bytes do not take {records_bytes}"));
-        }
-        enter(client)?.load_scattered(table, ids.iter().copied().zip(records.chunks(record_bytes)))
+        let (take, ids) = (given("take", take)?, enter(client)?.lost_ids(&given("table", table)?.table));
+        ids.map(|ids| ids.for_each(|id| take(context, id)))
     })
 }
 
@@ -93,10 +136,7 @@ pub type FarlineSink = Option<
     extern "C" fn(context: *mut c_void, first_id: u64, records: *const c_void, records_bytes: usize) -> i32,
 >;
 
-fn calling(
-    sink: FarlineSink,
-    context: *mut c_void,
-) -> farline::Result<impl FnMut(u64, &[u8]) -> std::io::Result<()>> {
+fn calling(sink: FarlineSink, context: *mut c_void) -> Result<impl FnMut(u64, &[u8]) -> std::io::Result<()>> {
     let sink = given("sink", sink)?;
     Ok(move |first_id, records: &[u8]| {
         match sink(context, first_id, records.as_ptr().cast(), records.len()) {

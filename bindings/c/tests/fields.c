@@ -1,4 +1,4 @@
-// Reads and exports of some fields, and of ranges of ids.
+// Reads, exports and loads of some fields, and of ranges of ids.
 
 #include "rig.h"
 
@@ -20,6 +20,11 @@ static void expect_moved(FarlineRecords *records, const FarlineFields *fields, i
     EXPECT(rows[0].balance == OPENING_BALANCE - amount && rows[1].balance == OPENING_BALANCE + amount);
     EXPECT(rows[0].visits == 0 && rows[1].visits == (amount > 0));
     farline_records_free(records);
+}
+
+static void expect_none(void *context, uint64_t id) {
+    (void)context, (void)id;
+    EXPECT(!"a lost record");
 }
 
 void test_fields(Bank *bank) {
@@ -51,6 +56,16 @@ void test_fields(Bank *bank) {
     expect_moved(records, fields, 7);
     INVALID(farline_read_range(bank->client, fields, NULL, 0, UINT64_MAX, &records), "out of range");
     INVALID(farline_table_select(bank->table, (const char *[]){"rate", NULL}, 2, &fields), "names[1]");
+
+    const Account filled = {.rate = 2.5};
+    OK(farline_load(bank->client, bank->table, 9, &filled, sizeof filled));
+    INVALID(farline_load_fields(bank->client, fields, ids, 2, moved, sizeof moved), "do not take");
+    OK(farline_load_fields(bank->client, fields, &(uint64_t){9}, 1, &(Row){5, 6}, sizeof(Row)));
+    OK(farline_read_range(bank->client, all, NULL, 9, 10, &records));
+    OK(farline_records_bytes(records, 0, 1, moved, sizeof *moved));
+    EXPECT(moved->visits == 5 && moved->balance == 6 && moved->rate == 2.5);
+    farline_records_free(records);
+    OK(farline_lost_ids(bank->client, bank->table, expect_none, NULL));
     farline_fields_free(fields);
     farline_fields_free(all);
 }

@@ -390,15 +390,21 @@ impl Client {
         python: Python<'_>,
         receipt: &Receipt,
         preparation: &Preparation,
-        table: &Table,
+        fields: &Fields,
         ids: PyReadonlyArray1<'_, u64>,
         bytes: PyReadonlyArray1<'_, u8>,
     ) -> PyResult<()> {
-        let records = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(table.0.record_bytes()));
+        let rows = ids.as_slice()?.iter().copied().zip(bytes.as_slice()?.chunks(fields.0.row_bytes()));
         self.change(python, receipt, |client| {
             client.count_calls_from(preparation.handover());
-            client.load_scattered(&table.0, records)
+            let work = client.take_on();
+            client.load_fields(work.handover(), &fields.0, rows)
         })
+    }
+
+    fn lost_ids<'py>(&self, python: Python<'py>, table: &Table) -> PyResult<Bound<'py, PyArray1<u64>>> {
+        let ids = self.call(python, |client| client.lost_ids(&table.0).map(Vec::from_iter))?;
+        Ok(PyArray1::from_vec(python, ids))
     }
 
     /// `sink` is given the count of all rows, and then the first id of a piece and its rows.

@@ -85,6 +85,7 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
     wait_until(lambda: command(*order, "--keep-in", str(tmp_path)).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
+    assert client.lost_ids(graph).tolist() == lost
     kept = np.setdiff1d(EVERY_ID, lost)
     assert (len(kept) == 0) == only_trailing_are_left
     assert only_trailing_are_left or not is_survivor_paused

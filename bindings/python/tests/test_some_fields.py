@@ -1,4 +1,4 @@
-"""Reads and exports of some fields, and of ranges of ids."""
+"""Reads, exports and loads of some fields, and of ranges of ids."""
 
 import numpy as np
 import pytest
@@ -29,6 +29,15 @@ def test_only_the_named_fields_come_back(client, table, records, fields):
     assert client.read(table, 7, fields).item() == records[fields][7].item()
     exported = client.export(table, ids=range(10, 900), fields=fields)
     assert exported.tolist() == records[fields][10:900].tolist()
+
+
+def test_a_load_of_some_fields_leaves_the_others(client, table, records):
+    rows = records[["last", "small"]][:3]
+    client.load_fields(table, [9, 5, 9], rows)
+    with pytest.raises(farline.InvalidError, match="have the fields"):
+        client.load_fields(table, [1], np.ones(1, [("last", "f8")]))
+    records[["last", "small"]][[5, 9]] = rows[1:]
+    assert np.array_equal(client.export(table), records)
 
 
 def test_a_snapshot_gives_its_own_state(client, table):

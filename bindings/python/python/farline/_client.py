@@ -259,15 +259,23 @@ class Client(Reader):
 
     def load_scattered(self, table: Table, ids: ArrayLike, records: Array) -> None:
         """As `load`, for records with any ids. Of several with one id, the last is kept."""
+        self._load_rows(table, ids, records, None)
+
+    def load_fields(self, table: Table, ids: ArrayLike, records: Array) -> None:
+        """As `load_scattered`, for `records` with only some of the fields. The others stay as they are."""
+        self._load_rows(table, ids, records, flat(records, "records").dtype.names)
+
+    def _load_rows(self, table: Table, ids: ArrayLike, records: Array, fields: Sequence[str] | None) -> None:
         with closing(_native.Preparation()) as call:
-            ids, records = table._ids(ids), table._records(records)
+            ids, records = table._ids(ids), table._records(records, fields)
             if ids.size != records.size:
                 raise InvalidError(f"there are {ids.size} ids but {records.size} records")
-            id_row, raw = ids.reshape(-1), _arrays.raw(records)
-            carry_out(
-                lambda receipt: self._client.load_scattered(receipt, call, table._native, id_row, raw),
-                _nothing,
-            )
+            selected, id_row, raw = table._select(fields)[0], ids.reshape(-1), _arrays.raw(records)
+            carry_out(lambda it: self._client.load_scattered(it, call, selected, id_row, raw), _nothing)
+
+    def lost_ids(self, table: Table) -> Array:
+        """The ids of the table's records that a salvage has given up, in rising order."""
+        return self._client.lost_ids(table._native)
 
     def export(self, table: Table, *, ids: range | None = None, fields: Sequence[str] | None = None) -> Array:
         """The table, or a range of `ids` and some `fields`, from one committed state. Updates go on."""

@@ -96,15 +96,15 @@ class Table:
         _arrays.check_integers(ids, 0, 2**64 - 1, what)
         return ids.astype(np.uint64, order="C")
 
-    def _records(self, given: ArrayLike) -> Array:
-        """Whole records in the table's layout. Only their padding may differ from it."""
-        records = flat(given, "records")
-        found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(self.dtype)
+    def _records(self, given: ArrayLike, fields: Sequence[str] | None = None) -> Array:
+        """Records in the layout of the table, or of these `fields`. Only their padding may differ from it."""
+        records, dtype = flat(given, "records"), self._select(fields)[1] if fields else self.dtype
+        found, wanted = _arrays.declarations(records.dtype), _arrays.declarations(dtype)
         if found != wanted:
             raise InvalidError(f"records of table {self.name!r} have the fields {wanted}, not {found}")
-        if records.dtype == self.dtype:
+        if records.dtype == dtype:
             return records
-        padded = np.zeros(records.shape, self.dtype)
+        padded = np.zeros(records.shape, dtype)
         for name, kind in wanted:
             padded[name] = records[name].view(kind)
         return padded
