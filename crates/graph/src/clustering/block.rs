@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use anyhow::Result;
-use farline::{Client, Completion, Records};
+use farline::{Client, Completion, Error, Records, Snapshot};
 
 use super::level::{Entry, Fetch, Level, Moves};
 use super::numbering::{Numbering, Tally};
@@ -47,10 +47,11 @@ pub struct Block {
     marks: Vec<Marks>,
     /// Whether those of all the places have come.
     has_marks: bool,
-    /// Those whose totals have been asked for, and the totals as far as they have come. Each read is of the latest state,
-    /// since under a large run's moves that of the marks would be gone by then.
+    /// Those whose totals have been asked for, and the totals as far as they have come.
     communities: Numbering,
     totals: Vec<i64>,
+    /// That of the marks, unless totals are read from the latest state.
+    state: Option<Snapshot>,
     moves: Moves,
 }
 
@@ -150,7 +151,7 @@ impl Block {
         self.rows.clear();
         self.marks.clear();
         self.totals.clear();
-        self.has_marks = false;
+        (self.has_marks, self.state) = (false, None);
         // Nearly every row misses the cache. In a loop that does little else, many miss at once.
         for visit in &mut self.visits {
             visit.row_start = self.rows.len();
@@ -192,7 +193,7 @@ impl Block {
         }
         let (fetch, ids) = self.lacking();
         let ids = ids.iter().take(READ_RECORDS_MAX).map(|&id| id.into());
-        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, None, ids)?)
+        Ok(client.submit_read_fields(tag, &level.fields(fetch)?, self.state, ids)?)
     }
 
     fn visit_all(&mut self, mut visitor: impl FnMut(&mut Block, &Visit) -> VisitState) {
@@ -265,11 +266,18 @@ pub fn visit(
         client.poll(Duration::from_millis(100));
         while let Some(completion) = client.next_completion() {
             match completion {
+                Completion::Read { tag, result: Err(Error::SnapshotTooOld) }
+                    if lanes[tag as usize].state.is_some() =>
+                {
+                    lanes[tag as usize].state = None;
+                    lanes[tag as usize].request(client, level, tag)?;
+                }
                 Completion::Read { tag, result } => {
                     let block = &mut lanes[tag as usize];
                     let records = result?;
                     crew.reads += records.len() as u64;
                     block.absorb(level, &records);
+                    block.state = (block.has_marks && level.has_heavy_vertices).then(|| records.snapshot());
                     if block.lacking().1.is_empty() {
                         block.visit_all(&mut visitor);
                     }

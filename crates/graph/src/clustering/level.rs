@@ -103,6 +103,9 @@ pub struct Level {
     heir: Field<u32>,
     /// Whether a vertex that moves stays in its group. On the way up it has none yet.
     pub keeps_groups: bool,
+    /// Then a visit reads totals from the state of its labels. Otherwise, if such a vertex left its community between the two
+    /// reads, all its neighbours would rush into the void. An older state costs more trips, and may be gone.
+    pub has_heavy_vertices: bool,
 }
 
 impl Level {
@@ -124,6 +127,7 @@ impl Level {
             coarse: table.field("coarse")?,
             heir: table.field("heir")?,
             keeps_groups: true,
+            has_heavy_vertices: true,
             total: table.field("total")?,
             table,
         })

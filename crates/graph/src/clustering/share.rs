@@ -175,6 +175,10 @@ impl Share {
         self.degrees[self.row(vertex)]
     }
 
+    pub fn highest_degree(&self) -> u64 {
+        self.degrees.iter().copied().max().unwrap_or(0)
+    }
+
     pub fn loop_weight(&self, vertex: u32) -> u64 {
         (self.degree(vertex) - self.weight_of(self.links(vertex))) / 2
     }

@@ -22,6 +22,8 @@ const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
 /// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
 const LEVEL_YIELD_MIN: f64 = 0.03;
+/// The move of a lighter vertex changes another's score by less than this share of its degree.
+const HEAVY_PULL_MIN: f64 = 1e-4;
 /// Leiden goes up and down until that gains less than this share of the modularity, but not more often than so.
 const PASS_GAIN_MIN: f64 = 2e-3;
 const PASSES_MAX: u32 = 8;
@@ -157,6 +159,10 @@ impl Step<'_, '_> {
     fn settle(&mut self, is_inherited: bool) -> Result<Stage> {
         let (mut level, pace, depth) = (self.level()?, self.pace(), self.depth());
         level.keeps_groups = is_inherited;
+        if pace.is_large_graph() {
+            let highest = self.crew.reduce(self.memory.ladder.top().highest_degree(), u64::max)?;
+            level.has_heavy_vertices = self.scale.pull(highest) > HEAVY_PULL_MIN;
+        }
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
