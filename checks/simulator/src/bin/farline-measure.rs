@@ -30,7 +30,15 @@ enum What {
         draws: u64,
     },
     /// The rate of `moves` moment by moment, through changes of map and the loss of machines.
-    Timeline(TimelineSetup),
+    Timeline {
+        #[command(flatten)]
+        setup: TimelineSetup,
+        // It shows where a slow step's time and messages went. It is off because it takes a page for each line, so turn
+        // it on to trace a long wait (journal/two-hundred-fifty-six.md).
+        /// Give each step's stages and traffic too.
+        #[arg(long)]
+        explain: bool,
+    },
     /// The busiest machine's messages and bytes in each phase of a cluster's life, and what grows faster than the cluster.
     Census {
         #[command(flatten)]
@@ -84,9 +92,14 @@ fn census(setup: &CensusSetup, sizes: &[u16], seed: u64, show: Detail) -> Result
 fn main() -> ExitCode {
     let Arguments { what, seed, show } = Arguments::parse();
     let result = match what {
-        What::Timeline(setup) => {
+        What::Timeline { setup, explain } => {
             println!("{}", Moment::HEADING);
-            setup.follow(seed, show, |moment| println!("{moment}"))
+            setup.follow(seed, show, |moment| {
+                println!("{moment}");
+                if explain {
+                    println!("moves, {}\n{}", moment.stages.update_means(), moment.traffic);
+                }
+            })
         }
         What::Census { setup, members } => census(&setup, &members, seed, show),
         What::Moves { setup, draws } => moves(setup, (0..draws).map(|index| seed.wrapping_add(index)), show),

@@ -119,9 +119,9 @@ impl Census<'_> {
             Phase::Moving => self.fleet.set_window(usize::MAX, VISIT_INTERVAL),
             Phase::Crash => self.fleet.destroy(self.fleet.sequencer()),
             Phase::Rebuild => {}
-            Phase::Silence => self.silence(),
+            Phase::Silence => self.fleet.cut_off(true),
             Phase::SilentStart => {
-                self.silence();
+                self.fleet.cut_off(true);
                 self.meet();
                 self.fleet.require("proposing", |fleet| fleet.etcd.holds.proposed > fleet.map().epoch)?;
                 let known = self.fleet.movers.len();
@@ -177,25 +177,32 @@ impl Census<'_> {
             stage.rouse(mover.id);
         }
     }
+}
 
-    /// The victim is the last machine that is alive and no witness. Its own workers' waits are not counted from now on.
-    fn silence(&mut self) {
-        let fleet = &mut self.fleet;
-        let (map, of) = (fleet.map(), |member: &Member| machine_of(member.address));
+impl Fleet {
+    /// Cuts a machine off from a fifth of the others. It is the last that is alive and no witness. Its own workers' waits
+    /// are not counted from now on.
+    pub(super) fn cut_off(&mut self, from_the_sequencer: bool) {
+        let (map, of) = (self.map(), |member: &Member| machine_of(member.address));
         let ordinary = map.active().filter(|member| !map.witnesses().contains(member));
         let victim: Machine =
             ordinary.map(|it| of(&map.members[it.index()])).max().expect("there are over three members");
+        let witnesses = Vec::from_iter(map.witnesses().iter().map(|it| of(&map.members[it.index()])));
         let mut others: Vec<_> =
-            (0..fleet.machines.count).map(site::machine).filter(|&it| it != victim).collect();
-        fleet.stage.dice.shuffle(&mut others);
-        others.sort_by_key(|&it| it != fleet.sequencer());
+            (0..self.machines.count).map(site::machine).filter(|&it| it != victim).collect();
+        self.stage.dice.shuffle(&mut others);
+        if from_the_sequencer {
+            others.sort_by_key(|&it| it != self.sequencer());
+        } else {
+            others.sort_by_key(|it| witnesses.contains(it));
+        }
         others.truncate(others.len().div_ceil(5));
-        fleet.network.paths.raise(
+        self.network.paths.raise(
             others
                 .iter()
                 .flat_map(|&it| [Barrier::Packets(victim, it), Barrier::Packets(it, victim)])
                 .collect(),
         );
-        fleet.movers.values_mut().for_each(|mover| mover.is_timed &= fleet.stage[mover.id].machine != victim);
+        self.movers.values_mut().for_each(|mover| mover.is_timed &= self.stage[mover.id].machine != victim);
     }
 }

@@ -146,7 +146,7 @@ impl Fleet {
             traffic: self.take_traffic(seconds.into()),
             cuts: self.hosts.values().map(|host| host.node.totals().cuts.count()).sum(),
             cut_seconds: self.hosts.values().map(|host| host.node.totals().cuts.sum_seconds).sum(),
-            stages: self.movers.values().fold(StageTimes::default(), |sum, it| sum + it.engine.stage_times()),
+            stages: self.stages(),
             counts: self.stage.diary.take_counts(),
             tally,
         }

@@ -2,11 +2,13 @@
 
 use super::Fleet;
 use super::moves::MovesSetup;
+use super::traffic::Traffic;
 use crate::Violation;
 use crate::diary::{Detail, Listener};
 use crate::network::Farewell;
 use crate::stage::Machine;
 use farline_protocol::model::ids::Epoch;
+use farline_protocol::model::stages::StageTimes;
 use std::fmt;
 use std::time::Duration;
 
@@ -22,13 +24,19 @@ pub struct TimelineSetup {
     /// After so many seconds of load, the sequencer's machine and another are destroyed.
     #[arg(long)]
     pub destroy_after: Option<u64>,
+    /// The other goes so many milliseconds later, rounded up to a step.
+    #[arg(long, default_value_t = 0)]
+    pub destroy_gap: u64,
+    /// After so many seconds of load, one machine is cut off from a fifth of the others, of which none is a witness.
+    #[arg(long)]
+    pub cut_off_after: Option<u64>,
     /// How many milliseconds each line is about.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
     pub step: u64,
 }
 
 /// One step of such a run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Moment {
     /// From the start of the load to its end.
     pub at: Duration,
@@ -46,6 +54,14 @@ pub struct Moment {
     pub short_shards: usize,
     /// The most that any member has left to copy, as in the real run.
     pub uncopied_bytes: u64,
+    /// How often an update missed a lock, as in the real run.
+    pub lock_conflicts: u64,
+    /// How many went to the combiner.
+    pub forwarded: u64,
+    /// Where the operations spent their time.
+    pub stages: StageTimes,
+    /// What passed between machines, as if the step had taken a second.
+    pub traffic: Traffic,
 }
 
 impl TimelineSetup {
@@ -59,18 +75,30 @@ impl TimelineSetup {
                 self.destroy_after.is_some(),
             )?;
             let (step, mut at) = (Duration::from_millis(self.step), Duration::ZERO);
-            let mut doom = self.destroy_after.map(Duration::from_secs);
+            let [mut cutting, mut first] =
+                [self.cut_off_after, self.destroy_after].map(|it| it.map(Duration::from_secs));
+            let mut second = first.map(|first| first + Duration::from_millis(self.destroy_gap));
+            fleet.take_traffic(1);
             while at < Duration::from_secs(self.moves.seconds.into()) {
-                if doom.take_if(|doom| *doom <= at).is_some() {
-                    fleet.destroy(fleet.sequencer());
-                    let other = *fleet.hosts.keys().next_back().expect("there are several machines");
-                    fleet.destroy(fleet.stage[other].machine);
+                let is_due = |fault: &mut Option<Duration>| fault.take_if(|moment| *moment <= at).is_some();
+                if is_due(&mut cutting) {
+                    fleet.cut_off(false);
                 }
-                let cuts_before = fleet.cuts();
+                if is_due(&mut first) {
+                    fleet.destroy(fleet.sequencer());
+                }
+                if is_due(&mut second) {
+                    let other =
+                        fleet.movers.values().rfind(|it| it.is_timed).expect("there are several machines");
+                    fleet.destroy(fleet.stage[other.id].machine);
+                }
+                let (cuts_before, stages_before, contention_before) =
+                    (fleet.cuts(), fleet.stages(), fleet.contention());
                 fleet.run_for(step)?;
                 at += step;
                 let uncopied = fleet.hosts.values_mut().map(|it| it.node.activity().rebuild_left_bytes).max();
-                let (tally, map) = (std::mem::take(&mut fleet.tally), fleet.map());
+                let (tally, traffic, map) =
+                    (std::mem::take(&mut fleet.tally), fleet.take_traffic(1), fleet.map());
                 take(Moment {
                     at,
                     moves_per_second: (tally.committed * u64::from(fleet.machines.scale)) as f64
@@ -81,6 +109,10 @@ impl TimelineSetup {
                     trailing: map.members.len() - map.active().count(),
                     short_shards: map.short_shards(),
                     uncopied_bytes: uncopied.unwrap_or(0) * u64::from(fleet.machines.scale),
+                    lock_conflicts: fleet.contention()[0] - contention_before[0],
+                    forwarded: fleet.contention()[1] - contention_before[1],
+                    stages: fleet.stages() - stages_before,
+                    traffic,
                 });
             }
             fleet.audit()
@@ -91,6 +123,19 @@ impl TimelineSetup {
 impl Fleet {
     fn cuts(&self) -> u64 {
         self.hosts.values().filter_map(|host| host.node.latest_cut()).max().map_or(0, |cut| cut.0)
+    }
+
+    /// Those of all time.
+    pub(super) fn stages(&self) -> StageTimes {
+        self.movers.values().fold(StageTimes::default(), |sum, it| sum + it.engine.stage_times())
+    }
+
+    /// The locks that have been missed so far, and the updates that have been forwarded.
+    fn contention(&self) -> [u64; 2] {
+        let counts = self.movers.values().map(|it| it.engine.counters());
+        let sums = counts
+            .fold([0; 2], |[missed, forwarded], it| [missed + it.lock_conflicts, forwarded + it.forwarded]);
+        sums.map(|sum| sum * u64::from(self.machines.scale))
     }
 
     /// Ends a machine's node and workers, with no word to anybody.
@@ -113,18 +158,17 @@ impl Fleet {
 
 impl Moment {
     /// What goes above a table of these.
-    pub const HEADING: &str =
-        "      s   M moves/s   longest wait ms   cuts   epoch   trailing   short shards   most MB to copy";
+    pub const HEADING: &str = "      s   M moves/s   longest wait ms   cuts   epoch   trailing   short shards   most MB to copy   locks missed   forwarded";
 }
 
 impl fmt::Display for Moment {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Moment { cuts, trailing, short_shards, .. } = self;
+        let Moment { cuts, trailing, short_shards, lock_conflicts, forwarded, .. } = self;
         let (at, rate) = (self.at.as_secs_f64(), self.moves_per_second / 1e6);
         let (wait, epoch) = (self.longest_wait.as_millis(), self.epoch.0);
         write!(
             formatter,
-            "{at:7.2}{rate:12.2}{wait:18}{cuts:7}{epoch:8}{trailing:11}{short_shards:15}{:18}",
+            "{at:7.2}{rate:12.2}{wait:18}{cuts:7}{epoch:8}{trailing:11}{short_shards:15}{:18}{lock_conflicts:15}{forwarded:12}",
             self.uncopied_bytes / 1_000_000
         )
     }
