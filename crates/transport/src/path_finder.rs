@@ -12,9 +12,6 @@ use rustix::event::PollFd;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// With fewer, the bounds on the trials for each agent add up to little.
-const BOUNDED_FROM_NEIGHBOURS: usize = 32;
-
 #[derive(Debug)]
 pub struct PathFinder {
     pub secret: Secret,
@@ -29,7 +26,8 @@ impl PathFinder {
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
-        if neighbours.len() >= BOUNDED_FROM_NEIGHBOURS {
+        // With fewer, the bounds on the trials for each agent add up to little.
+        if farline_verbs::sizes::crowd(neighbours.len() + 1) > 0 {
             self.pacer.bound_trials();
         }
         self.table.neighbours = neighbours;

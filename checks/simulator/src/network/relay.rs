@@ -9,9 +9,10 @@ use farline_protocol::Time;
 use farline_protocol::model::ids::Epoch;
 use farline_transport::ALIVE_INTERVAL;
 use farline_transport::cadence::Cadence;
-use farline_transport::grid::{Grid, NODES_MIN};
+use farline_transport::grid::Grid;
 use farline_transport::pacing::{AMPLE_BYTES, Pacer, RESPONSE_WRITES_PER_SECOND, UPLINK_WRITES_PER_SECOND};
 use farline_verbs::Fault;
+use farline_verbs::sizes::GRID_MIN;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -84,7 +85,7 @@ impl Network {
             relay.grid.plan(
                 self.links[client].address,
                 &ways.neighbours,
-                if self.has_grid { 0 } else { NODES_MIN },
+                if self.has_grid { 0 } else { GRID_MIN },
             );
         }
         let (id, queue) = (request.queue, &self.queues[request.queue]);

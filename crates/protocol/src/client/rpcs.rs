@@ -10,7 +10,6 @@ use super::silences::Silences;
 use crate::Time;
 use crate::map::Map;
 use crate::model::ids::{MemberIndex, OrderId};
-use crate::model::limits::crowd;
 use crate::model::metadata::Pin;
 use crate::timing::{
     CHANGE_ALLOWANCE, CLIENT_RETRY_INTERVAL, DESCRIPTION_HOLD, SILENCE_LIMIT, VIEW_STALE_AFTER,
@@ -19,6 +18,7 @@ use crate::timing::{
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Command, Fence, Request, Response};
 use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
+use farline_verbs::sizes::crowd;
 use farline_verbs::{Fault, Outbox, Peer, Tag};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

@@ -2,8 +2,8 @@
 
 use super::loss::Loss;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
-use crate::model::limits::crowd;
 use farline_verbs::rules::Rule;
+use farline_verbs::sizes::{SMALL_MAX, crowd};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
@@ -14,7 +14,6 @@ pub const COPIES: usize = 3;
 /// Of the active members besides the witnesses, one in so many may lag, once all are on so many machines.
 const MEMBERS_PER_LAGGARD: usize = 3;
 const LAGGING_FROM_MACHINES: usize = 5;
-const SMALL_MACHINES_MAX: usize = 16;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -247,7 +246,7 @@ impl Map {
 
     /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.
     pub fn is_large(&self) -> bool {
-        self.machines_of(self.active()) > SMALL_MACHINES_MAX
+        self.machines_of(self.active()) > SMALL_MAX
     }
 
     /// The [`crowd`] of its members.

@@ -31,11 +31,6 @@ pub const fn forwarded_max(writer_id: WriterId) -> usize {
     if writer_id.0 < FULLY_FORWARDING_IDS { FORWARDED_MAX } else { FORWARDED_MAX / 16 }
 }
 
-/// How many of so many nodes are beyond the 32 that can all probe each other, and ask the configuration store as they like.
-pub fn crowd(nodes: usize) -> usize {
-    nodes.saturating_sub(32)
-}
-
 /// The load that a cluster with so many active members takes at a time.
 pub fn cluster_load_bytes(members: usize) -> usize {
     members * LOAD_PER_MEMBER_BYTES

@@ -8,13 +8,12 @@
 //! an agent break when its way changes, so none overtakes itself.
 
 use crate::paths::Neighbours;
+use farline_verbs::sizes::GRID_MIN;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// Among fewer nodes, the bytes cost more than the waits (journal/steady-traffic.md).
-pub const NODES_MIN: usize = 128;
 /// How often the ways are [reviewed](Grid::review).
 const REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 /// A gateway is left when not a byte has moved for so long, though it has been pinged. An agent that is slow to answer it
@@ -79,7 +78,7 @@ impl Grid {
     }
 
     fn may_go_direct(&self) -> bool {
-        self.failed.len() * DIRECT_ONE_IN < self.planned.len().max(NODES_MIN) && self.is_formed()
+        self.failed.len() * DIRECT_ONE_IN < self.planned.len().max(GRID_MIN) && self.is_formed()
     }
 
     /// Whether to give up the uplink to a gateway that has been `quiet` for so long.
@@ -133,7 +132,7 @@ mod tests {
 
     fn plan(grid: &mut Grid, own: u16, trailing: &[u16]) {
         let others = (0..NODES).filter(|&it| it != own).map(|it| (address(it), !trailing.contains(&it)));
-        grid.plan(address(own), &others.collect(), NODES_MIN);
+        grid.plan(address(own), &others.collect(), GRID_MIN);
     }
 
     #[test]

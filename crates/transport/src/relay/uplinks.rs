@@ -1,6 +1,6 @@
 //! The relay's side towards the agents: its uplinks, and the sweeps in which they are written.
 
-use super::grid::{Grid, NODES_MIN};
+use super::grid::Grid;
 use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
 use super::uplink::{Askers, Uplink};
 use crate::handshake::Purpose;
@@ -12,6 +12,7 @@ use crate::paths::timing::WATCH_INTERVAL;
 use crate::poller::Poller;
 use crate::{AgentCounters, frame};
 use farline_verbs::Fault;
+use farline_verbs::sizes::GRID_MIN;
 use foldhash::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
@@ -41,7 +42,7 @@ impl Uplinks {
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
-        self.finder.table.local_agent.into_iter().for_each(|own| self.grid.plan(own, &neighbours, NODES_MIN));
+        self.finder.table.local_agent.into_iter().for_each(|own| self.grid.plan(own, &neighbours, GRID_MIN));
         self.finder.set_neighbours(neighbours);
     }
 

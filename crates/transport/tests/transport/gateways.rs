@@ -1,8 +1,8 @@
 //! Among very many nodes, requests pass a gateway, and nothing depends on that.
 
 use crate::rig::{Client, Node, REGION, assert_fault, eventually, happens_within, secret};
-use farline_transport::grid::NODES_MIN;
 use farline_transport::{AgentOptions, Disorder, SILENCE_LIMIT};
+use farline_verbs::sizes::GRID_MIN;
 use rustix::net::{AddressFamily, SocketType};
 use std::net::{SocketAddr, TcpListener};
 
@@ -26,7 +26,7 @@ impl Row {
     /// A relay in the first row, and a target in the last, behind this `gateway`.
     fn behind(gateway: SocketAddr) -> Row {
         let (relay, trailing, target) = (node_on(1), listener_on(2), node_on(4));
-        let mut neighbours = vec![(trailing.local_addr().unwrap(), false); NODES_MIN];
+        let mut neighbours = vec![(trailing.local_addr().unwrap(), false); GRID_MIN];
         neighbours.extend([(gateway, true), (target.address(), true)]);
         relay.agent.set_neighbours(neighbours);
         Row { relay, target, _trailing: trailing }

@@ -23,6 +23,7 @@ use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
 use crate::wire::occupancy::Occupancy;
 use crate::wire::tags;
+use farline_verbs::sizes::GRID_MIN;
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
 
@@ -31,9 +32,6 @@ const TELL: usize = 0;
 const POLL: usize = 1;
 const POLL_LOCAL: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
-
-/// From so many members on, a machine's writers make their detours together.
-const SHARED_DETOURS_FROM_MEMBERS: usize = 128;
 
 /// What the writer has in hand.
 pub struct Work<F> {
@@ -230,8 +228,7 @@ impl Acknowledgements {
         };
         let tag = tags::pressing(tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
         // All writers make their detours at once when the sequencer is slow, and a link for each would bury it.
-        let is_one_of_a_crowd =
-            view.peers.len() >= SHARED_DETOURS_FROM_MEMBERS && view.local_node != Some(sequencer);
+        let is_one_of_a_crowd = view.peers.len() >= GRID_MIN && view.local_node != Some(sequencer);
         let tag = if way == Way::Detour && is_one_of_a_crowd { tags::apart(tag) } else { tag };
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;

@@ -13,7 +13,6 @@ use super::store::ConfigStore;
 use crate::Time;
 use crate::map::{Configuration, Member};
 use crate::model::ids::{CutNumber, Epoch, MemberIndex};
-use crate::model::limits::crowd;
 use crate::node::context::{Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
@@ -22,6 +21,7 @@ use crate::timing::{BOOTSTRAP_SPACING, POLL_INTERVAL, PROBE_INTERVAL};
 use crate::wire::message::{self, Request};
 use crate::wire::tags;
 use farline_verbs::Outbox;
+use farline_verbs::sizes::crowd;
 use std::io;
 use std::time::Duration;
 

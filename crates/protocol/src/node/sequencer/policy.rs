@@ -4,6 +4,7 @@
 //! other at once therefore take all the time that the nodes can get, and starve the light clients that share their cores.
 //! journal/shared-back-off.md has the figures.
 
+use farline_verbs::sizes::GRID_MIN;
 use std::time::Duration;
 
 /// With up to so many writers, a cut begins as soon as the last has closed.
@@ -11,14 +12,13 @@ const UNPACED_WRITERS_MAX: usize = 512;
 const INTERVAL_PER_FURTHER_WRITER: Duration = Duration::from_micros(40);
 /// So that joining again and committing still take well under 100 ms.
 const INTERVAL_MAX: Duration = Duration::from_millis(20);
-/// From so many members on, the sequencer's machine is short of packets, and every writer counts.
-const PACED_MEMBERS_MIN: usize = 128;
+/// In a grid the sequencer's machine is short of packets, and every writer counts.
 const INTERVAL_PER_WRITER: Duration = Duration::from_micros(100);
 
 /// From the beginning of one cut to that of the next.
 pub fn least_cut_interval(writers: usize, members: usize) -> Duration {
     let interval = match members {
-        PACED_MEMBERS_MIN.. => INTERVAL_PER_WRITER * writers as u32,
+        GRID_MIN.. => INTERVAL_PER_WRITER * writers as u32,
         _ => INTERVAL_PER_FURTHER_WRITER * writers.saturating_sub(UNPACED_WRITERS_MAX) as u32,
     };
     interval.min(INTERVAL_MAX)

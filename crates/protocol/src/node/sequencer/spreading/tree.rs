@@ -11,11 +11,10 @@ use crate::timing::MARGIN;
 use crate::wire::message::{self, CutMessage, Request};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
+use farline_verbs::sizes::TREE_MIN;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// With fewer active members, the further trip costs more than the messages (journal/steady-traffic.md).
-const MEMBERS_MIN: usize = 100;
 /// A head has so many times as long as they usually take, and no longer than this.
 const PATIENCE_RATIO: u32 = 3;
 const PATIENCE_MAX: Duration = Duration::from_millis(150);
@@ -57,7 +56,7 @@ impl Tree {
     /// The witnesses are in no branch, since they have enough to do.
     pub fn new(role: &Role) -> Tree {
         let mut members = Vec::from_iter(role.map.active());
-        let is_worth_it = members.len() >= MEMBERS_MIN && role.map.makes_cuts();
+        let is_worth_it = members.len() >= TREE_MIN && role.map.makes_cuts();
         members.retain(|member| is_worth_it && !role.map.witnesses().contains(member));
         let branch = |members: &[MemberIndex]| Branch {
             members: members.to_vec(),
