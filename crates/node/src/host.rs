@@ -242,7 +242,7 @@ impl Host {
                 && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))
             {
                 self.guide.follow(map);
-                self.agent.set_neighbours(map.neighbours_of(&self.machine));
+                self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
             if self.called_back != self.node.shut_to() {

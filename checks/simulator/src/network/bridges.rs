@@ -17,6 +17,7 @@ use std::net::SocketAddr;
 pub struct Ways {
     pub epoch: Option<Epoch>,
     pub neighbours: Neighbours,
+    pub witnesses: Vec<SocketAddr>,
     /// The bridge for its next link to each of these addresses.
     found: Vec<(SocketAddr, SocketAddr)>,
     /// The neighbours take turns as bridges.
@@ -27,6 +28,7 @@ impl Network {
     pub fn introduce(&mut self, stage: &Stage, process: ProcessId, map: &Map) {
         let ways = self.ways.entry(process).or_default();
         if ways.epoch.replace(map.epoch) != Some(map.epoch) {
+            ways.witnesses = map.witness_addresses();
             ways.neighbours = map.neighbours_of(&format!("{:?}", stage[process].machine));
         }
     }

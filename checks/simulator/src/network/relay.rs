@@ -85,6 +85,7 @@ impl Network {
             relay.grid.plan(
                 self.links[client].address,
                 &ways.neighbours,
+                &ways.witnesses,
                 if self.has_grid { 0 } else { GRID_MIN },
             );
         }

@@ -296,6 +296,11 @@ impl Map {
         others.map(|(index, member)| (member.address, self.is_active(index))).collect()
     }
 
+    /// Where the witnesses listen.
+    pub fn witness_addresses(&self) -> Vec<SocketAddr> {
+        self.witnesses().iter().map(|witness| self.members[witness.index()].address).collect()
+    }
+
     /// The replicas of a shard that are not on their way out.
     pub fn staying(&self, shard: ShardId) -> impl Iterator<Item = MemberIndex> {
         let placement = self.placement(shard);

@@ -71,7 +71,7 @@ struct Shared {
     servers: Vec<Arc<ServerHandle>>,
     relay_mailbox: Mailbox<Connection>,
     /// Those that the relay has yet to take over.
-    neighbours: Mutex<Option<Neighbours>>,
+    neighbours: Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
     offers: Offers,
     findings: Arc<Mutex<Findings>>,
     reverse_connections: Waiting,
@@ -141,9 +141,9 @@ impl Agent {
         self.address
     }
 
-    /// Lets its relay reach one of these over another, when the uplink to it is down.
-    pub fn set_neighbours(&self, neighbours: Neighbours) {
-        *lock(&self.shared.neighbours) = Some(neighbours);
+    /// Lets its relay reach one of these over another, when the uplink to it is down. It spares the `busy` ones the work of a gateway.
+    pub fn set_neighbours(&self, neighbours: Neighbours, busy: Vec<SocketAddr>) {
+        *lock(&self.shared.neighbours) = Some((neighbours, busy));
     }
 
     /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.

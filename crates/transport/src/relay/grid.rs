@@ -33,14 +33,17 @@ pub struct Grid {
     taken: HashMap<SocketAddr, Option<SocketAddr>>,
     failed: HashMap<SocketAddr, Instant>,
     next_review: Option<Instant>,
+    /// Whether the plan has changed since the last review.
+    is_replanned: bool,
 }
 
 impl Grid {
     /// Lays the rows out for the relay at `own`, if there are enough nodes. Only active nodes are gateways, or are reached over one.
-    pub fn plan(&mut self, own: SocketAddr, neighbours: &Neighbours, nodes_min: usize) {
+    /// The `busy` ones, on which all relays meet anyway, are gateways only where their rows have no other.
+    pub fn plan(&mut self, own: SocketAddr, neighbours: &Neighbours, busy: &[SocketAddr], nodes_min: usize) {
         let mut nodes = Vec::from_iter(neighbours.iter().copied().chain([(own, true)]));
         nodes.sort_unstable();
-        self.planned.clear();
+        let former = std::mem::take(&mut self.planned);
         if nodes.len() < nodes_min {
             return;
         }
@@ -48,11 +51,16 @@ impl Grid {
         let rows = (0..rows).map(|row| row * nodes.len() / rows..(row + 1) * nodes.len() / rows);
         for row in rows.filter(|row| !row.contains(&rank)).map(|row| &nodes[row]) {
             let active = Vec::from_iter(row.iter().filter(|node| node.1).map(|node| node.0));
-            // Those whose usual gateway trails spread over the others, and nobody else has to change.
-            let (usual, is_active) = row[rank % row.len()];
-            let gateway = || if is_active { usual } else { active[rank / row.len() % active.len()] };
+            let free = Vec::from_iter(active.iter().copied().filter(|it| !busy.contains(it)));
+            let (usual, fit) = (row[rank % row.len()].0, if free.is_empty() { &active } else { &free });
+            // Those whose usual gateway is unfit spread over the others, and nobody else has to change.
+            let gateway = || {
+                if fit.contains(&usual) { usual } else { fit[rank / row.len() % fit.len()] }
+            };
             self.planned.extend(active.iter().map(|&agent| (agent, gateway())));
         }
+        self.failed.retain(|agent, _| self.planned.get(agent) == former.get(agent));
+        self.is_replanned |= self.planned != former;
     }
 
     /// Whether there are rows.
@@ -106,13 +114,12 @@ impl Grid {
     }
 
     /// Returns the agents whose queues must be broken now, since their way is to change. For those that are `awaited`, that
-    /// is so only if their gateway has been set aside.
+    /// is so only after a new plan: a change of map has ended their requests anyway, and under load no other moment comes.
     pub fn review(&mut self, now: Instant, awaited: &BTreeSet<SocketAddr>) -> BTreeSet<SocketAddr> {
         self.failed.retain(|_, then| now < *then + DIRECT_AFTER_FAILURE);
+        let is_replanned = std::mem::take(&mut self.is_replanned);
         let is_to_change = |&(agent, &way): &(&SocketAddr, &Option<SocketAddr>)| {
-            way != self.wanted(*agent)
-                && (!awaited.contains(agent)
-                    || way.is_some_and(|gateway| !self.planned.contains_key(&gateway)))
+            way != self.wanted(*agent) && (!awaited.contains(agent) || is_replanned)
         };
         let agents = BTreeSet::from_iter(self.taken.iter().filter(is_to_change).map(|(&agent, _)| agent));
         self.taken.retain(|agent, _| !agents.contains(agent));
@@ -132,7 +139,7 @@ mod tests {
 
     fn plan(grid: &mut Grid, own: u16, trailing: &[u16]) {
         let others = (0..NODES).filter(|&it| it != own).map(|it| (address(it), !trailing.contains(&it)));
-        grid.plan(address(own), &others.collect(), GRID_MIN);
+        grid.plan(address(own), &others.collect(), &[], GRID_MIN);
     }
 
     #[test]
@@ -166,6 +173,32 @@ mod tests {
         assert_eq!(review(&mut grid, later, false), (true, Some(17)));
         plan(&mut grid, 1, &[17]);
         assert_eq!(review(&mut grid, later, true), (true, Some(16)));
+    }
+
+    #[test]
+    fn a_busy_node_is_no_gateway_and_its_work_is_spread_over_its_row() {
+        let (busy, mut callers) = ([20, 21, 200].map(address), [0; NODES as usize]);
+        for own in 0..NODES {
+            let (mut grid, agents) = (Grid::default(), (0..NODES).filter(|&it| it != own).map(address));
+            grid.plan(address(own), &agents.clone().map(|it| (it, true)).collect(), &busy, GRID_MIN);
+            let called = BTreeSet::from_iter(agents.map(|agent| grid.gateway(agent).unwrap_or(agent)));
+            called.iter().for_each(|it| callers[usize::from(it.port())] += 1);
+        }
+        assert_eq!(busy.map(|it| callers[usize::from(it.port())]), [15; 3]);
+        assert!(callers.iter().all(|&count| count <= 34), "{callers:?}");
+    }
+
+    #[test]
+    fn a_way_that_is_never_idle_returns_to_its_gateway_with_the_next_plan() {
+        let (mut grid, agent, start) = (Grid::default(), address(20), Instant::now());
+        plan(&mut grid, 1, &[]);
+        grid.review(start, &BTreeSet::new());
+        grid.gateway(agent);
+        grid.note_failure(agent, start);
+        assert_eq!(grid.gateway(agent), None);
+        plan(&mut grid, 1, &[17]);
+        assert!(grid.review(start, &[agent].into()).contains(&agent));
+        assert_eq!(grid.gateway(agent), Some(address(16)));
     }
 
     #[test]

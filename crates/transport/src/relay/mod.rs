@@ -34,6 +34,7 @@ use clients::Clients;
 use farline_verbs::Fault;
 use knocks::{Findings, Knocks};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use uplinks::Uplinks;
@@ -73,15 +74,15 @@ impl Relay {
     pub fn run(
         mut self,
         mailbox: &Mailbox<Connection>,
-        neighbours: &Mutex<Option<Neighbours>>,
+        neighbours: &Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
         totals: &Mutex<AgentCounters>,
     ) {
         let mut timeout = Duration::MAX;
         loop {
             let looked = Instant::now();
             self.wait(timeout, looked);
-            if let Some(neighbours) = lock(neighbours).take() {
-                self.uplinks.set_neighbours(neighbours);
+            if let Some((neighbours, busy)) = lock(neighbours).take() {
+                self.uplinks.set_neighbours(neighbours, &busy);
             }
             if self.poller.was_woken() {
                 let Some(connections) = mailbox.take() else { return };

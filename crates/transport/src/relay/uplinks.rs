@@ -41,8 +41,12 @@ impl Uplinks {
         Uplinks { finder, grid, open, failed, lost, pacer, name: fastrand::u64(..) }
     }
 
-    pub fn set_neighbours(&mut self, neighbours: Neighbours) {
-        self.finder.table.local_agent.into_iter().for_each(|own| self.grid.plan(own, &neighbours, GRID_MIN));
+    pub fn set_neighbours(&mut self, neighbours: Neighbours, busy: &[SocketAddr]) {
+        self.finder
+            .table
+            .local_agent
+            .into_iter()
+            .for_each(|own| self.grid.plan(own, &neighbours, busy, GRID_MIN));
         self.finder.set_neighbours(neighbours);
     }
 

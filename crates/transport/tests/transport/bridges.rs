@@ -48,7 +48,7 @@ fn a_relays_uplink_takes_a_bridge() {
     let options =
         AgentOptions { secret: secret().for_node(), advertised: None, threads: 1, disorder: Disorder::Mild };
     let relay = Node::start_with(listener(), options);
-    relay.agent.set_neighbours(nodes.iter().map(|node| (node.address, true)).collect());
+    relay.agent.set_neighbours(nodes.iter().map(|node| (node.address, true)).collect(), Vec::new());
     let mut client = relay.client_of(nodes[0].address);
     client.endpoint = Endpoint::new(secret().for_node());
     client.endpoint.set_relay(Some(relay.address()));
@@ -133,7 +133,7 @@ fn a_bridge_finds_that_an_agent_takes_no_new_links_and_reaches_it_when_it_calls_
         let refuse = |refuses| {
             [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
         };
-        bridge.node.agent.set_neighbours(vec![(shut.address, true)]);
+        bridge.node.agent.set_neighbours(vec![(shut.address, true)], Vec::new());
         refuse(true);
         let mut client = client(&secret, &nodes);
         eventually("it is found shut", || {
@@ -160,7 +160,7 @@ fn a_bridge_blames_an_agent_for_taking_no_new_links_only_while_another_takes_the
         [&node.gate.refuses, &node.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
     };
     let agent = &bridge.node.agent;
-    agent.set_neighbours(vec![(sought.address, true), (other.address, true)]);
+    agent.set_neighbours(vec![(sought.address, true), (other.address, true)], Vec::new());
     [sought, other].into_iter().for_each(|node| refuse(node, true));
     let mut client = client(&secret(), &nodes[..2]);
     eventually("its knocks are found to fail", || {
@@ -181,7 +181,7 @@ fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
     let nodes = [(); 2].map(|()| Gated::start(&secret()));
     let [shut, local] = &nodes;
     [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(true, SeqCst));
-    local.node.agent.set_neighbours(vec![(shut.address, true)]);
+    local.node.agent.set_neighbours(vec![(shut.address, true)], Vec::new());
     shut.node.agent.call_back(vec![local.address]);
     let (mut direct, mut relayed) = (client(&secret(), &nodes[..1]), shut.node.client_of(shut.address));
     direct.endpoint.set_local_agent(Some(local.address));

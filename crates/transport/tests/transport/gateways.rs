@@ -28,7 +28,7 @@ impl Row {
         let (relay, trailing, target) = (node_on(1), listener_on(2), node_on(4));
         let mut neighbours = vec![(trailing.local_addr().unwrap(), false); GRID_MIN];
         neighbours.extend([(gateway, true), (target.address(), true)]);
-        relay.agent.set_neighbours(neighbours);
+        relay.agent.set_neighbours(neighbours, Vec::new());
         Row { relay, target, _trailing: trailing }
     }
 
