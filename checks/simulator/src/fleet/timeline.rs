@@ -30,6 +30,9 @@ pub struct TimelineSetup {
     /// After so many seconds of load, one machine is cut off from a fifth of the others, of which none is a witness.
     #[arg(long)]
     pub cut_off_after: Option<u64>,
+    /// Whichever machine then has the sequencer keeps only so many percent of its budget.
+    #[arg(long, requires = "destroy_after", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub successor: Option<u32>,
     /// How many milliseconds each line is about.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..))]
     pub step: u64,
@@ -91,6 +94,10 @@ impl TimelineSetup {
                     let other =
                         fleet.movers.values().rfind(|it| it.is_timed).expect("there are several machines");
                     fleet.destroy(fleet.stage[other.id].machine);
+                }
+                if let Some(percent) = self.successor.filter(|_| first.is_none()) {
+                    let starved = Some((fleet.sequencer(), percent));
+                    fleet.stage.site.iter_mut().for_each(|site| site.starved = starved);
                 }
                 let (cuts_before, stages_before, contention_before) =
                     (fleet.cuts(), fleet.stages(), fleet.contention());
