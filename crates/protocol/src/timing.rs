@@ -144,6 +144,8 @@ pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
 pub const PROBING_AFTER_STALL: Duration = Duration::from_secs(3);
 /// After this long, its shards are copied.
 pub const LOST_AFTER: Duration = Duration::from_secs(5);
+/// In a crowd, that waits up to this long for other members that have fallen silent since.
+pub const LOST_TOGETHER_AFTER: Duration = Duration::from_secs(8);
 /// The longest that a job may go without progress, before its disk is taken to have stopped.
 pub const STANDSTILL_MAX: Duration = Duration::from_secs(60);
 /// A member that trails is replaced if it takes longer than this to replay the backlog that it had. If it has to take

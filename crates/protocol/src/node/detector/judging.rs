@@ -7,8 +7,10 @@ use crate::Time;
 use crate::map::{Base, COPIES, Cause, Standing, machines};
 use crate::model::ids::CutNumber;
 use crate::node::context::Shared;
+use crate::node::delays::Gauge;
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
+    DELAY_LIMIT, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT,
+    WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -44,6 +46,13 @@ impl FailureDetector {
         let excess =
             if map.crowd() > 0 { usual.saturating_sub(SLOW_CUT).min(SILENCE_LIMIT) } else { Duration::ZERO };
         let silence_limit = SILENCE_LIMIT + 2 * excess;
+        // Every map stops all the writers of a large cluster for a while, so members that have gone together are lost in one.
+        let is_next = |(index, gauge): (usize, &Gauge)| {
+            index < map.members.len()
+                && !self.nodes[index].is_lost
+                && (silence_limit..LOST_AFTER).contains(&gauge.silence(now))
+        };
+        let awaits_another = map.crowd() > 0 && self.probes.gauges.iter().enumerate().any(is_next);
         for (index, (observed, gauge)) in self.nodes.iter_mut().zip(&self.probes.gauges).enumerate() {
             let silence = gauge.silence(now).max(self.rounds.silence(&observed.probed));
             let evidence = late_with_probes.contains(&index).then_some("probes");
@@ -69,7 +78,9 @@ impl FailureDetector {
             }
             observed.verdict = verdict;
             observed.is_only_slow = !is_refusing && silence < gauge.silence_of_slowness();
-            observed.is_lost = silence >= LOST_AFTER || (is_refusing && verdict != Verdict::Prompt);
+            let lost_after =
+                if awaits_another && !observed.is_lost { LOST_TOGETHER_AFTER } else { LOST_AFTER };
+            observed.is_lost = silence >= lost_after || (is_refusing && verdict != Verdict::Prompt);
         }
         let leeways = map.active().map(|member| self.probes.gauges[member.index()].leeway());
         shared.strain.leeway = leeways.max().unwrap_or_default();

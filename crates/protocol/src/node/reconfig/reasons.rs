@@ -145,9 +145,11 @@ impl View<'_> {
     /// Whether a member that is to go has shards, and nothing is being copied.
     fn waits_for_room(&self) -> bool {
         let map = self.map();
+        // One that is being replaced stays listed for a shard that has its three others, while one of those trails.
         let is_to_go = |member: MemberIndex| {
             map.members[member.index()].draining
-                || map.cause(member).is_some_and(|cause| cause != Cause::Late)
+                || (map.cause(member).is_some_and(|cause| cause != Cause::Late)
+                    && map.is_irreplaceable(member))
         };
         !map.is_rebuilding()
             && map.indexes().any(|member| is_to_go(member) && map.shards_of(member).next().is_some())

@@ -109,3 +109,15 @@ fn members_come_back_together_check_few_links_at_a_time_and_stay_out_for_long_af
     });
     assert!(took_ms >= 30_000);
 }
+
+#[test]
+fn members_that_fall_silent_soon_after_each_other_are_lost_in_one_map_and_none_waits_long_for_that() {
+    for (gap_ms, are_together) in [(500, true), (2500, true), (3500, false)] {
+        let mut rig = crowd();
+        rig.freeze(2);
+        rig.run(gap_ms);
+        rig.freeze(3);
+        rig.run_until(8300 - gap_ms, |rig| rig.cause(2) == Some(Cause::Lost));
+        assert_eq!(rig.cause(3) == Some(Cause::Lost), are_together, "{gap_ms} ms apart");
+    }
+}

@@ -126,3 +126,21 @@ fn so_they_do_if_a_node_is_added_instead_and_the_full_spare_is_still_needed_for_
     rig.run_until_calm();
     assert_counts(&mut rig, kept, &added);
 }
+
+#[test]
+fn no_table_changes_the_map_for_a_lost_member_that_has_been_replaced_while_another_trails() {
+    let mut rig = Rig::with_many_shards(6);
+    let table = rig.create(256);
+    rig.add(table);
+    let shut = vec![member(5).address];
+    [1, 2].into_iter().for_each(|finder| rig.host(finder).node.set_unanswering(shut.clone(), shut.clone()));
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(5));
+    rig.crash(6);
+    rig.run(5000);
+    assert_eq!((rig.cause(5), rig.cause(6)), (Some(Cause::Late), Some(Cause::Lost)));
+    assert!(rig.map().short_shards() == 0 && !rig.map().is_rebuilding());
+    let maps = rig.maps.len();
+    rig.command(Command::Drop(table.table));
+    rig.run(5000);
+    assert_eq!(rig.maps.len(), maps);
+}
