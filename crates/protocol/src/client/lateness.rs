@@ -16,6 +16,9 @@ use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox};
 
+/// The pause between two questions doubles so many times at most.
+const DOUBLINGS_MAX: u32 = 3;
+
 /// A state as of `closed`, or a later one, will do for the reads that began before `until`, by this client's clock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Assurance {
@@ -33,6 +36,7 @@ pub struct Lateness {
     /// The RPC that is under way, and when it was sent.
     question: Option<(u32, Time)>,
     next_question: Time,
+    doublings: u32,
 }
 
 impl Lateness {
@@ -85,7 +89,14 @@ impl Lateness {
             let call = Call::Clock(view.map().cluster, view.map().epoch);
             shared.call(view, outbox, view.map().sequencer(), tags::tag(purpose::CLOCK, serial, 0), call);
             self.question = Some((serial, shared.now));
-            let pause = if self.comparison.is_some() { VIEW_STALE_AFTER } else { CLIENT_RETRY_INTERVAL };
+            let pause = if self.comparison.is_some() {
+                VIEW_STALE_AFTER * (1 << self.doublings)
+            } else {
+                CLIENT_RETRY_INTERVAL
+            };
+            // In a large cluster all have to wait when the sequencer is slow, and their questions would keep it so.
+            self.doublings =
+                (self.doublings + u32::from(view.is_large && self.comparison.is_some())).min(DOUBLINGS_MAX);
             self.next_question = shared.now + pause;
         }
     }

@@ -12,7 +12,7 @@ use crate::wire::inbox::Changes;
 use crate::wire::layout;
 use crate::wire::tags::{self, Label};
 use crate::{HashMap, Time};
-use farline_verbs::Outbox;
+use farline_verbs::{Outbox, Tag};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
@@ -28,6 +28,9 @@ const FREED_PER_BATCH: usize = 1 << 14;
 /// The most of their slots that one round of CASes fetches. Probes and cuts wait behind that, on the links and
 /// on the node's thread.
 const ROUND_WORDS_MAX: usize = 1 << 18;
+/// A mark succeeds only if the lock has the holder that was last seen. A hot one changes hands before the slowest member has
+/// answered a round, so each member is asked again as soon as it has answered itself, so often in all.
+const TRIES_PER_ROUND: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HoldingIndex(u32);
@@ -76,6 +79,8 @@ pub struct Holdings {
     leaving: VecDeque<(BatchNumber, HoldingIndex)>,
     /// When to poll every lock that is sought. A cut that closes makes that now.
     next_poll: Time,
+    /// No round leaves before this.
+    next_round: Time,
     /// How often it has polled since a cut closed.
     polls: u32,
     /// A request has failed, so nothing is sent before the next poll.
@@ -84,8 +89,28 @@ pub struct Holdings {
     serial: Option<u32>,
     unanswered: usize,
     fanout: Fanout,
-    /// For each holding in the round, the CAS that was sent.
+    /// For each holding that is still in the round, the CAS that was sent.
     swaps: HashMap<u32, (Lock, Lock)>,
+    /// How often each of its parts has been sent, and those that are to be sent again.
+    tries: Vec<u8>,
+    follow_ups: Vec<usize>,
+}
+
+/// The writers whose locks are not stale, and the clock that times them.
+type Writers<'a> = (&'a BTreeSet<Incarnation>, Duration);
+
+/// The CAS that takes or marks a lock which was `found` so. It notes `since` when a holder has been waited for.
+fn swap_for(
+    found: Lock,
+    since: &mut Option<Duration>,
+    mine: Lock,
+    (standing, running): Writers,
+) -> (Lock, Lock) {
+    if found == Lock::FREE || !standing.contains(&found.holder()) {
+        return (found, mine);
+    }
+    since.get_or_insert(running);
+    if found.is_wanted() { (Lock::FREE, mine) } else { (found, found.wanted()) }
 }
 
 const UNSEEN: State = State::Sought { found: Lock::FREE, since: None };
@@ -101,12 +126,15 @@ impl Holdings {
             idle: BinaryHeap::new(),
             leaving: VecDeque::new(),
             next_poll: Time::ZERO,
+            next_round: Time::ZERO,
             polls: 0,
             failed: false,
             serial: None,
             unanswered: 0,
             fanout: Fanout::default(),
             swaps: HashMap::default(),
+            tries: Vec::new(),
+            follow_ups: Vec::new(),
         }
     }
 
@@ -262,6 +290,7 @@ impl Holdings {
         self.leaving.retain(|(_, index)| remains(index));
         // The round under way may name them, so its responses are not used.
         self.serial = None;
+        self.follow_ups.clear();
         self.unanswered = 0;
     }
 
@@ -282,11 +311,20 @@ impl Holdings {
         standing: &BTreeSet<Incarnation>,
         running: Duration,
     ) {
+        while let Some((serial, position)) = self.serial.zip(self.follow_ups.pop()) {
+            self.request(
+                role,
+                outbox,
+                tags::tag(purpose::LOCK, serial, position),
+                position,
+                (standing, running),
+            );
+        }
         if self.unanswered > 0 {
             return;
         }
         self.sought.retain(|index| matches!(self.all[index.0 as usize].state, State::Sought { .. }));
-        if self.sought.is_empty() {
+        if self.sought.is_empty() || !shared.is_due(self.next_round) {
             return;
         }
         let look_again = shared.is_due(self.next_poll);
@@ -301,12 +339,7 @@ impl Holdings {
             else {
                 continue;
             };
-            let swap = if *found == Lock::FREE || !standing.contains(&found.holder()) {
-                (*found, self.mine)
-            } else {
-                since.get_or_insert(running);
-                if found.is_wanted() { (Lock::FREE, self.mine) } else { (*found, found.wanted()) }
-            };
+            let swap = swap_for(*found, since, self.mine, (standing, running));
             // One that is marked already is only watched, and cannot have been handed over without a cut.
             let is_due = look_again || (swap.0 == *found && !self.failed);
             // One that was won, freed and sought again during the last round is listed twice, and a
@@ -325,19 +358,38 @@ impl Holdings {
         }
         let serial = *self.serial.insert(shared.serials.take(purpose::LOCK));
         self.unanswered = self.fanout.parts().len();
-        for (position, part) in self.fanout.parts().iter().enumerate() {
-            let region = layout::table_region(part.place.table);
-            let mut request = outbox.request(
-                role.peer(part.member),
-                role.map.member_key(),
+        self.next_round = super::pace::next_round(shared.now, role, self.unanswered);
+        self.tries.clear();
+        self.tries.resize(self.unanswered, 0);
+        for position in 0..self.unanswered {
+            self.request(
+                role,
+                outbox,
                 tags::tag(purpose::LOCK, serial, position),
+                position,
+                (standing, running),
             );
-            for (index, offset) in part.items.iter().zip(&part.offsets) {
-                let (expected, new) = self.swaps[index];
-                request.compare_and_swap(region, expected.0, new.0, [offset + LOCK_OFFSET]);
-            }
-            request.read(region, part.slot_words, part.offsets.iter().copied());
         }
+    }
+
+    /// Sends the CASes of one part of the round, for those of its locks that are still in it.
+    fn request(&mut self, role: &Role, outbox: &mut Outbox, tag: Tag, position: usize, writers: Writers) {
+        let part = &self.fanout.parts()[position];
+        let (region, mut request) = (
+            layout::table_region(part.place.table),
+            outbox.request(role.peer(part.member), role.map.member_key(), tag),
+        );
+        for (index, offset) in part.items.iter().zip(&part.offsets) {
+            if let (Some(swap), State::Sought { found, since }) =
+                (self.swaps.get_mut(index), &mut self.all[*index as usize].state)
+            {
+                *swap = swap_for(*found, since, self.mine, writers);
+                request.compare_and_swap(region, swap.0.0, swap.1.0, [offset + LOCK_OFFSET]);
+            }
+        }
+        let asked = part.items.iter().zip(&part.offsets).filter(|(index, _)| self.swaps.contains_key(index));
+        request.read(region, part.slot_words, asked.map(|(_, &offset)| offset));
+        self.tries[position] += 1;
     }
 
     /// Returns whether a lock was won.
@@ -354,9 +406,10 @@ impl Holdings {
         };
         let fanout = std::mem::take(&mut self.fanout);
         let part = &fanout.parts()[label.part];
-        let (found, slots) = words.split_at(part.items.len());
-        let mut won = false;
-        for ((&index, &found), slot) in part.items.iter().zip(found).zip(slots.chunks_exact(part.slot_words))
+        let asked = Vec::from_iter(part.items.iter().filter(|index| self.swaps.contains_key(index)));
+        let (found, slots) = words.split_at(asked.len());
+        let (mut won, mut has_unmarked) = (false, false);
+        for ((&index, &found), slot) in asked.into_iter().zip(found).zip(slots.chunks_exact(part.slot_words))
         {
             let ((expected, new), holding) = (self.swaps[&index], &mut self.all[index as usize]);
             let now_holds = if Lock(found) == expected { new } else { Lock(found) };
@@ -369,6 +422,15 @@ impl Holdings {
                 *since = since.filter(|_| found.wanted() == now_holds.wanted());
                 *found = now_holds;
             }
+            if now_holds == self.mine || now_holds.is_wanted() {
+                self.swaps.remove(&index);
+            } else {
+                has_unmarked = true;
+            }
+        }
+        if has_unmarked && self.tries[label.part] < TRIES_PER_ROUND {
+            self.follow_ups.push(label.part);
+            self.unanswered += 1;
         }
         self.fanout = fanout;
         won

@@ -4,10 +4,11 @@
 //! while it holds others, so there is no deadlock and nothing starves; and it keeps a hot record's lock
 //! from batch to batch, so that any number of writers' updates share one hold.
 //!
-//! This file posts its batches. `backlog` decides the updates, and `holdings` is its locks.
+//! This file posts its batches. `backlog` decides the updates, `holdings` is its locks, and `pace` spaces its requests.
 
 mod backlog;
 mod holdings;
+mod pace;
 
 use crate::Time;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
@@ -62,6 +63,7 @@ pub struct Combiner {
     /// Whether the last batch left updates over that could have run.
     is_behind: bool,
     decides_until: Time,
+    next_batch: Time,
     /// Whether its next batch may have updates of bounded counters.
     has_turn: bool,
     /// When it made its last such batch, and whether a petition has had to wait for that.
@@ -85,6 +87,7 @@ impl Combiner {
             occupancy: Occupancy::default(),
             is_behind: false,
             decides_until: Time::MAX,
+            next_batch: Time::ZERO,
             has_turn: false,
             last_turn: Time::ZERO,
             has_held_up: false,
@@ -222,6 +225,7 @@ impl Combiner {
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
             && self.occupancy.has_place_for(self.last_batch.next())
             && shared.now < self.decides_until
+            && (self.is_behind || shared.is_due(self.next_batch))
         {
             self.start_batch(shared, role, metadata, arbiter);
             self.is_behind = self.backlog.has_news();
@@ -281,6 +285,7 @@ impl Combiner {
         let mut posts = Posts::default();
         posts.encode(&role.map, self.me, number, &self.changes, Enclosures::default());
         self.occupancy.note(number, &posts);
+        self.next_batch = pace::next_round(shared.now, role, posts.members().count());
         let unsent = posts.members().map(|member| (member, shared.now)).collect();
         self.posting.push_back(Posting {
             number,
