@@ -92,7 +92,7 @@ pub fn outcome_offset(writer_id: WriterId, number: u64) -> u64 {
 
 /// Offsets in [`CONTROL`].
 pub mod control {
-    use super::{BatchNumber, LINE_BYTES, WRITERS_MAX, WriterId};
+    use super::{BatchNumber, Incarnation, LINE_BYTES, WRITERS_MAX, WriterId};
     use crate::Time;
     use crate::model::slot::Ring;
 
@@ -111,8 +111,10 @@ pub mod control {
     const READY: u64 = LINE_BYTES;
     const ACKNOWLEDGEMENTS: u64 = READY + WRITERS_MAX as u64 * LINE_BYTES;
     const STAGES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
+    const EVICTED: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;
+    const EVICTED_WORDS: u64 = 1 << 14;
     /// The size of the control region.
-    pub const BYTES: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;
+    pub const BYTES: u64 = EVICTED + 8 * EVICTED_WORDS;
 
     /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
     pub fn readable_until(word: u64) -> Option<Time> {
@@ -145,6 +147,11 @@ pub mod control {
     /// For a writer: its last batch in a cut that this node knows to have settled.
     pub fn settled(writer_id: WriterId) -> u64 {
         acknowledgement(writer_id) + 16
+    }
+
+    /// On the sequencer: this incarnation, once its locks are stale (R8), until a later one takes the word.
+    pub fn evicted(writer: Incarnation) -> u64 {
+        EVICTED + 8 * (writer.0 % EVICTED_WORDS)
     }
 
     /// What the sequencer writes at [`acknowledgement`].

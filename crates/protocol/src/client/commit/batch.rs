@@ -9,8 +9,9 @@ use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
 use crate::model::bounded::Guard;
-use crate::model::ids::{BatchNumber, CutNumber, MemberIndex};
+use crate::model::ids::{BatchNumber, CutNumber, MemberIndex, WaveNumber};
 use crate::model::session_outcome::SessionOutcome;
+use crate::model::table::Place;
 use crate::model::update::Outcome;
 use crate::wire::inbox::{Changes, Enclosures, Posts};
 use crate::wire::layout::{CONTROL, control};
@@ -87,6 +88,12 @@ impl Batch {
     /// When each of its updates was handed over.
     pub fn handovers(&self) -> impl Iterator<Item = Time> {
         self.decided.iter().map(|update| update.pending.handed_over)
+    }
+
+    /// The records whose locks it is to free, each with the wave that has most likely won it.
+    pub fn locks(&self) -> impl Iterator<Item = (Place, WaveNumber)> {
+        let committed = self.decided.iter().filter(|update| update.outcome == Outcome::Committed);
+        committed.flat_map(|Decided { pending, .. }| pending.locked().map(|place| (place, pending.won_in)))
     }
 
     pub fn is_answered(&self) -> bool {

@@ -112,7 +112,9 @@ impl Writer {
         self.window.set_share(share_bytes(map.active().count(), writers));
         self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
         self.last_admitted = now;
-        let all_are_hot = queues.hot.are_all(now, updates) || queues.is_late_backlog(now, writers);
+        // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.
+        let all_are_hot = !sender.view.is_large
+            && (queues.hot.are_all(now, updates) || queues.is_late_backlog(now, writers));
         self.locking.holds.prepare_for(queues.waiting.len());
         let mut portion = Portion::of(&self.window);
         while let Some(pending) = queues.waiting.pop_front_if(|next| portion.take(&next.form)) {

@@ -7,13 +7,13 @@ use super::holds::State;
 use super::pending::{self, Boxed};
 use super::policy::{
     LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING, RACE_PATIENCE_MAX,
-    RACE_TRIES_PER_COMMIT, REST_MAX, SLOW_TRIP, SMALL_BATCH_MAX, TRIES_PER_COMMIT,
+    RACE_TRIES_PER_COMMIT, REST_MAX, SLOW_TRIP, SMALL_BATCH_MAX, SUSPECT_AFTER, TRIES_PER_COMMIT,
 };
 use super::request::Sender;
 use super::step::CommitStep;
 use super::window::Portion;
 use crate::Time;
-use crate::client::context::Shared;
+use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::bounded::Guard;
@@ -42,10 +42,10 @@ impl Writer {
         {
             self.queues.pack(shared, &mut batch.forwarding, pending);
         }
-        if self.decide_answered(shared, &mut batch, &mut portion) {
+        if self.decide_answered(shared, sender.view, &mut batch, &mut portion) {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
-        self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
+        self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
         if batch.is_empty() {
             return self.spare_batches.push(batch);
         }
@@ -57,8 +57,14 @@ impl Writer {
     }
 
     /// Decides them in order, as far as there is room. Returns whether R13 has kept any from being refused.
-    fn decide_answered(&mut self, shared: &mut Shared, batch: &mut Batch, portion: &mut Portion) -> bool {
-        let has_few = self.locking.holds.count().max(self.updates()) <= SMALL_BATCH_MAX;
+    fn decide_answered(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        batch: &mut Batch,
+        portion: &mut Portion,
+    ) -> bool {
+        let has_few = !view.is_large && self.locking.holds.count().max(self.updates()) <= SMALL_BATCH_MAX;
         let mut admitted = std::mem::replace(&mut self.locking.updates, std::mem::take(&mut self.spare_list));
         let (mut updates, mut has_lacked_assurance) = (admitted.drain(..), false);
         (self.locking.news, self.was_ruling_full) = (0, false);
@@ -108,6 +114,7 @@ impl Writer {
                     continue;
                 }
             };
+            pending.won_in = pending.holds.first().map_or(pending.wave, |&it| self.locking.holds[it].wave);
             self.locking.holds.leave_all(&pending.holds);
             batch.add(pending, outcome, ground, guard);
         }
@@ -126,6 +133,9 @@ impl Writer {
             self.queues.hot.note_slow_miss(shared.now);
         }
         let next_try = self.next_try(shared.now, &pending).filter(|_| !is_short_of_time);
+        if !has_few && (next_try.is_none() || shared.now >= pending.first_missed + SUSPECT_AFTER) {
+            pending.holds.iter().for_each(|&index| self.stale.suspect(self.locking.holds[index].state));
+        }
         // L4: only the combiner waits for a lock while it holds another.
         if Rule::L4.holds() {
             self.locking.holds.leave_all(&pending.holds);
@@ -144,7 +154,7 @@ impl Writer {
         let after_rest =
             |tries_per_commit: u32| pending.tried + (usual_commit / tries_per_commit).min(REST_MAX);
         if !form.is_a_race() {
-            let is_combiners = |state| matches!(state, State::Lost(found) if found.involves_combiner());
+            let is_combiners = |state| matches!(state, State::Lost(found) if found.involves_combiner() && !self.stale.has(found.holder()));
             let is_hot = pending.holds.iter().any(|&index| is_combiners(self.locking.holds[index].state));
             return (!is_hot && pending.losses < LOSSES_BEFORE_FORWARDING)
                 .then(|| after_rest(TRIES_PER_COMMIT));

@@ -140,6 +140,14 @@ impl Holds {
         self.all.len() - self.vacant.len()
     }
 
+    /// The records whose locks it may have won, each with the wave that asked.
+    pub fn maybe_won(&self) -> impl Iterator<Item = (Place, WaveNumber)> {
+        self.all
+            .iter()
+            .filter(|it| matches!(it.state, State::Asked | State::Won))
+            .map(|it| (it.place, it.wave))
+    }
+
     /// Adds a user to the hold of a record, or to a new one if that does not serve.
     #[inline]
     pub fn join(&mut self, place: Place, lines: Lines, read_words: u64) -> HoldIndex {

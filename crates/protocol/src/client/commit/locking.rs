@@ -5,11 +5,11 @@ use super::hot::HotRecords;
 use super::pending::Boxed;
 use super::releases::Releases;
 use super::request::Sender;
+use super::stale::Stale;
 use super::waves::Waves;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
-use crate::model::ids::Incarnation;
 use crate::model::slot::Lock;
 
 #[derive(Debug, Default)]
@@ -74,23 +74,16 @@ impl Locking {
     }
 
     /// Does what is left to do for the holds that have ended.
-    pub fn tidy_up(
-        &mut self,
-        shared: &mut Shared,
-        sender: &mut Sender,
-        oldest_standing: Incarnation,
-        hot: &mut HotRecords,
-    ) {
+    pub fn tidy_up(&mut self, shared: &mut Shared, sender: &mut Sender, stale: &Stale, hot: &mut HotRecords) {
         for (place, ending) in self.holds.endings.drain(..) {
             match ending {
                 Ending::Needless(wave) => {
                     self.releases.add(place, Lock::held_by(sender.session.incarnation, wave))
                 }
                 Ending::Lost(found) => {
-                    if found.holder() < oldest_standing {
+                    if stale.has(found.holder()) {
                         self.releases.add(place, found);
-                    }
-                    if found.involves_combiner() {
+                    } else if found.involves_combiner() {
                         hot.note(place);
                     }
                 }

@@ -4,7 +4,7 @@
 //! and `releases` give back. `reservations` makes some ahead. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
 //! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
-//! `hot` says which locks are not worth trying, and `window` how much may be under way. `session` outlives evictions,
+//! `hot` says which locks are not worth trying, `stale` which may be freed, and `window` how much may be under way. `session` outlives evictions,
 //! `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
 
 mod acknowledgement;
@@ -29,6 +29,7 @@ mod releases;
 mod request;
 mod reservations;
 mod session;
+mod stale;
 mod step;
 mod usual;
 mod waves;
@@ -60,6 +61,7 @@ use pending::Boxed;
 use queues::Queues;
 use request::{Kind, Repeats, Sender};
 use reservations::Reservations;
+use stale::Stale;
 use std::collections::VecDeque;
 use std::ops::Range;
 use usual::Usual;
@@ -72,9 +74,9 @@ pub struct Writer {
     incarnations: [Option<Incarnation>; 2],
     /// The epoch in which it last joined.
     epoch: Epoch,
-    oldest_standing: Incarnation,
     /// When that was.
     joined: Time,
+    stale: Stale,
     /// The RPC that is under way, when it was sent, and the metadata that it named.
     joining: Option<(u32, Time, ClientMetadata)>,
     next_join: Time,
@@ -178,6 +180,7 @@ impl Writer {
         let Locking { holds, waves, releases, news, .. } = &mut self.locking;
         let mut batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
         match (result, kind) {
+            (result, Kind::Evicted) => self.stale.on_response(serial, result.unwrap_or_default()),
             (Ok(words), Kind::Lock(_) | Kind::Closed) => {
                 *news += waves.on_response(holds, serial, kind, words)
             }
@@ -226,12 +229,13 @@ impl Writer {
         let sender = &mut Sender { view, outbox, session };
         self.repeat_broken(sender);
         self.ask_for_rulings(sender);
+        self.stale.ask(shared, sender);
         self.locking.waves.note_progress(shared.now);
         self.reservations.expire(shared, &mut self.locking.holds);
         if !self.hidden_pauses.is_in_doubt() {
             self.advance_updates(shared, sender, lateness);
         }
-        self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
+        self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
         if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
             shared.trouble = SHARDS_ARE_CLOSED.into();
         }
@@ -249,7 +253,7 @@ impl Writer {
         if self.reserve(shared.now, sender) || self.is_admission_due(shared) {
             self.admit(shared.now, sender);
             // What is given back goes before the CASes that may want it.
-            self.locking.tidy_up(shared, sender, self.oldest_standing, &mut self.queues.hot);
+            self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
             self.locking.send_wave(shared, sender, lateness.until);
         }
         if self.is_batch_due(shared) {
@@ -276,6 +280,7 @@ impl Writer {
                     batches.for_each(|batch| batch.petitioning.ask_again());
                 }
                 Kind::Release => self.locking.releases.repeat(sender, serial),
+                Kind::Evicted => {}
             }
         }
     }

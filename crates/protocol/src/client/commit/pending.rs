@@ -39,6 +39,8 @@ pub struct Pending {
     pub tried: Time,
     /// The wave of its first try. This and all later ones have left after its hand-over.
     pub wave: WaveNumber,
+    /// Once it is in a batch: the wave that won its first lock, and nearly always the others.
+    pub won_in: WaveNumber,
     /// How often it has found a lock taken, and when it first did.
     pub losses: u8,
     pub first_missed: Time,
@@ -62,6 +64,7 @@ impl Pending {
             holds: SmallVec::new(),
             tried: Time::ZERO,
             wave: WaveNumber(0),
+            won_in: WaveNumber(0),
             losses: 0,
             first_missed: Time::ZERO,
             overdue: false,

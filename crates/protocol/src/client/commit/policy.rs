@@ -51,6 +51,8 @@ pub const RACE_PATIENCE_MAX: Duration = Duration::from_millis(700);
 /// How often a loser tries in the time of a commit: such a one, and any other.
 pub const RACE_TRIES_PER_COMMIT: u32 = 8;
 pub const TRIES_PER_COMMIT: u32 = 2;
+/// After so long, or when it gives up, its writer asks whether the holder has been evicted.
+pub const SUSPECT_AFTER: Duration = Duration::from_millis(400);
 /// The longest time between the starts of two tries, unless the first takes longer.
 pub const REST_MAX: Duration = Duration::from_millis(75);
 /// Repeating a request costs far less than joining again, unless its node is gone.

@@ -21,7 +21,7 @@ pub enum Way {
 pub struct Pulse {
     /// When the next heartbeat is due.
     pub next: Time,
-    /// How many writers there are, or a multiple of that while cuts take long. It is zero before the first response.
+    /// How many writers there are, or a multiple of that while cuts take long. It is zero before the first response of any session.
     pub writers: usize,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,
@@ -39,7 +39,12 @@ pub struct Pulse {
 impl Pulse {
     /// The pulse of a new session.
     pub fn after(&self, now: Time) -> Pulse {
-        Pulse { next: now + HEARTBEAT_INTERVAL, detour_trip: self.detour_trip, ..Pulse::default() }
+        Pulse {
+            next: now + HEARTBEAT_INTERVAL,
+            writers: self.writers,
+            detour_trip: self.detour_trip,
+            ..Pulse::default()
+        }
     }
 
     /// To be called in each turn. A response is taken before the clock is read, and a pause may lie between the two.

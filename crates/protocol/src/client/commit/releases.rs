@@ -1,8 +1,7 @@
-//! Frees locks by CAS: those that no update turned out to need, and those that were stale when this writer joined,
-//! as all are after a change of map or the drop of a table.
+//! Frees locks by CAS: those that no update turned out to need, and those that are `stale`.
 //!
 //! Most who lock a hot record are refused, and if each kept it for a whole commit, the one that can go on would seldom find it
-//! free. A failover leaves hundreds of thousands of locks behind, which the combiner alone would take seconds to clear.
+//! free.
 
 use super::request::{Kind, Sender};
 use crate::Time;
@@ -38,6 +37,10 @@ impl Releases {
     /// Has the record's lock freed if it still holds `lock`.
     pub fn add(&mut self, place: Place, lock: Lock) {
         self.unsent.push((place, lock));
+    }
+
+    pub fn retain_unsent(&mut self, keep: impl Fn(Place) -> bool) {
+        self.unsent.retain(|&(place, _)| keep(place));
     }
 
     pub fn is_idle(&self) -> bool {

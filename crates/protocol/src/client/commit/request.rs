@@ -24,6 +24,8 @@ pub enum Kind {
     Release,
     /// Fetches the ruling on a batch.
     Ruling,
+    /// Asks the sequencer whether some holders of locks have been evicted.
+    Evicted,
 }
 
 impl Kind {
@@ -35,6 +37,7 @@ impl Kind {
             Kind::Release => (2, 0),
             Kind::Closed => (3, 0),
             Kind::Ruling => (4, 0),
+            Kind::Evicted => (5, 0),
         };
         assert!(index < 1 << INDEX_BITS, "a wave has more requests than its tags can number");
         kind << INDEX_BITS | index
@@ -49,7 +52,8 @@ impl Kind {
             1 => Kind::Post(MemberIndex(index as u16)),
             2 => Kind::Release,
             3 => Kind::Closed,
-            _ => Kind::Ruling,
+            4 => Kind::Ruling,
+            _ => Kind::Evicted,
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Joins, and after an eviction sorts out which updates happened.
 
 use super::Writer;
+use super::batch::Batch;
+use super::stale::Stale;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::client::operation::{Done, Failure};
@@ -8,6 +10,8 @@ use crate::client::rpcs;
 use crate::model::ids::{BatchNumber, Epoch};
 use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
+use crate::model::slot::Lock;
+use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::message::{ClientMetadata, Response};
@@ -76,9 +80,11 @@ impl Writer {
         let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
         self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
+        let left_behind = self.locks_left_behind(session_outcome.as_ref());
         self.settle(shared, session_outcome);
+        left_behind.into_iter().for_each(|(place, lock)| self.locking.releases.add(place, lock));
         self.session = Some(Session { writer_id, incarnation });
-        (self.oldest_standing, self.joined) = (oldest_standing, shared.now);
+        (self.stale, self.joined) = (Stale::new(metadata.map.epoch, oldest_standing), shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
         self.last_batch = BatchNumber(0);
@@ -88,6 +94,16 @@ impl Writer {
         self.acknowledgements = self.acknowledgements.renewed(shared);
         self.epoch = metadata.map.epoch;
         Some(metadata)
+    }
+
+    /// The locks that the last incarnation may have. They are stale once the next has joined (R8), and are given back ahead
+    /// of its first wave. Or every update under way would first miss its own lock, and others would keep meeting the rest.
+    fn locks_left_behind(&self, session_outcome: Option<&SessionOutcome>) -> Vec<(Place, Lock)> {
+        let Some(last) = self.incarnations[0] else { return Vec::new() };
+        let undone =
+            self.batches.iter().filter(|batch| session_outcome.is_none_or(|it| batch.number > it.last_batch));
+        let locks = self.locking.holds.maybe_won().chain(undone.flat_map(Batch::locks));
+        locks.map(|(place, wave)| (place, Lock::held_by(last, wave))).collect()
     }
 
     /// Reports what the last incarnation did, and queues the rest afresh unless they have lapsed, so that no
@@ -121,6 +137,7 @@ impl Writer {
     pub(super) fn fail_unusable(&mut self, shared: &mut Shared, view: &View) {
         if std::mem::take(&mut self.just_joined) {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
+            self.locking.releases.retain_unsent(|place| view.unusable(std::iter::once(place)).is_none());
             self.queues.retain_unsent(|pending| {
                 let failure = view.unusable(pending.guard.into_iter().chain(pending.places.iter().copied()));
                 failure

@@ -10,15 +10,15 @@ use farline_protocol::model::update::{Action, Change, Collation, Comparison, Out
 use farline_protocol::wire::layout;
 
 const TOKEN: Token = Token { serial: 0, tag: 0 };
-const RECORDS: u64 = 256;
-const ADD: Action = Action::Plain(Change::AddInteger);
+pub const RECORDS: u64 = 256;
+pub const ADD: Action = Action::Plain(Change::AddInteger);
 const SET: Action = Action::Plain(Change::Set);
 const EQUALS: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
 const REFUSED: Outcome = Outcome::Refused { condition: 0 };
 
 impl Story {
     /// Submits an update of a plain word of some records.
-    fn submit(&mut self, steps: &[(u64, Action, u64)]) {
+    pub fn submit(&mut self, steps: &[(u64, Action, u64)]) {
         let step = |&(id, action, operand)| Step {
             place: self.table.place(id),
             operand,
@@ -32,7 +32,7 @@ impl Story {
         );
     }
 
-    fn outcome_within(&mut self, milliseconds: u64) -> Option<Outcome> {
+    pub fn outcome_within(&mut self, milliseconds: u64) -> Option<Outcome> {
         (0..milliseconds).find_map(|_| {
             self.rig.run(1);
             match self.rig.client.next_done()? {
@@ -42,7 +42,7 @@ impl Story {
         })
     }
 
-    fn lock_word(&self, id: u64) -> Lock {
+    pub fn lock_word(&self, id: u64) -> Lock {
         let registry = self.rig.hosts[&holders(&self.rig, self.table, id)[0]].memory.registry();
         let region = registry.region(layout::table_region(self.table.table)).expect("it has the table");
         Lock(region.load(self.table.place(id).offset() + LOCK_OFFSET))
@@ -294,40 +294,4 @@ stories! {
     L3: a_lock_that_has_been_let_go_is_not_used_again,
     L4: an_update_that_has_missed_one_lock_keeps_no_other,
     L5: no_refusal_tells_of_a_cut_that_has_yet_to_close,
-}
-
-/// The client has the locks of all records, and none of its posts arrives.
-fn all_locked() -> Story {
-    let mut story = story_of(5, RECORDS);
-    let is_post = |it: &Message| matches!(&it.body, Body::Verbs(_, verbs) if farline_verbs::outbox::parse(verbs).flatten().any(|it| it.region == layout::INBOXES));
-    story.rig.hold(is_post);
-    (0..RECORDS).for_each(|id| story.submit(&[(id, ADD, 1)]));
-    story.rig.run(20);
-    assert!((0..RECORDS).all(|id| story.lock_word(id) != Lock::FREE));
-    story
-}
-
-#[test]
-fn the_locks_that_the_drop_of_a_table_leaves_behind_do_not_go_to_the_combiner() {
-    let Story { mut rig, .. } = all_locked();
-    let other = rig.create(1);
-    rig.command(farline_protocol::wire::message::Command::Drop(other.table));
-    rig.release();
-    (0..RECORDS).for_each(|_| rig.await_commit());
-    let sequencer = rig.witnesses()[0];
-    assert_eq!(rig.activity(sequencer).totals.updates_combined, 0);
-}
-
-#[test]
-fn a_writer_that_joins_later_frees_no_lock_that_stands() {
-    let mut story = all_locked();
-    let holder = story.lock_word(story.id).holder();
-    story.rig.wire.retain(|it| ![it.from, it.to].contains(&rig::CLIENT));
-    story.rig.release();
-    story.rig.client = ClientEngine::new(1);
-    story.rig.client.introduce(story.rig.configuration.addresses());
-    story.rig.describe();
-    story.begin(ADD, 1);
-    assert_eq!(story.outcome_within(300), None);
-    assert_eq!(story.lock_word(story.id).holder(), holder);
 }

@@ -22,6 +22,7 @@ use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
 use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
 use crate::wire::inbox::Session;
+use crate::wire::layout::control;
 use evictions::Evictions;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
@@ -202,6 +203,7 @@ impl Sessions {
     pub fn let_go(&mut self, cut: CutNumber) {
         while let Some((_, evicted)) = self.leaving.pop_front_if(|(evicted_in, _)| *evicted_in <= cut) {
             self.standing.remove(&evicted);
+            self.control.store(control::evicted(evicted), evicted.0);
         }
     }
 
