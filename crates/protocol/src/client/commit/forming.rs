@@ -6,8 +6,9 @@ use super::decision::Verdict;
 use super::holds::State;
 use super::pending::{self, Boxed};
 use super::policy::{
-    LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING, RACE_PATIENCE_MAX,
-    RACE_TRIES_PER_COMMIT, REST_MAX, SLOW_TRIP, SMALL_BATCH_MAX, SUSPECT_AFTER, TRIES_PER_COMMIT,
+    BACKLOGS_FOR_THE_COMBINER, LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING,
+    RACE_PATIENCE_MAX, RACE_TRIES_PER_COMMIT, REST_MAX, SLOW_TRIP, SMALL_BATCH_MAX, SUSPECT_AFTER,
+    TRIES_PER_COMMIT,
 };
 use super::request::Sender;
 use super::step::CommitStep;
@@ -110,7 +111,7 @@ impl Writer {
                     pending.first_missed =
                         if pending.losses == 0 { shared.now } else { pending.first_missed };
                     pending.losses = pending.losses.saturating_add(1);
-                    self.take_loser(shared, batch, pending, has_few);
+                    self.take_loser(shared, view, batch, pending, has_few);
                     continue;
                 }
             };
@@ -125,14 +126,21 @@ impl Writer {
 
     /// An update that has missed a lock tries again after a rest, or goes to the combiner. It has put nothing in a batch, so it
     /// cannot happen twice.
-    fn take_loser(&mut self, shared: &mut Shared, batch: &mut Batch, pending: Boxed, has_few: bool) {
+    fn take_loser(
+        &mut self,
+        shared: &mut Shared,
+        view: &View,
+        batch: &mut Batch,
+        pending: Boxed,
+        has_few: bool,
+    ) {
         shared.counters.lock_conflicts += 1;
         self.acknowledgements.statistics.lock_conflicts += 1;
         let is_short_of_time = has_few && shared.now > pending.tried + SLOW_TRIP;
         if is_short_of_time {
             self.queues.hot.note_slow_miss(shared.now);
         }
-        let next_try = self.next_try(shared.now, &pending).filter(|_| !is_short_of_time);
+        let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time);
         if !has_few && (next_try.is_none() || shared.now >= pending.first_missed + SUSPECT_AFTER) {
             pending.holds.iter().for_each(|&index| self.stale.suspect(self.locking.holds[index].state));
         }
@@ -146,8 +154,16 @@ impl Writer {
         }
     }
 
+    /// Whatever holds some locks up for a second exhausts the patience of all their losers at once. The combiner is only one
+    /// writer, and would then keep the sequencer's machine busy for so long that those of the next locks followed.
+    fn has_its_share_of_the_combiner(&self, view: &View) -> bool {
+        let forwarded = self.queues.forwarded.len() + self.queues.overflow.len();
+        view.is_large
+            && forwarded * self.acknowledgements.pulse.writers > BACKLOGS_FOR_THE_COMBINER * self.updates()
+    }
+
     /// When a loser should try again, unless it should go to the combiner.
-    fn next_try(&self, now: Time, pending: &Boxed) -> Option<Time> {
+    fn next_try(&self, now: Time, view: &View, pending: &Boxed) -> Option<Time> {
         // A commit that is slow just now is slow for the holder too.
         let oldest = self.batches.front().map_or(Time::ZERO, |batch| now - batch.started);
         let (form, usual_commit) = (&pending.form, self.usual_commit.get().max(oldest));
@@ -165,7 +181,9 @@ impl Writer {
         }
         // It will be refused as soon as the holder's change shows, and the combiner could only wait for the same.
         let patience = (RACE_COMMITS_AWAITED * usual_commit).min(RACE_PATIENCE_MAX);
-        (has_tries_left || now < pending.first_missed.max(self.joined) + patience)
-            .then(|| after_rest(RACE_TRIES_PER_COMMIT))
+        (has_tries_left
+            || now < pending.first_missed.max(self.joined) + patience
+            || self.has_its_share_of_the_combiner(view))
+        .then(|| after_rest(RACE_TRIES_PER_COMMIT))
     }
 }
