@@ -107,6 +107,7 @@ const FINGERPRINTS: &[&str] = &[
     "9bad5e887df118bf",
     "cd68ac63991bd7f7",
     "a8168f914867db49",
+    "86bca9b6af143751",
 ];
 
 #[test]
@@ -217,6 +218,7 @@ fn layouts() -> Vec<String> {
         control::acknowledgement(writer_id),
         control::settled(writer_id),
         control::stages(writer_id),
+        control::evicted(Incarnation(20_000)),
         crate::model::limits::BATCHES_IN_FLIGHT as u64,
     ];
     let lock = Lock::held_by(writer, crate::model::ids::WaveNumber(batch.0));
