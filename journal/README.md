@@ -204,6 +204,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [A disk that hung could cost a node 96 MiB for each checkpoint](bugs/bug-old-versions-on-a-hung-disk.md)
 - [A forced restore gave the survivors up for files on a node that was about to end](bugs/bug-restore-from-a-draining-node.md)
 - [A restore that had changed nothing ended with exit status 4](bugs/bug-restore-that-waits-for-room.md)
+- [Open: a call that fetches thousands of bounded counters can wait for over 5 s](bugs/bug-large-fetches.md)
 - [A cluster with one smaller node could not restore its own checkpoint](bugs/bug-restore-with-a-smaller-node.md)
 - [`up` refused the folders that `down` had left](bugs/bug-up-after-files-in-two-places.md)
 
