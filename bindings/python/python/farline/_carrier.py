@@ -7,19 +7,16 @@ import threading
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, Protocol, TypeVar
+from typing import Any, TypeVar
 
 from . import _native
+from ._pending import Pending
 from .errors import ForkedError, InvalidError
 
 POLL_SECONDS = 0.001
 """The longest that a new operation waits for the poll of earlier ones."""
 IDLE_SECONDS = 1
 """After so long with nothing to do, the thread ends. So there is nothing to close."""
-
-
-class Pending(Protocol):
-    def _has_ended(self) -> bool: ...
 
 
 P = TypeVar("P", bound=Pending)

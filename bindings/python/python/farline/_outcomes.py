@@ -10,6 +10,7 @@ import numpy as np
 from . import _native
 from ._changes import explain
 from ._given import Array
+from ._pending import Pending
 from .errors import Error, IncompleteError
 
 if TYPE_CHECKING:
@@ -47,18 +48,13 @@ def outcomes_of(codes: Array) -> Array:
     return outcomes
 
 
-class PendingUpdates:
+class PendingUpdates(Pending):
     """An array of updates in flight. See `Client.submit_update_each`."""
 
     def __init__(self, client: _native.Client, rows: int) -> None:
         self._client = client
         self._rows = range(rows)
         self._array = _native.UpdateArray(rows)
-
-    def is_over(self) -> bool:
-        """Whether `result` would return without waiting."""
-        self._client.collect()
-        return self._has_ended()
 
     def _has_ended(self) -> bool:
         return self._array.is_over()

@@ -13,13 +13,14 @@ from numpy.typing import ArrayLike
 
 from . import _arrays, _native
 from ._given import Array
+from ._pending import Pending
 from ._table import Table
 from .errors import InvalidError
 
 TIMEOUT_SECONDS = 30
 
 
-class PendingRead:
+class PendingRead(Pending):
     """A read in flight. See `Client.submit_read`."""
 
     def __init__(
@@ -40,11 +41,6 @@ class PendingRead:
             self._fields, dtype = table._select(fields)
             self._parts = [(dtype, ids.shape, ids.size)]
             self._read = client.submit_read_fields(at, self._fields, ids.reshape(-1))
-
-    def is_over(self) -> bool:
-        """Whether `result` would return without waiting."""
-        self._client.collect()
-        return self._has_ended()
 
     def _has_ended(self) -> bool:
         return self._read.is_over()
@@ -77,7 +73,7 @@ class PendingRead:
         return arrays
 
 
-class PendingReads:
+class PendingReads(Pending):
     """Many read sets in flight. See `Client.submit_read_each`."""
 
     def __init__(self, client: _native.Client, table: Table, ids: ArrayLike, lengths: ArrayLike) -> None:
@@ -87,11 +83,6 @@ class PendingReads:
         each.cumsum(out=bounds[1:])
         self._client, self._dtype = client, table.dtype
         self._array = client.submit_sets(table._native, checked, bounds)
-
-    def is_over(self) -> bool:
-        """Whether `result` would return without waiting."""
-        self._client.collect()
-        return self._has_ended()
 
     def _has_ended(self) -> bool:
         return self._array.is_over()

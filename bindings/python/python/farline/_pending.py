@@ -1,0 +1,17 @@
+"""What all operations in flight have in common."""
+
+from abc import ABC, abstractmethod
+
+from . import _native
+
+
+class Pending(ABC):
+    _client: _native.Client
+
+    def is_over(self) -> bool:
+        """Whether `result` would return without waiting."""
+        self._client.collect()
+        return self._has_ended()
+
+    @abstractmethod
+    def _has_ended(self) -> bool: ...
