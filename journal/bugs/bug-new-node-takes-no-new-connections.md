@@ -7,7 +7,7 @@ If the node was the sequencer, the audit saw nothing, since its recorder was sti
 
 **Cause.** Such a client no longer complains, because bridges were to lead it to any member that the witnesses reach. But the witnesses probe over links that are open already, and a bridge has to open a new one. Nothing tested that a member can still be called.
 
-**Fix.** The client is still not believed. The nodes [find out for themselves](../../docs/recovery.md#the-failure-detector):
+**Fix.** The client is still not believed. The nodes [find out for themselves](../../docs/design/detection.md):
 
 - A relay that is asked for a bridge also calls that member on its own account, until a handshake succeeds (`crates/transport/src/relay/knocks.rs`). After 1 s in vain its node tells the monitors.
 - A member of which two machines say so counts as late, for as long as they do. So it trails if it can be spared, and does not keep coming back.
