@@ -48,7 +48,7 @@ test that cut one file in half and flipped a bit in another showed that the shor
 
 ## Restore
 
-This is the first design. Bugs [3](bugs/bug-03-restore-wipes-survivors.md) to [9](bugs/bug-09-unmarked-folder-removed.md) changed steps 1, 2 and 4, and [design.md](../docs/recovery.md#checkpoints-and-verify) has the present one.
+This is the first design. Bugs [3](bugs/bug-03-restore-wipes-survivors.md) to [9](bugs/bug-09-unmarked-folder-removed.md) changed steps 1, 2 and 4, and [design.md](../docs/design/checkpoints.md#checkpoints-and-verify) has the present one.
 
 1. If the cluster serves and has no tables, it is used as it is. If every whole replica of some shard is
    known to have ended (another process answers at its address, or nothing listens there), the map in the

@@ -3,7 +3,7 @@
 ## The problem
 
 [The census](counting.md) named the rare traffic that grows faster than the members, and two walls at 256 machines. This is what was built against the rare traffic, and what it gave.
-[docs/large-clusters.md](../docs/large-clusters.md) has the design. Figures are from single runs of `farline-measure census`, for the busiest machine.
+[docs/design/large-clusters.md](../docs/design/large-clusters.md) has the design. Figures are from single runs of `farline-measure census`, for the busiest machine.
 
 ## What each change gave
 

@@ -23,7 +23,7 @@ more than working. The nodes got so little time that no failover let the clients
 
 ## What was built
 
-[docs/transport.md](../docs/transport.md#many-clients-on-one-machine) has the rules. Each line here is one run with 1,500 clients.
+[docs/design/transport.md](../docs/design/transport.md#many-clients-on-one-machine) has the rules. Each line here is one run with 1,500 clients.
 
 | | Longest wait | New connections a second, over the first 5 s |
 |---|--:|--:|

@@ -46,7 +46,7 @@ A serving thread that is blocked for over a second does lose its links, which co
 ## A slow relay
 
 The simulator has no relay, so it never saw this. The witness did, as soon as it kept a node slow: the node was dropped in 2 s, and
-**the worker beside it waited up to 12 s**. A client [keeps the relay](../docs/recovery.md#reconfiguration) of a node that is left out while it is heard within a second,
+**the worker beside it waited up to 12 s**. A client [keeps the relay](../docs/design/recovery.md#reconfiguration) of a node that is left out while it is heard within a second,
 and a node that is stopped for 900 ms at a time is.
 
 Late answers cannot be the evidence, since a relay is also late when a peer is. So a quiet relay is pinged after 50 ms, and is

@@ -22,7 +22,7 @@ That alone would call an operator whenever a proposal was under way, since all a
 So while fewer than three machines are missing, a sealed member that still has M counts too. A successor may then have been recorded, but has served nothing. A node that opened it may have applied a last cut which the
 next map leaves out, so it must never adopt that. Each map therefore names its 32 ancestors, and such a node stands aside until it is restarted.
 
-Two things are assumed, and `docs/etcd.md` states the first:
+Two things are assumed, and `docs/operations/etcd.md` states the first:
 
 - A store that goes back to the very map of a cut-off group shows that group nothing. No rule can tell that from the crash of the others, which must be survived. The same holds for members that a salvage gave up.
   They wait 1.5 s after an outage, so that the others come first, and leap, so that two histories share no epoch.

@@ -5,7 +5,7 @@ After a salvage, 6 to 16 of those records were lost. With two nodes down beforeh
 
 **Cause.** A spare logged only edits, and had no record to apply them to. Salvage kept only what a new replica had copied.
 
-**Fix.** There is a new rule, C8, which [the design](../../docs/recovery.md#whole-records-on-a-spare) describes.
+**Fix.** There is a new rule, C8, which [the design](../../docs/design/recovery.md#whole-records-on-a-spare) describes.
 
 - Before a cut is stored, each spare fetches an *image*, the whole slot, of every record that the cut changes there and that it lacks. It then applies the cuts to its images.
 - A salvage gathers the images from all who have logged the shard, and hands them to the stand-in, which replays the log over them. The metadata names those records as *rescued*.

@@ -10,7 +10,7 @@ The review of 25be620 found it. **It is fixed wherever some node has room for th
 Without the log, two crashes would lose records that a living machine still has.
 
 **Fix.** Since [bug 17](bug-17-whole-records-on-spares.md), a spare has an image of every record that has changed, and those lead the lost member to the same state as the edits would.
-So a node that has used half its budget [condenses](../../docs/recovery.md#the-log) the log: it drops the edits that only members which are being replaced could want.
+So a node that has used half its budget [condenses](../../docs/design/recovery.md#the-log) the log: it drops the edits that only members which are being replaced could want.
 
 - A member that has to take over is sent the images in their place, and the map says that it has no earlier snapshot.
 - A member that comes back while the shard is served copies it again. That used to give up its old base, which now stays usable until the copy is whole. Otherwise two crashes during that copy would have lost the shard.
@@ -29,7 +29,7 @@ though that spare had gigabytes set aside for those very records.
 In a scale model on real processes, with four nodes, a table of 1 GiB, links of 16 Mbit/s and `--log 1MiB`, an update waited 8.9 s once 30,000 records had changed.
 With the fix, 106,000 changed, the longest update took 1.1 s, and no log was over half full. Each was run once.
 
-**Fix.** A spare that is also the shard's new replica [moves its images into the table](../../docs/recovery.md#whole-records-on-a-spare), where a bit for each slot marks them. Nothing new has to be true for that to be safe:
+**Fix.** A spare that is also the shard's new replica [moves its images into the table](../../docs/design/recovery.md#whole-records-on-a-spare), where a bit for each slot marks them. Nothing new has to be true for that to be safe:
 a copy has slots from different cuts anyway (C6), and vouches for no snapshot (C7). Four things had to be added.
 
 - The copy must not write a slot that it read earlier over an image.
@@ -84,7 +84,7 @@ On 64 machines that is 95% of the shards, and the promise of 5 s excuses none of
 
 **Cause.** The sequencer's only answer to a full log was to take no batch. It cannot tell which shards a batch changes, and a writer's batches go in order.
 
-**Fix.** The map now [closes](../../docs/recovery.md#the-log) the shards that would add to such images, and writers keep the updates that touch them out of their batches. The change of map takes back the batches that were waiting.
+**Fix.** The map now [closes](../../docs/design/recovery.md#the-log) the shards that would add to such images, and writers keep the updates that touch them out of their batches. The change of map takes back the batches that were waiting.
 An update that times out there now ends as `TimedOut`, with the reason, where its outcome was unknown.
 
 **Tests.** The three stories in `crates/protocol/tests/stories/cluster/closed_shards.rs`, all of which fail if no member ever says that it is full. The simulator's nodes always have room, so it does not reach this.

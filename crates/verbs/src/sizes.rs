@@ -1,6 +1,6 @@
 //! The sizes at which a cluster begins to work differently, for the protocol and the transport alike.
 //!
-//! No right answer depends on any of them. docs/large-clusters.md says what changes at each.
+//! No right answer depends on any of them. docs/design/large-clusters.md says what changes at each.
 
 /// With active members on more machines a cluster is *large*: the sequencer's is short of messages, and is spared all that it can be.
 pub const SMALL_MAX: usize = 16;
