@@ -1,6 +1,7 @@
 //! The one way by which a worker reaches the store. It times every operation, enters every update
 //! in the intent log and checks every record, and it is where faults are planted.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use farline::{Client, Completion, Counters, Outcome, Records, StageTimes};
+use farline_verbs::prefetch_all;
 use signal_hook::consts::SIGCONT;
 
 use crate::clock::{self, SECOND_NS};
@@ -48,6 +50,11 @@ struct Flight {
     ticket: Ticket,
 }
 
+#[inline]
+fn tag_of((Completion::Read { tag, .. } | Completion::Update { tag, .. }): &Completion) -> usize {
+    *tag as usize
+}
+
 pub struct Driver<'run> {
     pub dataset: &'run Dataset,
     pub tally: Tally,
@@ -64,6 +71,8 @@ pub struct Driver<'run> {
     /// By tag.
     flights: Vec<Option<Flight>>,
     in_flight: usize,
+    /// Those that have been taken from the client, and are not yet answers.
+    completions: VecDeque<Completion>,
     /// Records below this id are accounts, which must never be overdrawn.
     accounts: u64,
     continued: Arc<AtomicBool>,
@@ -99,6 +108,7 @@ impl<'run> Driver<'run> {
             log,
             flights: vec![None; tables::most_in_flight(settings)],
             in_flight: 0,
+            completions: VecDeque::new(),
             accounts: if settings.workload == Workload::Contended { dataset.vertices } else { 0 },
             continued,
             continued_ns: 0,
@@ -178,11 +188,19 @@ impl<'run> Driver<'run> {
         Ok(())
     }
 
+    /// Takes up to so many completions, and returns their tags. What is kept by tag has left the cache since, so it is
+    /// best asked for all at once.
+    #[inline]
+    pub fn take_completions(&mut self, most: usize) -> impl Iterator<Item = usize> {
+        self.completions.extend(std::iter::from_fn(|| self.client.next_completion()).take(most));
+        self.completions.iter().map(tag_of).inspect(|&tag| prefetch_all(&self.flights[tag..=tag]))
+    }
+
+    /// The next of those.
     #[inline]
     pub fn next_answer(&mut self) -> Option<(usize, Answer)> {
-        let completion = self.client.next_completion()?;
-        let (Completion::Read { tag, .. } | Completion::Update { tag, .. }) = completion;
-        let tag = tag as usize;
+        let completion = self.completions.pop_front()?;
+        let tag = tag_of(&completion);
         let flight = self.flights[tag].take().expect("an operation is answered once");
         self.in_flight -= 1;
         let answer = match completion {

@@ -2,6 +2,7 @@
 //! It uses the tags below the window's size.
 
 use anyhow::Result;
+use farline_verbs::prefetch_all;
 use fastrand::Rng;
 
 use crate::clock::SECOND_NS;
@@ -143,6 +144,12 @@ impl Moves {
         self.visits[tag] = Visit { of_top_vertex, to_hottest: to == self.hottest, ..Visit::default() };
         let amount = self.random.u64(1..=FIRST_BALANCE);
         driver.update(tag, Kind::Move, due_ns, Change::Transfer { from, to, amount, guarded: true })
+    }
+
+    /// Asks for the memory that the answer with this tag will need, if that is a visit's.
+    #[inline]
+    pub fn prefetch(&self, tag: usize) {
+        self.visits.get(tag..=tag).inspect(|visit| prefetch_all(visit));
     }
 
     pub fn answer(&mut self, driver: &mut Driver, tag: usize, answer: Answer) -> Result<()> {

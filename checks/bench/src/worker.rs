@@ -27,6 +27,8 @@ const REPORT_PERIOD_NS: u64 = 100 * MILLISECOND_NS;
 const POLL_MAX_NS: u64 = MILLISECOND_NS;
 /// A commit takes several trips, and each waits for a poll. Polling more often makes messages too small.
 const ANSWERS_PER_POLL: usize = 500;
+/// So many have their memory prefetched together.
+const ANSWERS_PER_BURST: usize = 25;
 
 #[derive(Serialize, Deserialize)]
 pub struct Assignment {
@@ -108,11 +110,20 @@ fn work(parent: &mut Parent<Order, WorkerReport>, assignment: &Assignment) -> Re
         }
 
         driver.poll(driver.now_ns + POLL_MAX_NS)?;
-        for _ in 0..ANSWERS_PER_POLL {
-            let Some((tag, answer)) = driver.next_answer() else { break };
-            match &mut moves {
-                Some(moves) if tag < settings.window => moves.answer(&mut driver, tag, answer)?,
-                _ => probes.answer(&mut driver, tag, answer),
+        for _ in 0..ANSWERS_PER_POLL / ANSWERS_PER_BURST {
+            for tag in driver.take_completions(ANSWERS_PER_BURST) {
+                moves.iter().for_each(|moves| moves.prefetch(tag));
+            }
+            let mut answers = 0;
+            while let Some((tag, answer)) = driver.next_answer() {
+                answers += 1;
+                match &mut moves {
+                    Some(moves) if tag < settings.window => moves.answer(&mut driver, tag, answer)?,
+                    _ => probes.answer(&mut driver, tag, answer),
+                }
+            }
+            if answers < ANSWERS_PER_BURST {
+                break;
             }
         }
     }
