@@ -215,13 +215,13 @@ impl Pick {
     /// Reads them from the block at `offset`, all at one instant.
     #[inline(always)]
     pub fn read(self, region: &Region, offset: u64, into: &mut [u64]) {
-        let line: Line = region.read_line(offset + self.offset);
         let (into, mut bits) = (&mut into[self.start..][..self.words], self.bits);
-        // Nearly all of a line is the commonest, and a copy of fixed length takes a fraction of the loop's time.
-        if let (0b1111_1101, Ok([first, rest @ ..])) = (bits, <&mut [u64; 7]>::try_from(&mut *into)) {
-            *first = line[0];
-            return rest.copy_from_slice(&line[2..]);
+        // Nearly all of a line is the commonest, and its words can stay in registers.
+        if let (0b1111_1101, Ok(into)) = (bits, <&mut [u64; 7]>::try_from(&mut *into)) {
+            let line: Line = region.read_line(offset + self.offset);
+            return *into = [line[0], line[2], line[3], line[4], line[5], line[6], line[7]];
         }
+        let line = region.read_line(offset + self.offset);
         for word in into {
             *word = line[bits.trailing_zeros() as usize % LINE_WORDS];
             bits &= bits.wrapping_sub(1);

@@ -203,7 +203,7 @@ impl Region {
     }
 
     /// Reads the whole line that holds `offset`.
-    #[inline]
+    #[inline(always)]
     pub fn read_line(&self, offset: u64) -> Line {
         let line = self.line(offset);
         let stripe = stripe(line);
@@ -423,7 +423,7 @@ fn stripe(line: &SharedLine) -> &'static AtomicU32 {
 }
 
 /// Runs `change` as the only writer of the line's stripe.
-#[inline]
+#[inline(always)]
 fn guarded<T>(line: &SharedLine, change: impl FnOnce() -> T) -> T {
     let stripe = stripe(line);
     let mut tries = 0;
