@@ -147,7 +147,7 @@ impl Region {
         parts.filter(|(_, part)| !part.is_empty())
     }
 
-    /// For a [`sparse`](Self::sparse) region: allows the huge pages that lie wholly in `range`, all of which will be used.
+    /// For a [`sparse`](Self::sparse) region: allows the huge pages that lie wholly in such ranges, all of which will be used.
     pub fn allow_huge_pages(&self, range: Range<u64>) {
         self.advise(Advice::HugePage, range);
     }
@@ -159,9 +159,10 @@ impl Region {
 
     fn advise(&self, advice: Advice, range: Range<u64>) {
         for (mapping, part) in self.parts(range) {
-            let pages = mapping.pages_in(&part);
-            if page_bytes() <= HUGE_PAGES_UP_TO_PAGE_BYTES && !pages.is_empty() {
-                let _only_a_hint = mapping.map.advise_range(advice, pages.start, pages.len());
+            if page_bytes() <= HUGE_PAGES_UP_TO_PAGE_BYTES {
+                // It is rounded out, so two ranges that meet within a small page can share the huge one around that.
+                let (start, bytes) = (part.start - mapping.start, part.end - part.start);
+                let _only_a_hint = mapping.map.advise_range(advice, start as usize, bytes as usize);
             }
         }
     }
