@@ -1,5 +1,6 @@
 //! What the reader, the writer and the RPCs of one client all work with.
 
+use super::fetched::SpareBuffers;
 use super::operation::{Counters, Done, Failure};
 use crate::Time;
 use crate::map::Map;
@@ -96,6 +97,7 @@ impl View {
 pub struct Shared {
     pub now: Time,
     pub wake: Time,
+    pub spare_buffers: SpareBuffers,
     /// While looking at deadlines: those up to this one have passed.
     pub passed: Time,
     pub random: fastrand::Rng,

@@ -5,6 +5,7 @@ use crate::model::ids::TableId;
 use crate::model::table::Place;
 use crate::wire::snapshot::Snapshot;
 use farline_verbs::prefetch_all;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use zerocopy::IntoBytes;
@@ -13,6 +14,9 @@ use zerocopy::IntoBytes;
 pub const READ_WORDS_MAX: usize = 1 << 30;
 
 const PREFETCHED_RECORDS: usize = 8;
+/// Buffers up to this size are used again.
+const SPARE_WORDS_MAX: usize = 1 << 21;
+const SPARE_BUFFERS_MAX: usize = 16;
 
 /// How many words of the record at `place` a read with this `selection` fetches.
 #[inline]
@@ -51,6 +55,27 @@ pub(super) struct Buffer {
     pub entries: Vec<Entry>,
     pub snapshot: Snapshot,
     pub selection: Option<Selection>,
+}
+
+/// The buffers that were last handed over. Each is used again once the caller has let go of its records.
+#[derive(Debug, Default)]
+pub struct SpareBuffers(VecDeque<Arc<Buffer>>);
+
+impl SpareBuffers {
+    pub(super) fn take(&mut self) -> Buffer {
+        let free = self.0.iter().position(|buffer| Arc::strong_count(buffer) == 1);
+        free.and_then(|index| Arc::into_inner(self.0.remove(index)?)).unwrap_or_default()
+    }
+
+    /// Returns whether it was small enough to keep.
+    pub(super) fn keep(&mut self, buffer: Arc<Buffer>) -> bool {
+        let is_kept = buffer.words.capacity() <= SPARE_WORDS_MAX;
+        if is_kept && self.0.len() == SPARE_BUFFERS_MAX {
+            self.0.pop_front();
+        }
+        self.0.extend(is_kept.then_some(buffer));
+        is_kept
+    }
 }
 
 /// The records of one read, in the order asked for.

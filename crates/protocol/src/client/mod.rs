@@ -80,6 +80,7 @@ impl ClientEngine {
                 random: fastrand::Rng::with_seed(seed),
                 serials: tags::Serials::default(),
                 done: VecDeque::new(),
+                spare_buffers: fetched::SpareBuffers::default(),
                 counters: Counters::default(),
                 stage_times: StageTimes::default(),
                 is_view_stale: false,

@@ -26,6 +26,7 @@ pub struct Contents {
     /// Each entry whose record an earlier one fetches, and that one.
     repeats: Vec<(u32, u32)>,
     pub buffer: Buffer,
+    used_words: usize,
     /// While reads are delivered ahead of others: a bit for each word of the buffer, set where a missing record starts.
     missing: Vec<u64>,
 }
@@ -100,11 +101,8 @@ impl Contents {
             entries[repeat as usize].start = entries[first as usize].start;
         }
         self.missing.resize(used_words.div_ceil(64), 0);
-        if words.is_empty() {
-            *words = vec![0; used_words];
-        } else if words.len() < used_words {
-            words.resize(used_words, 0);
-        }
+        self.used_words = used_words;
+        lengthen(words, used_words);
     }
 
     /// R13: puts off the reads that did not begin before `until`, in a round that `started` then.
@@ -121,8 +119,8 @@ impl Contents {
         self.is_usual_size() && asked.any(|asked| now > asked + SNAPSHOT_WAIT_MAX)
     }
 
-    /// Delivers the reads that have no record at one of the `missing` starts, with a copy of their records. Nearly every
-    /// round has some hot record, and most of its reads have none.
+    /// Delivers the reads that have no record at one of the `missing` starts. Nearly every round has some hot record,
+    /// and most of its reads have none. The larger side keeps the buffer, and the other's records are copied.
     pub fn deliver_settled(
         &mut self,
         shared: &mut Shared,
@@ -134,13 +132,21 @@ impl Contents {
         missing.for_each(|start| bits[start as usize / 64] |= 1 << (start % 64));
         let entries = |(read, first): &(Read, usize)| &buffer.entries[*first..][..read.places.len()];
         let is_there = |entry: &Entry| bits[entry.start as usize / 64] >> (entry.start % 64) & 1 == 0;
+        let settled = reads.extract_if(.., |read| entries(read).iter().all(is_there));
+        let mut settled =
+            Vec::from_iter(settled.map(|(read, first)| (read.token, first..first + read.places.len())));
+        if 2 * settled.iter().map(|(_, entries)| entries.len()).sum::<usize>() > buffer.entries.len() {
+            let buffer = Arc::new(Buffer { snapshot, ..self.move_to(shared.spare_buffers.take()) });
+            hand_over(shared, &buffer, settled.into_iter());
+            shared.spare_buffers.keep(buffer);
+            return;
+        }
         let mut copy = Buffer { snapshot, selection: buffer.selection.clone(), ..Buffer::default() };
-        let settled =
-            Vec::from_iter(reads.extract_if(.., |read| entries(read).iter().all(is_there)).map(|read| {
-                let first = copy.entries.len();
-                copy.entries.extend_from_slice(entries(&read));
-                (read.0.token, first..copy.entries.len())
-            }));
+        for (_, entries) in &mut settled {
+            let first = copy.entries.len();
+            copy.entries.extend_from_slice(&buffer.entries[entries.clone()]);
+            *entries = first..copy.entries.len();
+        }
         copy.words.reserve_exact(copy.entries.iter().map(|entry| entry.words().len()).sum());
         for entry in &mut copy.entries {
             let words = &buffer.words[entry.words()];
@@ -148,6 +154,19 @@ impl Contents {
             copy.words.extend_from_slice(words);
         }
         hand_over(shared, &Arc::new(copy), settled.into_iter());
+    }
+
+    /// Goes on in another buffer, in which every record keeps its place. Returns the one that it has left.
+    fn move_to(&mut self, mut next: Buffer) -> Buffer {
+        next.entries.clone_from(&self.buffer.entries);
+        next.selection.clone_from(&self.buffer.selection);
+        lengthen(&mut next.words, self.used_words);
+        for (read, first) in &self.reads {
+            for entry in &next.entries[*first..][..read.places.len()] {
+                next.words[entry.words()].copy_from_slice(&self.buffer.words[entry.words()]);
+            }
+        }
+        std::mem::replace(&mut self.buffer, next)
     }
 
     pub fn deliver(&mut self, shared: &mut Shared, snapshot: Snapshot) -> Arc<Buffer> {
@@ -158,6 +177,14 @@ impl Contents {
             self.reads.drain(..).map(|(read, first)| (read.token, first..first + read.places.len())),
         );
         buffer
+    }
+}
+
+fn lengthen(words: &mut Vec<u64>, least: usize) {
+    if words.is_empty() {
+        *words = vec![0; least];
+    } else if words.len() < least {
+        words.resize(least, 0);
     }
 }
 

@@ -39,15 +39,13 @@ use outages::Outages;
 use pace::Pace;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS, LONG_TRIP,
-    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SPARE_BUFFER_WORDS_MAX, SPARE_BUFFERS_MAX,
-    STALLED_TRIP, pause_after,
+    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, STALLED_TRIP, pause_after,
 };
 use replicas::Replicas;
 use request::Read;
 use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use vigil::Vigil;
 
 /// Reads that wait for the sequencer to pin a snapshot for them.
@@ -76,7 +74,6 @@ pub struct Reader {
     pinning: Vec<Pinning>,
     rounds: Vec<Round>,
     spare_rounds: Vec<Round>,
-    spare_buffers: VecDeque<Arc<Buffer>>,
     added: Added,
     replicas: Replicas,
     /// No later read can be of an earlier state than this.
@@ -360,12 +357,9 @@ impl Reader {
     /// Takes the reads at the head of the queue that are of the same state.
     fn gather(&mut self, shared: &mut Shared, view: &View, reads_max: usize) -> Round {
         let mut round = self.spare_rounds.pop().unwrap_or_default();
-        let free = self.spare_buffers.iter().position(|buffer| Arc::strong_count(buffer) == 1);
-        let buffer =
-            free.and_then(|index| Arc::into_inner(self.spare_buffers.remove(index)?)).unwrap_or_default();
         self.bring_forward(reads_max);
         let kind @ (at, _, selection) = self.waiting[0].kind();
-        let buffer = Buffer { selection: selection.cloned(), ..buffer };
+        let buffer = Buffer { selection: selection.cloned(), ..shared.spare_buffers.take() };
         round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
         self.added.forget();
         let fits = |read: &&Read| {
@@ -383,13 +377,9 @@ impl Reader {
                 self.closed = self.closed.max(snapshot.cut);
                 self.rounds_withheld = self.rounds_withheld.saturating_sub(1);
                 let buffer = round.deliver(shared, snapshot);
-                if buffer.words.capacity() > SPARE_BUFFER_WORDS_MAX {
+                if !shared.spare_buffers.keep(buffer) {
                     return;
                 }
-                if self.spare_buffers.len() == SPARE_BUFFERS_MAX {
-                    self.spare_buffers.pop_front();
-                }
-                self.spare_buffers.push_back(buffer);
             }
             Progress::TooOld => {
                 for (read, _) in round.contents.reads.drain(..) {

@@ -12,9 +12,6 @@ pub const SHORT_READ_RECORDS: usize = 64;
 /// A read of more than this has its state pinned at once, since trying twice would take too long. Any other first
 /// tries without, because each pin uses up room that the earlier ones need.
 pub const LONG_READ_WORDS: usize = 1 << 24;
-/// Buffers up to this size are used again, once the caller has let go of their records.
-pub const SPARE_BUFFER_WORDS_MAX: usize = 1 << 21;
-pub const SPARE_BUFFERS_MAX: usize = 16;
 /// A first trip that has taken this long no longer holds the next round back.
 pub const LONG_TRIP: Duration = Duration::from_millis(6);
 /// A trip this long waits for a member that runs only now and then. Under full load, 64 machines stay below it.
