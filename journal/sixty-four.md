@@ -125,7 +125,7 @@ It finished, but in 28 minutes and 18 s. The build was `a78bf5e7`. Two machines 
 | Writing | 25 | 27 |
 
 - It made 2.6 billion moves and 110 billion reads, and reported 12.3 million communities at a modularity of 0.70200. The separate count was cut off after 240 s, so nothing confirms that figure.
-- Its own `seconds` were 1,575, where its last stage was logged at 1,652. We did not look into why.
+- Its own `seconds` were 1,575, where its last stage was logged at 1,652. The labels were final at the first, and the rest went on measuring them.
 - Shares are fixed, so each stage waits for the slowest machines' workers. In the tail of a sweep the median link carried 17 MB/s.
 - The map changed about 120 times, mostly as one slow member after another was set aside and came back. That was before a large cluster's returns were spaced out.
 - The first machine's memory peaked at 22 GiB, in connecting.

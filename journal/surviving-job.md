@@ -24,6 +24,8 @@ The run is a sequence of stages, and the group commits a small state after each.
 | Only the input, and every level built again after a loss | It repeats every contraction. |
 | **Only the input, and only the lost partitions built again** | Survivors keep their rows. For a higher level, only the vertices below that belong to a lost partition are visited. A generated graph is generated again, as a file would be read again. |
 
+Later the first option turned out to need no extra write, and the pieces no second table: see [fewer-passes.md](fewer-passes.md).
+
 A sweep is not begun again. Survivors remember whom they have visited, and only an inherited partition is woken whole.
 
 ## Parents do nothing that others wait for

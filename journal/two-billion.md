@@ -90,7 +90,7 @@ Exchanges ran at 40 to 47 MB/s, loading the table at 17, and the sweep at 55 to 
 
 ## What would cure the wait for the slowest machines
 
-None of these was built.
+None of these was built for the first run. [fewer-passes.md](fewer-passes.md) has the third, and what else followed from that run.
 
 | option | what it would give |
 | --- | --- |
