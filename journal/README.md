@@ -25,6 +25,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
 - [saturated-machines.md](saturated-machines.md): four ways to keep one machine that is short of packets from slowing all, and why none is used.
 - [two-billion.md](two-billion.md): what the job costs at its full size, stage by stage.
+- [fewer-passes.md](fewer-passes.md): what halved the job's time, and how it compares with PLM and igraph.
 - [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
 - [rebuild.md](rebuild.md): spares that answer beside the cuts, the pace of a copy, and the locks that a drop leaves.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.

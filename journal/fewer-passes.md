@@ -80,5 +80,58 @@ On 32 cores, a graph of 30 million edges took 10 s, of which 6 went on a level o
 We first took it for the usual collisions. But totals had come to be [read from the latest state](two-billion.md#smaller-things), after the labels. When a heavy vertex left between the two reads, its neighbours saw their links to it and a total of nearly nothing.
 They all went there, and some of them were heavy too. Now totals are read from the labels' state, unless a large graph's level has no vertex with a ten-thousandth of all degrees.
 
-With 16 workers on four cores, that level went from 32 sweeps to 2, and the run from 32 to 43 s to 16 to 18. The modularity rose from 0.6605 to 0.6618 to 0.6638, which is PLM's.
+With 16 workers on four cores, that level went from 32 sweeps to 2, and a run took 16 to 18 s where it had taken 32 to 43. The modularity had been between 0.6605 and 0.6618, and is now 0.6638, as PLM's is.
 No test holds this, since it needs a race.
+
+## The thousandth of modularity
+
+Could the [rules for large graphs](two-billion.md#fewer-moves-and-sweeps) go, now that there is time to spare? These are single runs on 4 million generated vertices and 20 million edges, where PLM reaches 0.70354.
+
+| Rules | Modularity | Reads, millions | Moves, millions |
+| --- | --: | --: | --: |
+| **All** | 0.70236 | 165 | 5.6 |
+| No sweep or level ends early | 0.70250 | 166 | 5.7 |
+| No near ties | 0.70345 | 250 | 7.3 |
+| Neither | 0.70353 | 253 | 7.3 |
+| Ties must be 4, 13 or 40 times as near | 0.7013, 0.7010, 0.7016 | 249, 301, 343 | 6.1 |
+
+We had expected a narrower bound to win some of it back, and it lost on both counts. Nearly all of the loss is from near ties, and without those the reads rise by half. So the rules stay, and the manual says what they cost.
+
+## The targets on one machine
+
+These are all of `673b6512`.
+
+**Against NetworKit 11.3's PLM.** The graph has 2 million shuffled vertices and 30.1 million edges, with power laws. The two took turns three times on a quiet virtual machine with 32 AMD EPYC cores.
+Our whole time includes starting and removing a cluster. The ratios are of medians, and the targets are 1.1 and 0.5.
+
+| Cores, workers | Clustering, s | PLM's | Ratio | File to labels, s | PLM's | Ratio |
+| --- | --- | --- | --: | --- | --- | --: |
+| 32, 16 (the default) | 4.83, 4.52, 4.52 | 2.58, 3.05, 3.12 | 1.48 | 9.4, 9.3, 9.2 | 21.8, 20.4, 21.3 | 0.44 |
+| 8, 4 (the default) | 9.17, 9.80, 9.02 | 8.25, 6.77, 7.74 | 1.18 | 13.4, 15.9, 13.3 | 28.5, 23.0, 26.7 | 0.50 |
+| 8, 8 | 7.20, 8.46, 7.56 | the same | 0.98 | 12.1, 13.1, 12.7 | the same | 0.48 |
+
+Our modularity was 0.6619 each time, and PLM's from 0.6603 to 0.6619. On 32 cores the clustering misses its target. Of its 4.5 s, 2.3 are level 0's sweeps. Another 0.85 are dealing, which PLM does while it reads, and 0.55 connecting, which it does not do.
+More workers were not measured there on this build, so the default stayed.
+
+**Against igraph's Leiden.** The target is 99%. Ours ran four times with one worker and four times with four, and igraph's five times with its default of two iterations. No community was disconnected.
+
+| Graph | Our median, and range | igraph's | Ratio of the medians | igraph until it converges, once |
+| --- | --- | --- | --: | --: |
+| soc-slashdot | 0.3567, 0.3517 to 0.3621 | 0.3564, 0.3522 to 0.3597 | 100.1% | 0.3552 |
+| email-enron | 0.6269, 0.6249 to 0.6307 | 0.6263, 0.6194 to 0.6289 | 100.1% | 0.6307 |
+| astro-ph | 0.7405, 0.7389 to 0.7428 | 0.7393, 0.7365 to 0.7408 | 100.2% | 0.7432 |
+
+**Losses.** Two parts of two workers read 20 million edges from two files, on four cores of a crowded machine. One part alone took 27, 31, 32 and 34 s, so the bound of 1.5 times that and 15 s is from 56 to 65 s.
+The modularity was recomputed from the files. It was 0.7024 without a loss, and 0.7024 to 0.7027 with one, and no community was disconnected.
+
+| Fault | During | Seconds |
+| --- | --- | --- |
+| Part 0 killed | Reading | 53, 43, 39 |
+| Part 1 stopped | Dealing | 56, 45, 35 |
+| Part 0 killed; a worker stopped | Moving | 38; 34 |
+| Part 0 stopped | Contracting | 37 |
+| A worker killed | Moving again | 24 |
+| Part 1 killed; part 0 killed | Connecting; its very end | 33; 38 |
+| The sequencer killed; stopped | Moving; connecting | 22; 23 |
+
+**The tutorial's** program has 57 lines. Run as its page says, it went on with two workers after the third was killed, and ended after 12 s with no community above its limit.

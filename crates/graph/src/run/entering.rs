@@ -12,7 +12,7 @@ use crate::input::Files;
 
 /// So a lost worker's share goes to several others.
 const PARTITIONS_PER_WORKER: usize = 8;
-/// A window has a byte for each of a worker's edges, so dealing them out takes about 10 windows.
+/// A window has a byte for each of a worker's edges, so the largest exchange takes about four windows.
 /// A larger one would make a long read, whose state the nodes would have to keep.
 const WINDOW_BYTES: RangeInclusive<usize> = (256 << 10)..=(2 << 20);
 /// In a large run both bounds rise, so that what one worker has for another is worth a read, and a step is worth its barrier.
