@@ -7,7 +7,7 @@ from itertools import product
 from pathlib import Path
 
 NODES_MAX = 32
-PROGRAM = ["cargo", "run", "--locked", "--quiet", "--release", "--package", "farline-lab"]
+PROGRAM = ["cargo", "run", "--locked", "--quiet", "--release", "-p", "farline-lab", "--bin", "farline-gates"]
 
 Rule = Callable[[int | None, int], float]
 
