@@ -27,11 +27,12 @@ enum Stretch {
 /// Which way, after how many more bytes, and which bit.
 type Flip = Mutex<Option<(Way, usize, usize)>>;
 
-/// Starts a proxy that makes the flip and then clears it.
-fn flipping_proxy(listener: TcpListener, agent: SocketAddr, flip: Arc<Flip>) {
+/// Starts a proxy that makes a flip and then clears it. Each connection keeps the one that was `current` when it was opened.
+fn flipping_proxy(listener: TcpListener, agent: SocketAddr, current: Arc<Mutex<Arc<Flip>>>) {
     std::thread::spawn(move || {
         for near in listener.incoming() {
             let [near, far] = [near.unwrap(), TcpStream::connect(agent).unwrap()].map(Arc::new);
+            let flip = current.lock().unwrap().clone();
             for (way, from, to) in [(Way::Out, near.clone(), far.clone()), (Way::Home, far, near)] {
                 let flip = flip.clone();
                 std::thread::spawn(move || carry(way, &from, &to, &flip));
@@ -99,7 +100,7 @@ fn rpc(node: &Node, client: &mut Client, case: &str) -> Outcome {
 
 /// Flips a bit in each byte of `exchange` in turn, from the last to the first, and returns how many bytes went each way.
 fn flip_every_byte(stretch: Stretch, exchange: fn(&Node, &mut Client, &str) -> Outcome) -> [usize; 2] {
-    let (front, flip) = (listener(), Arc::default());
+    let (front, current) = (listener(), Arc::default());
     let proxy = front.local_addr().unwrap();
     let [node, relay] = [stretch != Stretch::ToRelay, stretch == Stretch::ToRelay].map(|is_called| {
         let advertised = is_called.then_some(proxy);
@@ -109,8 +110,13 @@ fn flip_every_byte(stretch: Stretch, exchange: fn(&Node, &mut Client, &str) -> O
         )
     });
     let called = if stretch == Stretch::ToRelay { &relay } else { &node };
-    flipping_proxy(front, called.address(), Arc::clone(&flip));
+    flipping_proxy(front, called.address(), Arc::clone(&current));
     let damages = |way, position: usize| {
+        // A pong that is still on its way to the last client must not take the flip, since nobody would find it.
+        if stretch != Stretch::Uplink {
+            *current.lock().unwrap() = Arc::default();
+        }
+        let flip = current.lock().unwrap().clone();
         let mut client = Client::new(if stretch == Stretch::ToRelay { node.address() } else { proxy });
         client.endpoint.set_relay(match stretch {
             Stretch::Direct => None,

@@ -2,9 +2,11 @@
 
 use crate::rig::{Client, Node, REGION, assert_fault, eventually, happens_within, secret};
 use farline_transport::{AgentOptions, Disorder, SILENCE_LIMIT};
+use farline_verbs::Fault;
 use farline_verbs::sizes::GRID_MIN;
 use rustix::net::{AddressFamily, SocketType};
 use std::net::{SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 
 /// The rows go by the addresses, and so by this number.
 fn listener_on(host: u8) -> TcpListener {
@@ -69,6 +71,48 @@ fn a_silent_gateway_is_left() {
     let mut client = row.client();
     assert_fault(&client.flush(), "link broken");
     eventually("the target is reached", || client.flush().is_ok());
+}
+
+/// Each request reads the number that the last has written, and writes its own.
+#[test]
+fn a_gateway_that_dies_in_mid_stream_loses_no_answer_and_reorders_nothing() {
+    const EACH: u64 = 200;
+    let post = |client: &mut Client, numbers: RangeInclusive<u64>| {
+        for number in numbers {
+            client.post(number).read(REGION, 1, [0]).fence().write(REGION, 0, &[number]).flush(REGION);
+        }
+    };
+    // On a host that stands still for a moment, the relay rightly gives the gateway up before it dies.
+    eventually("a gateway has died that had passed requests on", || {
+        let gateway = node_on(3);
+        let row = Row::behind(gateway.address());
+        let mut client = row.client();
+        post(&mut client, 1..=EACH);
+        client.poll_until("the stream has begun", |it| !it.responses.is_empty());
+        let has_passed = happens_within(SILENCE_LIMIT, || gateway.agent.counters().relayed_requests > 0);
+        post(&mut client, EACH + 1..=2 * EACH);
+        client.poll();
+        drop(gateway);
+        post(&mut client, 2 * EACH + 1..=3 * EACH);
+
+        // A request that has failed may have happened.
+        let mut last_answered = 0;
+        for (number, (tag, outcome)) in (1..).zip(client.collect(3 * EACH as usize)) {
+            assert_eq!(tag.0, number);
+            match outcome {
+                Ok(words) => {
+                    assert!((last_answered..number).contains(&words[0]), "{number} has found {words:?}");
+                    last_answered = number;
+                }
+                Err(fault) => assert!(matches!(fault, Fault::Broken(_)) && !fault.is_refusal(), "{fault}"),
+            }
+        }
+        eventually("the target is reached", || {
+            let found = client.ask(|request| request.read(REGION, 1, [0]));
+            found.inspect(|words| assert!(words[0] >= last_answered, "{words:?}")).is_ok()
+        });
+        has_passed
+    });
 }
 
 #[test]
