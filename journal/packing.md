@@ -40,9 +40,10 @@ The table has that capture: 107 writes of requests, and 66 of responses. Times a
 | **And a line at a time with AVX-512** | 173,560 | 57,400 | 1.9 + 0.8, in a run in which the old way took 0.55 + 0.31 |
 
 Those include the learning. The same writes a second time took 166,048 and 56,480.
-On 64 local nodes, six workers beside one node went from **819 bytes a move to 712**, of which about 100 are the nodes' own traffic at that low rate. On five nodes it was 605 and 556.
+On 64 local nodes, six workers beside one node went from **819, 784 and 793 bytes a move to 712, 693 and 683**. That counts the nodes' own traffic, at only 60,000 moves a second. On five nodes it was 589 and 523.
 
-**What it costs.** By arithmetic a move has 150 words, so it pays 0.3 µs more. That is 3% of a relayed move on one machine, and 1% of the 31 µs that one took on 64. A link keeps up to 110 KB of templates each way.
+**What it costs.** By arithmetic a move has 150 words, so it should pay 0.3 µs more. Measured, it pays more than that. In three pairs of runs by the relay on four crowded cores, the nodes took 7.6, 6.3 and 4.9 µs a move against 6.2, 5.5 and 4.8.
+So a relayed move on one machine is up to a seventh dearer. On 64 machines a move took 31 µs, of which the same would be about 3%, and we chose the bytes. It was not measured on machines of two cores. A link keeps up to 110 KB of templates each way.
 A write that cannot be shortened now grows by a byte in 128. The simulator still counts a length for each word, so it now overstates bytes by about a seventh.
 
 **What gave nothing.** Guessing a row's template from the one before, a loop over only the words that vary, and keeping the places of the bytes in registers were all within the noise.
