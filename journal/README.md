@@ -46,7 +46,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 
 - [measured-runs.md](measured-runs.md): every run behind the figures of docs/performance.md, and the earlier ones.
 - [one-machine-speed.md](one-machine-speed.md): the work on speed on one machine.
-- [columns.md](columns.md): forms, calls that take many rows, a quicker load, and the speed of every interface.
+- [columns.md](columns.md): forms, calls that take many rows, and a quicker load.
+- [interfaces.md](interfaces.md): the gaps between Rust, C, Python and the command, and what closed them.
 - [growth.md](growth.md): tables that grow while they are in use, and what that costs.
 - [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
