@@ -67,6 +67,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [promises.md](promises.md): every promise, its evidence, and the commit that was checked.
 - [examiner.md](examiner.md): a checker for the promises that had none, and the last check of them all.
 - [simulator.md](simulator.md): the simulator, its checker, the bugs that they found, and what they do not see.
+- [known-issues-again.md](known-issues-again.md): each known issue measured again, and the waits under hiccups on one machine.
 - [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
@@ -339,6 +340,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [A keyed batch that was half done could be completed in another table](bugs/bug-new-batch-completed-in-another-table.md)
 - [`farline start` restarted a damaged member of etcd for ever](bugs/bug-new-damaged-member-of-etcd.md)
 - [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
+- [Memory that is slow to touch holds a rebuild up](bugs/bug-new-slow-memory-holds-a-rebuild-up.md)
 
 ## Older words
 

@@ -48,6 +48,10 @@ The timed tests were run four or five at once on four cores, since a race that n
 
 **The run without C6 still rests on chance.** An update is lost only if a cut changes a shard in the moment when its copy ends. Six runs needed 26 additions, drains and restarts in all, and 60 s have about 30, so one run in 2,500 or so should miss.
 All of 26 runs caught it, the slowest after 21 s. A grosser planted fault would ask less of the checker, and a longer run is a retry by another name, so neither was taken. The simulator shows the need for C6 from fixed seeds.
+Three times the rate of operations gained nothing: six such runs caught it after 10 to 15 s, and so did four at the usual rate.
+
+**A flipped bit was not always counted.** With twenty copies on four cores, `no_flipped_bit_passes_on_the_way_to_a_relay` twice waited in vain for the count, at bytes beyond the response. By our reading, a pong on its way to the
+last case's client took the flip. A flip now belongs to its own case's connections. The failure did not come again in 60 runs before that change or 60 after it, so the cause is not proved.
 
 **Two replaced checks, judged by a developer who wrote neither.**
 
