@@ -3,6 +3,19 @@
 **The problem.** On 32 cores a move cost 7.2 to 7.7 µs of CPU, where b1e808a7 took 7.6 to 8.6. The aim was 1.6 times the rate of b1e808a7, and 1.6 times its moves for each second of CPU, by both routes.
 **That was missed by far.** The bytes were another matter: see [packing.md](packing.md#templates).
 
+## Where it ended
+
+These are six runs of each build in turn, on 32 quiet cores of an AMD EPYC without AVX-512, by `farline bench moves --seconds 2`. Each cell has the median and the range. No run had a violation.
+
+| Route | Build | M moves a second | µs a move | p99, ms | Bytes a move |
+| --- | --- | --- | --- | --- | --: |
+| Default | b1e808a7 | 3.13 (2.40 to 3.17) | 7.9 (7.7 to 9.6) | 12.8 (12.1 to 18.7) | 1,425 |
+| Default | 461683e6 | 3.19 (2.65 to 3.43) | 7.7 (7.2 to 9.1) | 10.1 (9.7 to 11.7) | 1,031 |
+| `FARLINE_ROUTE=shared` | b1e808a7 | 1.54 (1.38 to 1.65) | 10.7 (9.8 to 12.0) | 24.8 (22.5 to 28.6) | 842 |
+| `FARLINE_ROUTE=shared` | 461683e6 | 1.77 (1.61 to 1.87) | 11.2 (10.5 to 11.9) | 18.1 (17.0 to 23.1) | 551 |
+
+So the rates are 1.02 and 1.15 times those of b1e808a7, and the moves for each second of CPU 1.02 and 0.96 times.
+
 ## Where the time goes
 
 This is a7a3bf1d by the default route, with five nodes and four workers on four cores of a crowded AMD EPYC virtual machine. It is one `perf` run, at 7.4 µs a move.
@@ -45,6 +58,9 @@ Two runs of one build differed by a tenth. So each pair ran at the same time on 
 | Shared memory between a worker and its relay | 12.5, 12.2 | 12.5, 12.0 | See below. |
 
 On 32 cores, in single runs, more workers only made a move dearer: 12, 16 and 20 made 2.28, 2.23 and 2.12 M a second, at 9.0, 10.1 and 10.8 µs. With one lane or one agent thread for each node, 16 to 20 workers made 1.9 to 2.3 M.
+
+A worker that takes 1,000 answers between polls, and not 500, saved a tenth on four cores, and we expected the same on 32. There it made 3.03 M a second against 3.19, and 1.74 against 1.77 by the relay, in six runs each.
+With 16 such workers it was 2.73 and 1.82, the second at a p99 of 24 ms. So the defaults stay. The branches `cost-trials`, `cost-trials-2` and `cost-trials-3` have these settings.
 
 ## Shared memory
 
