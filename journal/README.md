@@ -52,7 +52,8 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [overload.md](overload.md): telling the host from the store at twice the load, keeping a backlog before the reads, and what was wasted after an overload.
 - [many-machines.md](many-machines.md): the runs on separate machines, and the walls at 256.
 - [slow-machines.md](slow-machines.md): why the slowest machine set the pace, and how fewer messages gave it slack.
-- [packing.md](packing.md): packing a line at a time, and why only some processors do.
+- [packing.md](packing.md): packing a line at a time, and the templates that take an eighth off the bytes between machines.
+- [cost-of-a-move.md](cost-of-a-move.md): where the time of a move goes, how little came off it, and why a worker shares no memory with its node.
 - [cuts.md](cuts.md): half the messages for a cut, receipts from the same machine, and why cuts do not overlap.
 - [louvain.md](louvain.md): Louvain on the store, against sequential Louvain and plain memory.
 - [entries.md](entries.md): posts that name a pattern of edits once, and what is left of the applier's time.
