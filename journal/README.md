@@ -27,6 +27,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [deferred-batches.md](deferred-batches.md): batches that go round a slow member, and a late relay that holds back, on 64 real machines.
 - [two-billion.md](two-billion.md): what the job costs at its full size, stage by stage.
 - [fewer-passes.md](fewer-passes.md): what halved the job's time, and how it compares with PLM and igraph.
+- [long-waits.md](long-waits.md): why updates waited for 12 s in a failover of 256 machines, and what is left of that.
 - [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
 - [rebuild.md](rebuild.md): spares that answer beside the cuts, the pace of a copy, and the locks that a drop leaves.
 - [lagging.md](lagging.md): a cut closes without its slowest members, and a read goes round a slow replica.
