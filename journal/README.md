@@ -78,6 +78,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
+- [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
 
 **Using it**
 
