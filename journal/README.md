@@ -344,6 +344,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [A keyed batch that was half done could be completed in another table](bugs/bug-new-batch-completed-in-another-table.md)
 - [`farline start` restarted a damaged member of etcd for ever](bugs/bug-new-damaged-member-of-etcd.md)
 - [An interrupted `up` left its directory behind](bugs/bug-new-interrupted-up-leaves-its-directory.md)
+- [An update can end as paused after a long partition](bugs/bug-new-paused-after-a-partition.md)
 - [Grown tables are rebuilt slowly on a poor network](bugs/bug-new-slow-rebuild.md)
 
 ## Older words

@@ -38,3 +38,13 @@ Each build ran three times, in turn. Times are in ms, and the share is that of t
 | Calm: median move | 8.7, 8.5, 6.6 | 8.0, 4.4, 4.2 | 0.52 | 1 |
 
 One run missed the aim for changes of map. The newer build took 22% more CPU time over these runs, whose rate is fixed. We did not look for the cause.
+
+## New seeds
+
+They were spread over all kinds of run. None gave a wrong answer. The aim was 100,000 on the last build, and time ran out.
+
+| Build | Seeds | Failures |
+|---|--:|---|
+| a7a3bf1d with the fix for two slow members of three | 20,400 | 8071005082, [a slow rebuild](bugs/bug-new-slow-rebuild.md) |
+| 712e1c21 | 5,200 | 6022000025, a wait after an overload |
+| 461683e6 | 48,150 | 6027002013, a node replaced in an overload; 5029002022 and 5029002054, [`Paused` with no pause](bugs/bug-new-paused-after-a-partition.md) |
