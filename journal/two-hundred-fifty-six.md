@@ -21,3 +21,7 @@ The simulator had said 7.2 M and a p99 of 331. Machines were 68% busy, and sent 
 A window of 8,192 made 6.3 M for 20 s. Then one machine was cut off from 51 others. It was set aside within 6 s, and some well machines' workers waited for 5.5 s.
 About 8 s later the sequencer's machine and another were destroyed, 2 to 3 s apart. The map changed ten more times in 31 s, five of them because there "may be room for more replicas".
 The rate stayed near 1.5 M for the 17 s that were left, and updates waited for up to 12.1 s. Three copies were back after 12 s, and no answer was wrong. We have not traced those waits.
+
+## Third look
+
+The simulated fleet shows the long waits as a flood of the combiner, and no longer has them. Do real machines agree, and does the rate gain now that the witnesses are no gateways?
