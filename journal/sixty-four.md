@@ -157,3 +157,7 @@ Writers now free stale locks, and the arbiter looks ahead. Is that enough? And a
 
 This draw was good: the median machine lost 4 to 7% of its time. `moves` made 7.28 M a second, with a p99 of 166 ms and 678 bytes a move. `bounded` made 2.92 M.
 The job took 48 s, where it had taken 92, and the separate count agreed with its modularity to the last digit.
+
+## The job at its full size again
+
+With fewer passes over the table, and slow machines that lend their work, does it finish within 20 minutes although two machines are destroyed? And does a separate count confirm its modularity?
