@@ -161,3 +161,22 @@ The job took 48 s, where it had taken 92, and the separate count agreed with its
 ## The job at its full size again
 
 With fewer passes over the table, and slow machines that lend their work, does it finish within 20 minutes although two machines are destroyed? And does a separate count confirm its modularity?
+
+**It took 11 minutes and 15 s**, at `712e1c21`. Two machines were destroyed after 330 s, and the others had taken over 16 s later. A separate count, which took 76 s, gave the same modularity to the last digit: 0.70190.
+
+| Stage | Before, s | Now |
+|---|--:|--:|
+| Generating | 20 | 23 |
+| Dealing | 239 | 168 |
+| The first level's sweeps, with the loss | 382 | 246 |
+| Contracting | 318 | 70 |
+| The second level | 84 | 37 |
+| Coming down | 142 | 44 |
+| Connecting | 487 | 74 |
+| Writing | 27 | 12 |
+
+No machine used more than 22 GiB. The map changed 53 times, mostly for slow members that were set aside and came back. The two runs were on different draws.
+
+## The customer's load, on two draws
+
+Do batches that go round a slow member, a relay that holds back, and fewer bytes together carry 6 million moves a second on 2 billion records for five minutes? What do two destroyed machines then cost, and what does b1e808a7 make on the same machines?
