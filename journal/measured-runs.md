@@ -440,3 +440,79 @@ These commits are in the history, but their code is not in the store.
 | dece122e | Members of a large cluster plan a slow cut while the witnesses store it. | A measurement. |
 | 62b11e6b | Four short rounds on their first trips. A simulated read queued for 0.8 ms, against 2.6. | Most tests have not run. |
 | 0db2e4eb | Every spare fetches ahead. | A gain: three draws gave +13, +8 and -8%. |
+
+## Figures of earlier designs
+
+None of these has been measured on the present code.
+
+The table has medians, of `b86d12c` and `a87aee0`. `moves` ran nine times for 10 s, and gave from 3.1 to 3.9 million. The other workloads ran three or six times for 4 s.
+
+| Workload | Moves a second | Slowest 1% of moves, ms |
+| --- | --: | --: |
+| `moves` | 3,646,157 | 10.6 |
+| `uniform` | 3,223,476 | 12.2 |
+| `hot-total` | 3,809,731 | 9.4 |
+| `contended` | 693,934 | 3.9 |
+| `contended --workers 8` | 584,258 | 3.1 |
+| `contended --workers 64` | 835,600 | 18.4 |
+| `big-reads` | 2,495,000 | 17.3 |
+| `lone` | 1,124 | 1.1 |
+
+**Expect less than that.** Later commits have [more safeguards](../journal/cost-of-the-fixes.md), and a busy host can more than halve the rate.
+The latest to be timed, `25128238`, made 1.52, 1.64 and 2.35 million on `moves` in three runs of 4 s on such a host, with the slowest 1% at 15 to 56 ms. Through the relay it made 1.00, 1.64 and 1.65 million.
+
+![Moves a second on each workload, beside a design that locks and logs, and Redis](../docs/plots/one-machine.svg)
+
+| From the same runs as the table | Result |
+| --- | --- |
+| `moves` beside Redis, whose job is [somewhat easier](../tools/peers/README.md) | 25 times its rate, and 2.8 times its moves per CPU-second |
+| Records that `moves` reads | 26.6 million a second |
+| The slowest read of a million records from one state, under load | 208 to 214 ms |
+| A lone read, and a lone move | 0.15 ms and 0.71 ms. The move takes 0.86 ms in the commits that let members trail. |
+| An idle node | At most 1.6% of a core |
+| `louvain` on 30 million edges | 4.8 to 8.3 s at modularity 0.699, where PLM took 2.5 to 3.3 s for 0.698 to 0.699. That is without the step that makes communities connected, which [adds about a tenth](../journal/connected-communities.md) to a run of that length. |
+
+### Under overload
+
+With default settings, overload costs next to nothing, but the cores that a host takes away cost much. These are the means of single seconds of `e6c0741`, in millions of moves.
+
+| Cores taken by the host | up to 0.2 | 0.3 to 0.5 | 0.6 to 0.9 | 1.0 to 1.9 | 2.0 to 3.4 | more |
+| --- | --: | --: | --: | --: | --: | --: |
+| Closed loop | 3.60 | 3.31 | 3.11 | 2.90 | 2.45 | 1.92 |
+| Offered twice that | 3.59 | 3.23 | 3.06 | 2.77 | 2.48 | |
+
+On a quiet host, twice the window keeps 88 to 94% of the rate, and the largest window 97 to 105%. Twice the workers on the same cores keep only 72 to 78%.
+
+### What limits one machine
+
+The workers are 99% busy, at about 3.2 µs a move, which includes drawing and checking it. The busy threads number 32, and with one more the rate falls by a tenth, since a cut waits for the slowest.
+The kernel takes about 30% of the CPU, mostly to copy and to wake other cores. The hottest instructions are the applier's and the agent's prefetches.
+
+### From 8 to 128 machines
+
+This is `moves` of `d1110a4` in a closed loop for 10 s. Up to 64 machines, each has 8 cores, 8 workers with a window of 6,000, and 31.25 million records. The 128 have 2 cores, 2 workers with a window of 8,000, and a million records.
+The wire is `tools/wire-limit` on the same machines: the median machine's rate times their number, with the best of three settings, or with one thread on the 128.
+
+| Machines | Moves a second | Records read a second | Move p99, ms | The wire, slots a second | Records read, as a share of it |
+| --: | --: | --: | --: | --: | --: |
+| 8 | 2.95 M | 21.2 M | 222 | 23.6 M | 90% |
+| 16 | 5.09 M | 36.5 M | 192 | 51.4 M | 71% |
+| 32 | 7.21 M | 51.7 M | 292 | 73.3 M | 71% |
+| 64 | 14.08 M | 101.2 M | 273 | 158 M | 64% |
+| 128 small ones | 2.32 M | 18.7 M | 1,082 | 83 M | 22% |
+
+On the 128, the sequencer's machine was the limit.
+
+### Slow machines
+
+This is `moves` of `3b77765` in a closed loop on 16 machines of 4 cores, with faults of 12 s, [measured so](../docs/benchmarks.md#slow-machines). Only the well machines' workers count.
+The present design bears with a late machine for longer, so expect less where one is late by under 250 ms.
+
+| Fault | The rate, as a share of calm |
+| --- | --: |
+| One machine is 20, 60 or 400 ms late | 91%, 96%, 98% |
+| One is starved of CPU | 84 to 87% |
+| One loses 2% of its packets | 98% |
+| One pauses for 200 ms of each second | 95% |
+| The sequencer is 60 ms late | 94% |
+| Three are 60 ms late | 96% |

@@ -180,3 +180,5 @@ No machine used more than 22 GiB. The map changed 53 times, mostly for slow memb
 ## The customer's load, on two draws
 
 Do batches that go round a slow member, a relay that holds back, and fewer bytes together carry 6 million moves a second on 2 billion records for five minutes? What do two destroyed machines then cost, and what does b1e808a7 make on the same machines?
+
+This is unanswered. The first two changes are [not in the store](deferred-batches.md). One run without them was begun, and its machines were gone before its results had been fetched.

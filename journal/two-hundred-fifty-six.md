@@ -25,3 +25,8 @@ The rate stayed near 1.5 M for the 17 s that were left, and updates waited for u
 ## Third look
 
 The simulated fleet shows the long waits as a flood of the combiner, and no longer has them. Do real machines agree, and does the rate gain now that the witnesses are no gateways?
+
+Partly. With 256 million records, a window of 4,096 made 3.76 M moves a second, which is less than on the second look's machines. Two of these lost over half of their time, and the new packing costs CPU; we did not tell the two apart.
+A window of 6,144 made 5.06 M for 60 s. Even with no fault, single updates waited for 3 to 4 s.
+
+The same three faults kept updates waiting for 6.0 s at most, and 4.6 s on the median machine. The rate stayed at about half for 25 s, while updates spent 260 ms on average in their writers' queues. We have not traced that.
