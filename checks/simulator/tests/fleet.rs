@@ -13,6 +13,7 @@ const SMALL: MovesSetup = MovesSetup {
     calm: false,
     budget: 100,
     starved: None,
+    delayed: None,
     unreserved: false,
     bounded: false,
 };
@@ -48,6 +49,13 @@ fn bounded_moves_keep_half_the_rate_while_the_arbiter_learns_its_values() {
     let (bounded, plain) =
         (MovesSetup { bounded: true, ..SMALL }.measure(0, Detail::Quiet).unwrap(), moves(false));
     assert!(bounded.moves_per_second() > plain.moves_per_second() / 2.0, "{bounded}\n{plain}");
+}
+
+#[test]
+fn most_moves_do_not_wait_for_a_machine_that_is_always_late() {
+    let setup = MovesSetup { members: 32, workers: 1, seconds: 1, calm: true, delayed: Some(60), ..SMALL };
+    let figures = setup.measure(0, Detail::Quiet).unwrap();
+    assert!(figures.move_ms(0.5) < 60.0, "{figures}");
 }
 
 #[test]
