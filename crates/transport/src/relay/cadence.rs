@@ -133,6 +133,19 @@ mod tests {
     }
 
     #[test]
+    fn only_many_relays_have_a_usual_round_trip() {
+        let usual_ms = [16, 17].map(|relays| {
+            let (start, mut callers) = (Instant::now(), Callers::default());
+            for name in 1..=relays {
+                callers.count(name, Some(Duration::from_millis(name * name)), start);
+            }
+            callers.count(0, None, start + COUNT_INTERVAL);
+            callers.usual_trip().map(|trip| trip.as_millis())
+        });
+        assert_eq!(usual_ms, [None, Some(81)]);
+    }
+
+    #[test]
     fn a_few_relays_never_wait() {
         assert_eq!(writes(16, Duration::from_millis(5)), 16_000);
     }

@@ -195,7 +195,7 @@ impl Writer {
                 batch.on_response(member, words)
             }),
             (Ok(words), Kind::Ruling) => {
-                if !batches.all(|batch| batch.petitioning.on_response(words)) {
+                if !batches.all(|batch| batch.petitioning.on_response(batch.number, words)) {
                     return false;
                 }
             }

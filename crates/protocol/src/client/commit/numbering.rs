@@ -45,7 +45,7 @@ impl Writer {
     /// The number of the next batch of a kind, if there is a place in the inboxes for that.
     pub(super) fn next_number(&self, haste: Haste) -> Option<BatchNumber> {
         // D5: a batch that has settled may still have its ruling in its place.
-        let end = self.first_unreported_number().0 + PLACES as u64;
+        let end = if Rule::D5.holds() { self.first_unreported_number().0 + PLACES as u64 } else { u64::MAX };
         let has_place =
             |number: &BatchNumber| number.0 < end && self.acknowledgements.occupancy.has_place_for(*number);
         let (spent, highest) = (self.last_spent, self.batches.back().map(|batch| batch.number));

@@ -3,8 +3,14 @@
 use super::lagging::{Story, holders, story_of};
 use super::*;
 use farline_protocol::Time;
-use farline_protocol::client::Done;
-use farline_protocol::model::update::{Action, Collation, Comparison, Outcome};
+use farline_protocol::client::{Done, Token};
+use farline_protocol::model::bounded::Receipt;
+use farline_protocol::model::schema::{Schema, Type};
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::layout::{CONTROL, INBOXES};
+use farline_protocol::wire::message::Command;
+use farline_verbs::{RegionId, outbox};
 
 const RECORDS: u64 = 1024;
 const LAG_MS: u64 = 60;
@@ -23,19 +29,24 @@ struct Slow {
 fn one_is_slow() -> Slow {
     let mut story = story_of(16, RECORDS);
     let Story { rig, table, others, .. } = &mut story;
-    let member = others[0];
-    rig.host(member).lag_ms = LAG_MS;
+    rig.host(others[0]).lag_ms = LAG_MS;
     (0..20).for_each(|_| rig.add(*table));
     rig.run(2 * LAG_MS);
-    let [held, other] = [true, false].map(|is_held| {
-        let suits =
-            |holders: Vec<u16>| others[1..].contains(&holders[0]) && holders.contains(&member) == is_held;
-        (0..RECORDS).find(|&id| suits(holders(rig, *table, id))).expect("there are many shards")
-    });
-    Slow { story, member, held, other }
+    Slow::of(story)
 }
 
 impl Slow {
+    fn of(story: Story) -> Slow {
+        let Story { rig, table, others, .. } = &story;
+        let member = others[0];
+        let [held, other] = [true, false].map(|is_held| {
+            let suits =
+                |holders: Vec<u16>| others[1..].contains(&holders[0]) && holders.contains(&member) == is_held;
+            (0..RECORDS).find(|&id| suits(holders(rig, *table, id))).expect("there are many shards")
+        });
+        Slow { story, member, held, other }
+    }
+
     fn begin_adding(&mut self, id: u64) {
         self.story.rig.begin_adding(self.story.table, [id]);
     }
@@ -55,6 +66,42 @@ impl Slow {
     fn hold_its_posts(&mut self) {
         let member = self.member;
         self.story.rig.hold(move |it| (it.from, it.to) == (rig::CLIENT, member));
+    }
+
+    /// Goes on with a table of bounded counters.
+    fn with_tickets(mut self) -> Slow {
+        let schema = Schema::new().bounded("tickets", Type::I64);
+        let spec = TableSpec { name: "tickets".into(), schema, record_count: RECORDS, nonce: 0 };
+        let Response::Described(description) = self.story.rig.command(Command::Create(spec)) else {
+            panic!("the table was not made")
+        };
+        self.story.table = description.tables.last().expect("it exists").shape;
+        Slow::of(self.story)
+    }
+
+    fn take_a_ticket(&mut self, id: u64) -> Receipt {
+        let (Story { rig, table, .. }, receipts) = (&mut self.story, [Receipt::first_of(1)]);
+        let action = Action::Fetch(Change::AddInteger);
+        let step = Step { place: table.place(id), operand: 1, span: Span::new(0, 8), action };
+        rig.client.update_fetching(
+            Token { serial: 0, tag: 0 },
+            rig.client_now()..Time::MAX,
+            &[step],
+            None,
+            &receipts,
+        );
+        receipts[0].clone()
+    }
+
+    /// Holds the client's requests that only read this region.
+    fn hold_reads_of(&mut self, region: RegionId) {
+        let is_read = move |verb: outbox::Verb| {
+            verb.region == region && matches!(verb.action, outbox::Action::Read { .. })
+        };
+        self.story.rig.hold(move |it| {
+            it.from == rig::CLIENT
+                && matches!(&it.body, Body::Verbs(_, verbs) if outbox::parse(verbs).flatten().all(is_read))
+        });
     }
 
     fn counts(&mut self) -> Vec<u64> {
@@ -146,7 +193,40 @@ fn a_deferred_batch_vouches_for_no_refusal_that_was_decided_after_it() {
     assert_eq!(slow.run(PROMPT_MS).len(), 1);
 }
 
+fn no_batch_takes_the_place_of_a_ruling_that_has_yet_to_be_fetched() {
+    let mut slow = one_is_slow().with_tickets();
+    slow.hold_reads_of(INBOXES);
+    let ids = [slow.other, slow.held, slow.held].into_iter().chain([slow.other; 12]);
+    let receipts = Vec::from_iter(ids.map(|id| {
+        let receipt = slow.take_a_ticket(id);
+        assert_eq!(slow.commits_in(3 * LAG_MS), 0);
+        receipt
+    }));
+    slow.story.rig.release();
+    assert_eq!(slow.commits_in(PROMPT_MS), receipts.len());
+    assert_eq!(
+        Vec::from_iter(receipts.iter().flat_map(Receipt::get)),
+        Vec::from_iter([0, 0, 1].into_iter().chain(1..13))
+    );
+}
+
+fn the_ruling_on_a_batch_that_overtook_outlasts_its_session() {
+    let mut slow = one_is_slow().with_tickets();
+    slow.hold_reads_of(CONTROL);
+    let receipts = [slow.held, slow.other, slow.other].map(|id| {
+        slow.story.rig.run(LAG_MS / 4);
+        slow.take_a_ticket(id)
+    });
+    assert_eq!(slow.commits_in(4 * LAG_MS), 0);
+    assert_eq!(slow.story.rig.client.counters().overtaking_batches, 2);
+    slow.story.rig.client.settle_unknown_updates();
+    assert_eq!(slow.commits_in(4 * LAG_MS), 3);
+    assert_eq!(receipts.map(|it| it.get()), [Some(0), Some(0), Some(1)]);
+}
+
 stories! {
+    D5: no_batch_takes_the_place_of_a_ruling_that_has_yet_to_be_fetched,
+    B6: the_ruling_on_a_batch_that_overtook_outlasts_its_session,
     D9: no_batch_takes_a_number_that_a_cut_has_passed,
     D9: nothing_overtakes_an_update_that_has_ended_as_unknown,
     L5: a_deferred_batch_vouches_for_no_refusal_that_was_decided_after_it,
