@@ -7,7 +7,7 @@ use farline_verbs::{Key, LINE_BYTES, RegionId};
 use std::ops::Range;
 
 /// How many places a writer has in each inbox. Only what is written costs memory.
-pub const PLACES: usize = 32;
+pub const PLACES: usize = 128;
 /// Each has a *cell* for a batch's heading, and for the rest of it if that fits. Every node looks at the heading of every
 /// batch, so the cells lie close together.
 pub const CELL_BYTES: u64 = 128;

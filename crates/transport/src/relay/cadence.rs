@@ -55,6 +55,7 @@ pub struct Cadence {
     pub is_pressing: bool,
     /// How many callers its agent last said that it had.
     pub callers: usize,
+    trips: [Duration; 2], least_trip: Duration, counted: std::collections::VecDeque<Instant>,
     /// When it was last written, and when last in a sweep.
     pub(super) written: Instant,
     swept: Instant,
@@ -64,7 +65,7 @@ pub struct Cadence {
 impl Cadence {
     /// That of an uplink which has just been opened.
     pub fn new(now: Instant) -> Cadence {
-        Cadence { is_pressing: false, callers: 0, written: now, swept: now, next_count: now }
+        Cadence { is_pressing: false, callers: 0, trips: Default::default(), least_trip: Duration::MAX, counted: Default::default(), written: now, swept: now, next_count: now }
     }
 
     /// When to write what waits, given when the next `sweep` may be, and the relay's usual `round_trip`.
@@ -73,10 +74,19 @@ impl Cadence {
             round_trip.map_or(GAP_PER_CALLER, |it| GAP_PER_CALLER.min(it / CALLERS_PER_ROUND_TRIP));
         let weight = if is_in_grid { GRID_WEIGHT } else { 1 };
         let further_callers = (weight * self.callers.min(CALLERS_MAX)).saturating_sub(UNPACED_CALLERS_MAX);
-        let gap = (per_caller * further_callers as u32).min(GAP_MAX);
+        let standing = self.trips[0].min(self.trips[1]).saturating_sub(self.least_trip) * 3 / 4;
+        let gap = (per_caller * further_callers as u32).max(standing).min(GAP_MAX);
         // A write between two sweeps must not cost it the second, since every read in that waits for the witnesses.
         let sweep = sweep.max(self.swept + gap);
         if self.is_pressing { sweep.min(self.written + gap.max(PRESSING_GAP)) } else { sweep }
+    }
+
+    /// Trial.
+    pub fn note_counted(&mut self) {
+        if let Some(trip) = self.counted.pop_front().map(|it| it.elapsed()) {
+            self.least_trip = self.least_trip.min(trip);
+            self.trips = if farline_verbs::trial::relaying() == 2 { [self.trips[1], trip] } else { Default::default() };
+        }
     }
 
     /// Notes that it is being written, and returns whether it should have itself counted with that.
@@ -84,6 +94,7 @@ impl Cadence {
         (self.is_pressing, self.written) = (false, now);
         self.swept = if is_in_sweep { now } else { self.swept };
         let is_due = now >= self.next_count;
+        if is_due { self.counted.push_back(now); }
         self.next_count = if is_due { now + COUNT_INTERVAL } else { self.next_count };
         is_due
     }

@@ -53,7 +53,7 @@ impl Pacer {
     pub fn record(&mut self, writes: u32, now: Instant) {
         let earliest = now.checked_sub(self.cost * BURST_WRITES).unwrap_or(now);
         let most = self.round_trip.map_or(Duration::MAX, |trip| trip * ROUND_TRIPS_PER_SWEEP_MAX);
-        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
+        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost.max(self.round_trip.filter(|_| farline_verbs::trial::relaying() == 1).map_or(Duration::ZERO, |it| (it * 3 / 2).min(Duration::from_millis(80)) / 63)) * writes);
     }
 
     /// Times a sweep that has left `outstanding` requests under way, unless one is being timed.
@@ -69,7 +69,7 @@ impl Pacer {
         if *wanted == 0 {
             let trip = now - *left;
             self.round_trip = Some((7 * self.round_trip.unwrap_or(trip) + trip) / 8);
-            self.timing = None;
+            self.timing = None; farline_verbs::trial::note("trip", 0, trip);
         }
     }
 }

@@ -78,7 +78,7 @@ impl Writer {
             && self.have_gathered(shared, updates, self.last_decided, 1)
             // The numbers that were passed over must last until the slow members have answered.
             && (!self.has_numbered_ahead()
-                || shared.is_due(self.last_decided + self.time_to_settle() / PROMPT_BATCHES_PER_SETTLING))
+                || shared.is_due(self.last_decided + self.time_to_settle() / if self.slow_members.wide { 50 } else { PROMPT_BATCHES_PER_SETTLING }))
     }
 
     /// About how long a deferred batch takes to settle. The slow member delays its post, and then its cut.
@@ -91,7 +91,7 @@ impl Writer {
         self.locking.deferred > 0
             && self.has_place_for_a_batch(Haste::Deferred)
             && if self.has_batch(Haste::Prompt) {
-                shared.is_due(self.last_deferred + self.time_to_settle() / DEFERRED_BATCHES_PER_SETTLING)
+                shared.is_due(self.last_deferred + self.time_to_settle() / if self.slow_members.wide { 7 } else { DEFERRED_BATCHES_PER_SETTLING })
             } else {
                 self.have_gathered(shared, self.locking.deferred, self.last_deferred, 1)
             }

@@ -46,6 +46,7 @@ impl Writer {
     pub(super) fn next_number(&self, haste: Haste) -> Option<BatchNumber> {
         // D5: a batch that has settled may still have its ruling in its place.
         let end = self.first_unreported_number().0 + PLACES as u64;
+        let end = if self.slow_members.wide { end } else { end.min(self.acknowledgements.occupancy.settled().0 + 33) };
         let has_place =
             |number: &BatchNumber| number.0 < end && self.acknowledgements.occupancy.has_place_for(*number);
         let (spent, highest) = (self.last_spent, self.batches.back().map(|batch| batch.number));
@@ -56,8 +57,8 @@ impl Writer {
             return Some(free).filter(has_place);
         }
         let passed_over = match ahead {
-            None => NUMBERS_BEFORE_DEFERRED,
-            Some(_) if self.has_batch(Haste::Prompt) => NUMBERS_BETWEEN_DEFERRED,
+            None => NUMBERS_BEFORE_DEFERRED << u8::from(self.slow_members.wide),
+            Some(_) if self.has_batch(Haste::Prompt) => if self.slow_members.wide { 16 } else { NUMBERS_BETWEEN_DEFERRED },
             Some(_) => 0,
         };
         let first = ahead.unwrap_or(spent).next().0;

@@ -41,7 +41,7 @@ pub struct SlowMembers {
     /// The answers that have yet to be timed, and when half of their batch's had come.
     untimed: Vec<(MemberIndex, Option<Time>)>,
     next_choice: Time,
-    slow: Vec<MemberIndex>,
+    pub slow: Vec<MemberIndex>, pub wide: bool,
     /// By shard, whether one of those holds it. It is empty if there are none.
     shards: Vec<bool>,
 }
@@ -96,10 +96,11 @@ impl SlowMembers {
     fn choose(&mut self, map: &Map) {
         let delay = |member: &MemberIndex| self.delays[member.index()].mean;
         self.slow.clear();
+        let v = farline_verbs::trial::deferring(); self.wide = v == 2; self.count_max = if self.wide { 8 } else { 4 };
         self.slow.extend(map.active().filter(|member| !map.witnesses().contains(member)));
         if self.slow.len() > self.count_max {
             let (_, next, _) = self.slow.select_nth_unstable_by_key(self.count_max, |it| Reverse(delay(it)));
-            let limit = SLOWER_TIMES * delay(next) + SLOWER_BY;
+            let limit = match v { 0 => Duration::MAX, 1 => SLOWER_TIMES * delay(next) + SLOWER_BY, _ => delay(next) + SLOWER_BY / 2 };
             self.slow.truncate(self.count_max);
             self.slow.retain(|member| self.is_eager || delay(member) > limit);
         }
