@@ -13,6 +13,7 @@ const SMALL: MovesSetup = MovesSetup {
     calm: false,
     budget: 100,
     starved: None,
+    delayed: None,
     unreserved: false,
 };
 
@@ -40,6 +41,13 @@ fn moves_are_answered_rightly_and_machines_that_are_late_show_in_their_waits() {
         rough.read_ms(0.99) > calm.read_ms(0.99) && rough.move_ms(0.5) > calm.move_ms(0.5),
         "{calm}\n{rough}"
     );
+}
+
+#[test]
+fn most_moves_do_not_wait_for_a_machine_that_is_always_late() {
+    let setup = MovesSetup { members: 32, workers: 1, seconds: 1, calm: true, delayed: Some(60), ..SMALL };
+    let figures = setup.measure(0, Detail::Quiet).unwrap();
+    assert!(figures.move_ms(0.5) < 60.0, "{figures}");
 }
 
 #[test]

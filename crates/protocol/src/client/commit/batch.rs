@@ -1,5 +1,6 @@
 //! One batch, from its post to its report. Its updates have all been decided, but for their conditions on bounded counters.
 
+use super::numbering::Haste;
 use super::pending::{self, Boxed};
 use super::petitioning::Petitioning;
 use super::queues::Queues;
@@ -38,12 +39,18 @@ struct Voucher {
 #[derive(Debug, Default)]
 pub struct Batch {
     pub number: BatchNumber,
+    pub haste: Haste,
+    /// It rises in the order in which a writer's batches are decided, which their numbers need not.
+    pub ordinal: u64,
     pub serial: u32,
     pub started: Time,
     pub load_bytes: usize,
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
+    requests: usize,
     unanswered: usize,
+    /// When half of its requests had been answered, where members are timed.
+    pub half_answered: Option<Time>,
     decided: Vec<Decided>,
     /// How many of its updates were refused, including those that have been reported.
     refused: u64,
@@ -57,13 +64,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn begin(&mut self, number: BatchNumber, unreported: usize) {
+    pub fn begin(&mut self, number: BatchNumber, haste: Haste, first_unreported: BatchNumber) {
         assert!(self.decided.is_empty(), "a batch is reused only when all its updates have been reported");
         (self.number, self.is_ready, self.unanswered, self.refused, self.closed) =
             (number, false, 0, 0, None);
+        (self.haste, self.half_answered) = (haste, None);
         self.vouchers.clear();
         self.forwarding.clear();
-        self.petitioning.begin(unreported);
+        self.petitioning.begin(number.index() - first_unreported.index());
     }
 
     #[inline]
@@ -93,6 +101,17 @@ impl Batch {
         self.unanswered == 0
     }
 
+    /// Whether some update of it has ended as unknown.
+    pub fn has_unknown(&self) -> bool {
+        self.decided.iter().any(|update| update.pending.overdue)
+    }
+
+    pub fn note_progress(&mut self, now: Time) {
+        if 2 * self.unanswered <= self.requests {
+            self.half_answered.get_or_insert(now);
+        }
+    }
+
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
     pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
         let map = sender.view.map();
@@ -116,6 +135,7 @@ impl Batch {
             self.vouchers.iter().filter(|voucher| !voucher.is_posted_to).map(|voucher| voucher.member);
         self.unanswered =
             self.posts.members().chain(others).inspect(|&member| self.request(sender, member)).count();
+        self.requests = self.unanswered;
     }
 
     #[inline]
@@ -141,7 +161,7 @@ impl Batch {
     }
 
     /// L5: once, when every witness has answered under the writer's key, a cut that has closed. The session and its epoch
-    /// then still stood after the updates of this batch, and of all before it, had been decided.
+    /// then still stood after the updates of this batch, and of all with a lower ordinal, had been decided.
     pub fn take_vouched(&mut self) -> Option<CutNumber> {
         self.closed.take_if(|_| self.vouchers.is_empty() || !Rule::L5.holds())
     }

@@ -26,7 +26,7 @@ pub struct Petitioning {
 }
 
 impl Petitioning {
-    /// For a batch that follows so many which have yet to be reported.
+    /// For a batch that follows so many numbers whose batches may have yet to be reported.
     pub fn begin(&mut self, unreported: usize) {
         self.asked_index.reset(self.petition.asked.len());
         self.petition = Petition { unreported: unreported as u8, ..Petition::default() };

@@ -81,7 +81,7 @@ impl Writer {
         (self.oldest_standing, self.joined) = (oldest_standing, shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
-        self.last_batch = BatchNumber(0);
+        self.last_spent = BatchNumber(0);
         self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);
