@@ -1,6 +1,5 @@
 //! One batch, from its post to its report. Its updates have all been decided, but for their conditions on bounded counters.
 
-use super::numbering::Haste;
 use super::pending::{self, Boxed};
 use super::petitioning::Petitioning;
 use super::queues::Queues;
@@ -17,6 +16,14 @@ use crate::wire::inbox::{Changes, Enclosures, Posts};
 use crate::wire::layout::{CONTROL, control};
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
+
+/// The updates that need a slow member go in deferred batches, and all others in prompt ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Haste {
+    #[default]
+    Prompt,
+    Deferred,
+}
 
 #[derive(Debug)]
 struct Decided {

@@ -5,8 +5,7 @@
 //! Beside a slow member batches are spaced out further, so that the places in the inboxes last until it has applied them.
 
 use super::Writer;
-use super::batch::Batch;
-use super::numbering::Haste;
+use super::batch::{Batch, Haste};
 use super::pending;
 use super::policy::{
     DEFERRED_BATCHES_PER_SETTLING, GATHERING_MIN, GATHERINGS_PER_COMMIT, PROMPT_BATCHES_PER_SETTLING,

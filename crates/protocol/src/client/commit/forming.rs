@@ -1,10 +1,9 @@
 //! Forms a batch of the updates whose locks have all been answered, and says what becomes of those that have missed one.
 
 use super::Writer;
-use super::batch::Batch;
+use super::batch::{Batch, Haste};
 use super::decision::Verdict;
 use super::holds::{Hold, State};
-use super::numbering::Haste;
 use super::pending::{self, Boxed};
 use super::policy::{
     LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING, RACE_PATIENCE_MAX,

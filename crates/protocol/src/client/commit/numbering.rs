@@ -5,17 +5,11 @@
 //! batch has been answered stays unused (D9). To the nodes it is a batch that concerns none of them.
 
 use super::Writer;
+use super::batch::Haste;
 use super::policy::{NUMBERS_BEFORE_DEFERRED, NUMBERS_BETWEEN_DEFERRED};
 use crate::model::ids::BatchNumber;
+use crate::wire::layout::PLACES;
 use farline_verbs::rules::Rule;
-
-/// The two kinds of batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Haste {
-    #[default]
-    Prompt,
-    Deferred,
-}
 
 impl Writer {
     /// D9: gives up the unused numbers before each deferred batch that is about to be ready, since the sequencer will put
@@ -50,7 +44,10 @@ impl Writer {
 
     /// The number of the next batch of a kind, if there is a place in the inboxes for that.
     pub(super) fn next_number(&self, haste: Haste) -> Option<BatchNumber> {
-        let has_place = |number: &BatchNumber| self.acknowledgements.occupancy.has_place_for(*number);
+        // D5: a batch that has settled may still have its ruling in its place.
+        let end = self.first_unreported_number().0 + PLACES as u64;
+        let has_place =
+            |number: &BatchNumber| number.0 < end && self.acknowledgements.occupancy.has_place_for(*number);
         let (spent, highest) = (self.last_spent, self.batches.back().map(|batch| batch.number));
         let ahead = highest.filter(|&highest| highest > spent);
         if haste == Haste::Prompt {

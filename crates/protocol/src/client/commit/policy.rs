@@ -29,7 +29,7 @@ pub const SLOW_CHOICE_INTERVAL: Duration = Duration::from_millis(50);
 pub const DELAY_MEMORY: u32 = 16;
 pub const QUICK_ANSWERS_TO_RECOVER: u32 = 4;
 pub const QUICK_SHARE_OF_DELAY: u32 = 8;
-/// How many batches of each kind are made in the time that a deferred one takes to settle. journal/slow-members.md has others.
+/// How many batches of each kind are made in the time that a deferred one takes to settle. journal/deferred-batches.md has others.
 pub const DEFERRED_BATCHES_PER_SETTLING: u32 = 4;
 pub const PROMPT_BATCHES_PER_SETTLING: u32 = 18;
 /// How many numbers a deferred batch passes over: beyond another that is under way, and if there is none.
