@@ -19,11 +19,12 @@ pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 /// The most waves with a request unanswered.
 pub const WAVES_MAX: usize = 64;
 
-/// One in so many active members may be slow. In a smaller cluster most updates need any given member.
-pub const MEMBERS_PER_SLOW_ONE: usize = 16;
+/// About one in so many active members may be slow, and none in a cluster of under half that. With more, too few updates are
+/// left that need none of them.
+pub const MEMBERS_PER_SLOW_ONE: usize = 32;
 /// A slow member's delay is so many times that of the worst of the rest, and so much more.
 pub const SLOWER_TIMES: u32 = 2;
-pub const SLOWER_BY: Duration = Duration::from_millis(10);
+pub const SLOWER_BY: Duration = Duration::from_millis(20);
 pub const SLOW_CHOICE_INTERVAL: Duration = Duration::from_millis(50);
 /// A delay is a mean over about so many answers. It is forgotten sooner after so many in a row that took under this part of it.
 pub const DELAY_MEMORY: u32 = 16;

@@ -75,7 +75,8 @@ impl SlowMembers {
             *self = SlowMembers {
                 is_eager: self.is_eager,
                 epoch: map.epoch,
-                count_max: (map.active().count() / MEMBERS_PER_SLOW_ONE).max(self.is_eager.into()),
+                count_max: ((map.active().count() + MEMBERS_PER_SLOW_ONE / 2) / MEMBERS_PER_SLOW_ONE)
+                    .max(self.is_eager.into()),
                 delays: vec![Delay::default(); map.members.len()],
                 ..SlowMembers::default()
             };
