@@ -31,10 +31,18 @@ const CALLERS_MAX: usize = 4096;
 pub struct Callers {
     /// When each was last counted, by its name.
     counted: HashMap<u64, Instant>,
-    next_review: Option<Instant>,
+    next_review: Option<Instant>, trips: HashMap<u64, u64>, usual: u64, n: u64,
 }
 
 impl Callers {
+    /// Trial.
+    pub fn usual(&mut self, name: u64, trip: u64) -> u64 {
+        if trip > 0 { self.trips.insert(name, trip); }
+        self.n += 1;
+        if self.n % 64 == 0 && !self.trips.is_empty() { let mut all: Vec<u64> = self.trips.values().copied().collect(); all.sort(); self.usual = all[all.len() / 2]; }
+        self.usual
+    }
+
     /// Counts one, and returns how many there are.
     pub fn count(&mut self, name: u64, now: Instant) -> usize {
         if self.next_review.is_none_or(|moment| now >= moment) {

@@ -53,7 +53,7 @@ impl Pacer {
     pub fn record(&mut self, writes: u32, now: Instant) {
         let earliest = now.checked_sub(self.cost * BURST_WRITES).unwrap_or(now);
         let most = self.round_trip.map_or(Duration::MAX, |trip| trip * ROUND_TRIPS_PER_SWEEP_MAX);
-        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
+        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes) * farline_verbs::trial::STRETCH.load(std::sync::atomic::Ordering::Relaxed) / 100;
     }
 
     /// Times a sweep that has left `outstanding` requests under way, unless one is being timed.
@@ -69,7 +69,12 @@ impl Pacer {
         if *wanted == 0 {
             let trip = now - *left;
             self.round_trip = Some((7 * self.round_trip.unwrap_or(trip) + trip) / 8);
-            self.timing = None;
+            self.timing = None; farline_verbs::trial::note("trip", 0, trip);
+            let usual = farline_verbs::trial::USUAL.load(std::sync::atomic::Ordering::Relaxed);
+            let ratio = if usual == 0 { 1.0 } else { self.round_trip.unwrap().as_micros() as f64 / usual as f64 };
+            let old = f64::from(farline_verbs::trial::STRETCH.load(std::sync::atomic::Ordering::Relaxed));
+            let new = match farline_verbs::trial::relaying() { 0 => 100.0, 1 => (100.0 * (ratio / 1.3).powi(2)).clamp(100.0, 500.0), _ => (old * (1.0 + 0.15 * (ratio / 1.5 - 1.0).min(2.0))).clamp(100.0, 900.0) };
+            farline_verbs::trial::STRETCH.store(new.round() as u32, std::sync::atomic::Ordering::Relaxed); farline_verbs::trial::note("stretch", 0, Duration::from_micros(new as u64 * 10));
         }
     }
 }

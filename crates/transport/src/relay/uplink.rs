@@ -114,7 +114,7 @@ impl Uplink {
                     let queue = self.peers.values().find(|(peer, _)| *peer == header.peer);
                     lost.extend(queue.map(|&(_, agent)| (agent, broken(agent, "its gateway has lost it"))));
                 }
-                frame::CALLERS => self.cadence.callers = header.tag as usize,
+                frame::CALLERS => { self.cadence.callers = header.tag as usize; farline_verbs::trial::USUAL.store(header.key, std::sync::atomic::Ordering::Relaxed) }
                 frame::ALIVE => {}
                 _ => return Err(frame::unexpected(header)),
             }

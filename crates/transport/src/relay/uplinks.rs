@@ -129,7 +129,7 @@ impl Uplinks {
                 .saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 if uplink.cadence.write(now, is_sweep) {
-                    uplink.link.outbound().push(frame::header(frame::CALLERS, 0, self.name), &[]);
+                    uplink.link.outbound().push(farline_verbs::outbox::Header { key: self.pacer.round_trip().unwrap_or_default().as_micros() as u64, ..frame::header(frame::CALLERS, 0, self.name) }, &[]);
                 }
                 uplink.link.send();
                 writes += 1;
