@@ -24,6 +24,7 @@ pub mod outbox;
 mod peers;
 mod region;
 pub mod rules;
+pub mod trial;
 
 pub use back_off::BackOff;
 pub use memory::{Key, Memory, RegionId, Registry};

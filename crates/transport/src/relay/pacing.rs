@@ -66,6 +66,7 @@ impl Pacer {
         let price = most.min(self.cost * writes);
         let held_back = self.round_trip.zip(self.usual_trip).map_or(price, |(own, usual)| {
             let times = (own.div_duration_f64(usual) / LATE_RATIO).powi(2).min(HOLDING_BACK_MAX);
+            farline_verbs::trial::note("stretch", 0, Duration::from_millis(1).mul_f64(times));
             price.mul_f64(times).min(own * ROUND_TRIPS_HELD_BACK_MAX)
         });
         self.spent_until = self.spent_until.max(earliest) + price.max(held_back);
@@ -73,7 +74,7 @@ impl Pacer {
 
     /// Notes the usual round trip of the other relays. In a grid it carries their requests too, and so never holds back.
     pub fn compare(&mut self, usual_trip: Option<Duration>, is_in_grid: bool) {
-        self.usual_trip = usual_trip.filter(|_| !is_in_grid);
+        self.usual_trip = usual_trip.filter(|_| !is_in_grid && farline_verbs::trial::relaying() == 1);
     }
 
     /// Times a sweep that has left `outstanding` requests under way, unless one is being timed.
@@ -89,7 +90,7 @@ impl Pacer {
         if *wanted == 0 {
             let trip = now - *left;
             self.round_trip = Some((7 * self.round_trip.unwrap_or(trip) + trip) / 8);
-            self.timing = None;
+            self.timing = None; farline_verbs::trial::note("trip", 0, trip);
         }
     }
 }

@@ -55,6 +55,7 @@ pub struct Batch {
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
     requests: usize,
+    pub t: Option<std::time::Instant>, pub took: Vec<u16>, pub ready_ms: u16, pub slow: Vec<u16>, pub waited: u64,
     unanswered: usize,
     /// When half of its requests had been answered, where members are timed.
     pub half_answered: Option<Time>,
@@ -122,6 +123,8 @@ impl Batch {
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
     pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
         let map = sender.view.map();
+        self.t = (std::process::id() % 16 == 0).then(std::time::Instant::now); self.took.clear(); self.took.resize(map.members.len(), 0);
+        if self.t.is_some() { self.waited = self.handovers().map(|it| (shared.now.saturating_sub(it)).as_micros() as u64).sum::<u64>() / self.decided.len().max(1) as u64; }
         (self.serial, self.started) = (shared.serials.take(purpose::BATCH), shared.now);
         self.petitioning.local = sender.view.local_member;
         let enclosures = Enclosures {
@@ -161,6 +164,7 @@ impl Batch {
     pub fn on_response(&mut self, member: MemberIndex, words: &[u64]) {
         assert!(self.unanswered > 0, "a batch got more responses than it made requests");
         self.unanswered -= 1;
+        if let Some(t) = self.t { self.took[member.index()] = t.elapsed().as_millis() as u16 + 1; }
         let position = self.vouchers.iter().position(|voucher| voucher.member == member);
         if position.is_some_and(|position| self.vouchers.remove(position).is_sequencer) {
             self.closed = words.last().copied().map(CutNumber);

@@ -21,6 +21,7 @@ impl Writer {
             self.usual_commit.note(shared.now - batch.started);
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
+            if let Some(t) = batch.t { farline_verbs::trial::line(format!("{} {} {} {} {} {} {} {:?} {:?}", self.epoch.0, batch.haste as u8, batch.number.0, batch.updates(), batch.waited, batch.ready_ms, t.elapsed().as_millis(), batch.slow, batch.took).replace(", ", ",")); }
             batch.report(shared, &mut self.queues);
             self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
@@ -52,6 +53,7 @@ impl Writer {
         for batch in posted.filter(|batch| !batch.is_ready) {
             assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");
             (batch.is_ready, self.acknowledgements.ready) = (true, batch.number);
+            batch.ready_ms = batch.t.map_or(0, |t| t.elapsed().as_millis() as u16 + 1);
             batch.add_statistics(&mut self.acknowledgements.statistics);
         }
     }

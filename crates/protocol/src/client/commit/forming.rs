@@ -62,7 +62,7 @@ impl Writer {
         if batch.is_empty() {
             return self.spare_batches.push(batch);
         }
-        self.posted += 1;
+        self.posted += 1; batch.slow = self.slow_members.slow.iter().map(|it| it.0).collect();
         (batch.ordinal, batch.load_bytes) = (self.posted, portion.bytes());
         batch.post(shared, sender, &self.changes);
         self.acknowledgements.occupancy.note(batch.number, &batch.posts);

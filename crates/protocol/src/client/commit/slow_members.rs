@@ -41,7 +41,7 @@ pub struct SlowMembers {
     /// The answers that have yet to be timed, and when half of their batch's had come.
     untimed: Vec<(MemberIndex, Option<Time>)>,
     next_choice: Time,
-    slow: Vec<MemberIndex>,
+    pub slow: Vec<MemberIndex>,
     /// By shard, whether one of those holds it. It is empty if there are none.
     shards: Vec<bool>,
 }
@@ -100,7 +100,7 @@ impl SlowMembers {
         self.slow.extend(map.active().filter(|member| !map.witnesses().contains(member)));
         if self.slow.len() > self.count_max {
             let (_, next, _) = self.slow.select_nth_unstable_by_key(self.count_max, |it| Reverse(delay(it)));
-            let limit = SLOWER_TIMES * delay(next) + SLOWER_BY;
+            let limit = if farline_verbs::trial::deferring() == 0 { Duration::MAX } else { SLOWER_TIMES * delay(next) + SLOWER_BY };
             self.slow.truncate(self.count_max);
             self.slow.retain(|member| self.is_eager || delay(member) > limit);
         }

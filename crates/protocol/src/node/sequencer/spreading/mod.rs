@@ -29,18 +29,19 @@ pub struct Spreading {
     closed: usize,
     closed_entries: usize,
     /// How many entries the configuration store has room for, if the epoch ends with them.
-    closed_entries_max: usize,
+    closed_entries_max: usize, t: std::time::Instant,
 }
 
 impl Spreading {
     pub fn new(role: &Role, opened: &Opened) -> Spreading {
         let (applying, closed_entries_max) = (Applying::new(role), opened.room_for_a_tail());
-        Spreading { storing: None, applying, closed: 0, closed_entries: 0, closed_entries_max }
+        Spreading { storing: None, applying, closed: 0, t: std::time::Instant::now(), closed_entries: 0, closed_entries_max }
     }
 
     /// The last cut must have closed.
     pub fn open(&mut self, shared: &mut Shared, role: &Role, cut: Cut) {
         assert_eq!(self.closed, self.applying.len(), "one cut is open at a time");
+        farline_verbs::trial::note("period", 0, self.t.elapsed()); self.t = std::time::Instant::now();
         self.storing = Some(Storing::new(shared, role, &cut));
         self.applying.add(shared, cut);
     }
@@ -63,6 +64,7 @@ impl Spreading {
         let lagging_max = if Rule::R5.holds() { role.lagging_max } else { usize::MAX };
         let may_close = lagging == 0 || (may_leave_laggards && lagging <= lagging_max);
         (may_close && applier.metadata.cut == cut.number).then(|| {
+            farline_verbs::trial::note("closed", usize::from(!may_leave_laggards), self.t.elapsed());
             (self.closed, self.closed_entries) = (self.closed + 1, entries);
             cut
         })
@@ -113,6 +115,7 @@ impl Spreading {
                     applier.repeat_last_cut(shared, role, cut);
                 }
                 shared.wake = shared.now;
+                farline_verbs::trial::note("stored", 0, self.t.elapsed());
                 self.storing = None;
                 self.applying.commit(shared, role, outbox);
             } else if let Some(witness) = storing.last_witness()
