@@ -24,6 +24,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [trailing.md](trailing.md): a late member steps aside, follows a log and comes back, so that the slowest machine no longer sets the pace.
 - [sixty-four.md](sixty-four.md): what design D does on 64 real machines, and what they showed that the simulator had not.
 - [saturated-machines.md](saturated-machines.md): four ways to keep one machine that is short of packets from slowing all, and why none is used.
+- [deferred-batches.md](deferred-batches.md): batches that go round a slow member, and a late relay that holds back, on 64 real machines.
 - [two-billion.md](two-billion.md): what the job costs at its full size, stage by stage.
 - [fewer-passes.md](fewer-passes.md): what halved the job's time, and how it compares with PLM and igraph.
 - [two-hundred-fifty-six.md](two-hundred-fifty-six.md): the runs on 256 real machines.
