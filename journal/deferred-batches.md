@@ -1,6 +1,6 @@
 # Posts that wait for a slow member
 
-**Two remedies were built and tested, and neither is in the store.** Commit `1b57b58c` has both.
+Two remedies are in the store, as commit `1b57b58c` has them.
 
 ## The problem
 

@@ -100,6 +100,8 @@ pub struct Tuning {
 
 /// So far into each range of seeds, and for as many again, tables grow and are renamed during the runs.
 pub const GROWING_SEEDS_FROM: u64 = 50_000_000;
+/// From so far into each range of seeds until there, and as far beyond, the workers always take some member for slow.
+pub const DEFERRING_SEEDS_FROM: u64 = 40_000_000;
 
 /// Where a worker runs, and how it behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +113,9 @@ pub struct Habits {
     pub window: usize,
     /// One operation in so many gets a short deadline.
     pub impatient_one_in: u32,
+    /// Whether it always takes some member for slow, and defers the updates that need that one.
+    #[serde(default)]
+    pub defers: bool,
 }
 
 impl Habits {
@@ -121,6 +126,7 @@ impl Habits {
             is_local: dice.one_in(4),
             window: dice.spread(1, 24) as usize,
             impatient_one_in: dice.pick(&[0, 0, 3, 20]),
+            defers: false,
         }
     }
 }
@@ -155,7 +161,8 @@ impl Plan {
         }
         plan.mix.reserves = seed >= HICCUPING_SEEDS.end && seed % 4 >= 2;
         plan.mix.grows = seed % (2 * GROWING_SEEDS_FROM) >= GROWING_SEEDS_FROM;
-        plan.workers = (0..workers).map(|_| Habits::draw(dice, &plan.nodes)).collect();
+        let defers = seed % GROWING_SEEDS_FROM >= DEFERRING_SEEDS_FROM;
+        plan.workers = (0..workers).map(|_| Habits { defers, ..Habits::draw(dice, &plan.nodes) }).collect();
         plan
     }
 

@@ -164,6 +164,9 @@ impl Worker {
     ) -> Worker {
         let mut engine = ClientEngine::new(stage.dice.u64(..)).on_machine(format!("{:?}", stage[id].machine));
         engine.introduce(addresses);
+        if habits.defers {
+            engine.defer_eagerly();
+        }
         Worker {
             id,
             number,
@@ -551,6 +554,7 @@ impl Worker {
         diary.add("session: further trip of a read", counters.extra_trips);
         diary.add("session: lock found taken", counters.lock_conflicts);
         diary.add("session: update forwarded to the combiner", counters.forwarded);
+        diary.add("session: batch numbered before a deferred one", counters.overtaking_batches);
         diary.add("session: evicted with updates under way", counters.evictions);
         diary.add("session: late write rejected", counters.late_writes_rejected);
     }

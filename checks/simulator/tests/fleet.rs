@@ -13,6 +13,7 @@ const SMALL: MovesSetup = MovesSetup {
     calm: false,
     budget: 100,
     starved: None,
+    delayed: None,
     unreserved: false,
     bounded: false,
 };

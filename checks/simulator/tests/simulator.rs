@@ -4,9 +4,9 @@
 mod sources;
 
 use farline_simulator::{
-    CRASHING_SEEDS, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, GROWING_SEEDS_FROM, HICCUPING_SEEDS,
-    LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS, STALLING_SEEDS,
-    Script, Summary, TRAILING_SEEDS, run, sweep,
+    CRASHING_SEEDS, DEFERRING_SEEDS_FROM, DROPPING_SEEDS, Detail, FORGETFUL_SEEDS, GROWING_SEEDS_FROM,
+    HICCUPING_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS, RACING_SEEDS, Report, SLUGGISH_SEEDS,
+    STALLING_SEEDS, Script, Summary, TRAILING_SEEDS, run, sweep,
 };
 use std::ops::Range;
 
@@ -118,6 +118,17 @@ fn tables_that_grow_and_are_renamed_among_faults_keep_every_promise() {
     let summary =
         require_all_pass(ranges.into_iter().flat_map(|it| (it.start + GROWING_SEEDS_FROM..).take(40)));
     require_all_happened(&summary, ["order: table grown while a shard was short", "order: table renamed"]);
+}
+
+#[test]
+fn batches_that_overtake_deferred_ones_among_faults_keep_every_promise() {
+    let ranges = [RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, CRASHING_SEEDS, HICCUPING_SEEDS];
+    let seeds = ranges.into_iter().flat_map(|it| (it.start + DEFERRING_SEEDS_FROM..).take(24));
+    let summary = require_runs_pass(seeds, |seed| {
+        let script = Script::draw(seed);
+        run(&if seed % 2 == 0 { script } else { script.bounded() }, Detail::Quiet)
+    });
+    assert!(summary.counts["session: batch numbered before a deferred one"] >= 500, "{summary}");
 }
 
 #[test]

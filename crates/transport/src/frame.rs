@@ -6,6 +6,7 @@
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use std::net::SocketAddr;
+use std::time::Duration;
 use zerocopy::IntoBytes;
 
 /// The outcome of a request, with its `peer` and tag. Each queue's come in order, but queues overtake each other.
@@ -36,7 +37,8 @@ pub const ECHO: u16 = 14;
 /// Either way: whole frames, packed. The tag is their number of words. Its checksum stands for theirs.
 pub const PACKED: u16 = 16;
 /// From a relay to an agent, which counts it among its [callers](crate::relay::cadence). The tag is its name, and in
-/// the answer their number. A gateway does not answer it, and only learns that its caller is a relay.
+/// the answer their number. The key is its round trip, and in the answer their usual one. A gateway does not answer it, and
+/// only learns that its caller is a relay.
 pub const CALLERS: u16 = 17;
 
 /// More than any reason that farline gives.
@@ -93,6 +95,16 @@ impl Stride {
 /// A header whose length is filled in when the frame is queued.
 pub fn header(kind: u16, peer: u16, tag: u64) -> Header {
     Header { body_words: 0, kind, peer, tag, key: 0 }
+}
+
+/// The header of a [`CALLERS`] frame.
+pub fn callers(tag: u64, trip: Option<Duration>) -> Header {
+    Header { key: trip.map_or(0, |trip| trip.as_micros() as u64), ..header(CALLERS, 0, tag) }
+}
+
+/// The round trip in that.
+pub fn trip_in(callers: Header) -> Option<Duration> {
+    (callers.key > 0).then(|| Duration::from_micros(callers.key))
 }
 
 /// The status and the body that stand for `fault`.

@@ -62,6 +62,8 @@ pub enum Rule {
     D7,
     /// The log, and the combiner's freed locks, are let go of only when their cuts have settled.
     D8,
+    /// No batch is numbered before one that is ready, or that has an update which has ended as unknown.
+    D9,
     /// An update commits only on the copies that came behind its winning CASes.
     L1,
     /// Each wave of CASes has a lock word of its own.
@@ -111,7 +113,7 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
-            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7,
+            D4, D5, D6, D7, D8, D9, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

@@ -46,6 +46,9 @@ pub struct MovesSetup {
     /// Once the load begins, one machine that is no witness has only so many percent of that.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub starved: Option<u32>,
+    /// Once the load begins, all that comes to one machine that is no witness takes so many milliseconds longer.
+    #[arg(long)]
+    pub delayed: Option<u64>,
     // It shows what the machines' hiccups cost. It is off because real machines have them (journal/simulated-weather.md).
     /// No machine is ever late.
     #[arg(long)]
@@ -104,7 +107,7 @@ impl MovesSetup {
         fleet.add_movers(usize::from(self.workers) * machines.count);
         fleet.movers.values_mut().for_each(|mover| mover.reserves = !self.unreserved);
         fleet.run_for(idle)?;
-        self.starved.into_iter().for_each(|percent| fleet.starve_one(percent));
+        fleet.hamper_one(self.starved, self.delayed.map(Duration::from_millis));
         fleet.set_window(window as usize, Duration::ZERO);
         Ok(fleet)
     }
@@ -128,12 +131,15 @@ impl MovesSetup {
 }
 
 impl Fleet {
-    fn starve_one(&mut self, percent: u32) {
+    fn hamper_one(&mut self, budget_percent: Option<u32>, delay: Option<Duration>) {
         let map = self.map();
         let ordinary = map.active().find(|it| !map.witnesses().contains(it)).expect("there are five members");
         let address = map.members[ordinary.index()].address;
         let machine = paths::machine_of(address);
-        self.stage.site.iter_mut().for_each(|site| site.starved = Some((machine, percent)));
+        if let Some(site) = &mut self.stage.site {
+            site.starved = budget_percent.map(|percent| (machine, percent));
+            site.delayed = delay.map(|delay| (machine, delay));
+        }
     }
 
     /// The figures of the last `seconds`, which is when they were last taken. The stages and cuts are those of all time.

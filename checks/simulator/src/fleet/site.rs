@@ -56,6 +56,8 @@ pub struct Site {
     pub scale: u32,
     /// A machine that has only so many percent of its budget.
     pub starved: Option<(Machine, u32)>,
+    /// A machine that is always so much later than its trace says.
+    pub delayed: Option<(Machine, Duration)>,
 }
 
 impl Site {
@@ -67,7 +69,7 @@ impl Site {
             dice.shuffle(&mut rows);
             traces.extend(rows.into_iter().map(|row| (row, start)));
         }
-        Site { traces, is_calm, scale: 1, starved: None }
+        Site { traces, is_calm, scale: 1, starved: None, delayed: None }
     }
 
     /// How long a machine takes over work of this `cost`.
@@ -77,7 +79,8 @@ impl Site {
 
     /// How long a frame that leaves `now` takes until the other machine has it in hand.
     pub fn crossing(&self, from: Machine, to: Machine, now: Time) -> Duration {
-        if from == to { LOOPBACK } else { FLIGHT + self.lateness(to, now) }
+        let delay = self.delayed.filter(|it| it.0 == to).map_or(Duration::ZERO, |(_, delay)| delay);
+        if from == to { LOOPBACK } else { FLIGHT + self.lateness(to, now) + delay }
     }
 
     fn lateness(&self, machine: Machine, now: Time) -> Duration {

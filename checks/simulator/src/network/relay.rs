@@ -200,8 +200,10 @@ impl Network {
                 uplink.unsent_words = 0;
                 if uplink.cadence.write(instant, sweep == now) && !is_to_gateway {
                     // A real relay hears this a round trip later, with the responses.
-                    uplink.cadence.callers =
-                        self.callers.entry(address).or_default().count(node.0 as u64, instant);
+                    let (callers, pacer) =
+                        (self.callers.entry(address).or_default(), &mut relay.uplink_pacer);
+                    uplink.cadence.callers = callers.count(node.0 as u64, pacer.round_trip(), instant);
+                    pacer.compare(callers.usual_trip(), relay.grid.is_formed());
                 }
                 writes.push((uplink.link, std::mem::take(&mut uplink.unsent)));
             } else {

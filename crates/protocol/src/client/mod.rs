@@ -126,6 +126,12 @@ impl ClientEngine {
         ClientEngine { resends_after_pause, ..self }
     }
 
+    /// For tests of deferred batches: some member always counts as slow, however small and calm the cluster is.
+    #[doc(hidden)]
+    pub fn defer_eagerly(&mut self) {
+        self.writer.slow_members.is_eager = true;
+    }
+
     /// For tests of a long life: goes on as though so many serials had been used meanwhile.
     #[doc(hidden)]
     pub fn skip_serials(&mut self, count: u32) {

@@ -87,6 +87,10 @@ pub struct Counters {
     pub forwarded: u64,
     /// Times that an update found a lock taken.
     pub lock_conflicts: u64,
+    /// Batches of updates that needed a slow member.
+    pub deferred_batches: u64,
+    /// Later batches that were numbered before one of those.
+    pub overtaking_batches: u64,
     /// Times that this writer had to join again with batches under way.
     pub evictions: u64,
     /// Requests of this writer that an agent rejected because it had been evicted.

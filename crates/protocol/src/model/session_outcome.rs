@@ -83,7 +83,7 @@ impl SessionOutcome {
         let oldest = ruling.batch.0.saturating_sub(ruling.unreported.into());
         self.rulings.retain(|kept| kept.batch.0 >= oldest);
         self.rulings.extend(Rule::B6.holds().then(|| ruling.clone()));
-        // Only a broken writer leaves more untaken.
+        // No writer leaves more untaken, and it takes them in this order.
         while self.rulings.iter().map(Ruling::bytes_max).sum::<usize>() > UNTAKEN_RULING_BYTES_MAX {
             self.rulings.remove(0);
         }

@@ -302,8 +302,9 @@ impl Worker {
                 frame::QUEUE => link.queues.switch_to(QueueName::from_header(header), &self.shared.lineages),
                 frame::PING => outbound.push(frame::header(frame::PONG, 0, 0), &[]),
                 frame::CALLERS => {
-                    let callers = lock(&self.shared.callers).count(header.tag, Instant::now());
-                    outbound.push(frame::header(frame::CALLERS, 0, callers as u64), &[]);
+                    let mut callers = lock(&self.shared.callers);
+                    let count = callers.count(header.tag, frame::trip_in(header), Instant::now());
+                    outbound.push(frame::callers(count as u64, callers.usual_trip()), &[]);
                 }
                 frame::ECHO => outbound.push(header, body),
                 _ => return Err(frame::unexpected(header)),

@@ -29,22 +29,32 @@ const CALLERS_MAX: usize = 4096;
 /// The relays that are writing to one agent.
 #[derive(Debug, Default)]
 pub struct Callers {
-    /// When each was last counted, by its name.
-    counted: HashMap<u64, Instant>,
+    /// When each was last counted, and its round trip then, by its name.
+    counted: HashMap<u64, (Instant, Option<Duration>)>,
+    usual_trip: Option<Duration>,
     next_review: Option<Instant>,
 }
 
 impl Callers {
     /// Counts one, and returns how many there are.
-    pub fn count(&mut self, name: u64, now: Instant) -> usize {
+    pub fn count(&mut self, name: u64, round_trip: Option<Duration>, now: Instant) -> usize {
         if self.next_review.is_none_or(|moment| now >= moment) {
             self.next_review = Some(now + COUNT_INTERVAL / 2);
-            self.counted.retain(|_, then| now < *then + CALLER_MEMORY);
+            self.counted.retain(|_, (then, _)| now < *then + CALLER_MEMORY);
+            let mut trips = Vec::from_iter(self.counted.values().filter_map(|&(_, trip)| trip));
+            let middle = trips.len() / 2;
+            self.usual_trip =
+                (trips.len() > UNPACED_CALLERS_MAX).then(|| *trips.select_nth_unstable(middle).1);
         }
         if self.counted.len() < CALLERS_MAX {
-            self.counted.insert(name, now);
+            self.counted.insert(name, (now, round_trip));
         }
         self.counted.len()
+    }
+
+    /// The median of their round trips, if they are many.
+    pub fn usual_trip(&self) -> Option<Duration> {
+        self.usual_trip
     }
 }
 
@@ -55,6 +65,8 @@ pub struct Cadence {
     pub is_pressing: bool,
     /// How many callers its agent last said that it had.
     pub callers: usize,
+    /// And their [usual round trip](Callers::usual_trip).
+    pub usual_trip: Option<Duration>,
     /// When it was last written, and when last in a sweep.
     pub(super) written: Instant,
     swept: Instant,
@@ -64,7 +76,14 @@ pub struct Cadence {
 impl Cadence {
     /// That of an uplink which has just been opened.
     pub fn new(now: Instant) -> Cadence {
-        Cadence { is_pressing: false, callers: 0, written: now, swept: now, next_count: now }
+        Cadence {
+            is_pressing: false,
+            callers: 0,
+            usual_trip: None,
+            written: now,
+            swept: now,
+            next_count: now,
+        }
     }
 
     /// When to write what waits, given when the next `sweep` may be, and the relay's usual `round_trip`.
@@ -105,12 +124,25 @@ mod tests {
                 if uplink.due(now, Some(round_trip), false) <= now {
                     writes += usize::from(millisecond >= 1000);
                     if uplink.write(now, true) {
-                        uplink.callers = callers.count(name, now);
+                        uplink.callers = callers.count(name, None, now);
                     }
                 }
             }
         }
         writes
+    }
+
+    #[test]
+    fn only_many_relays_have_a_usual_round_trip() {
+        let usual_ms = [16, 17].map(|relays| {
+            let (start, mut callers) = (Instant::now(), Callers::default());
+            for name in 1..=relays {
+                callers.count(name, Some(Duration::from_millis(name * name)), start);
+            }
+            callers.count(0, None, start + COUNT_INTERVAL);
+            callers.usual_trip().map(|trip| trip.as_millis())
+        });
+        assert_eq!(usual_ms, [None, Some(81)]);
     }
 
     #[test]

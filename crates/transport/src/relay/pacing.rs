@@ -4,6 +4,9 @@
 //! budget, everything leaves at once. Beyond that it writes in *sweeps*: all sockets together, and then
 //! none until the sweep is paid for. A trip to many peers then waits for one moment, not for the last
 //! of many, and the network's own threads wake once for many messages.
+//!
+//! A relay whose round trips take far longer than the others' is on a machine that cannot keep up, and every writer's posts
+//! wait for that machine. Over half of its work is for its own clients, so its relay *holds back*: it sweeps less often.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +20,11 @@ pub const AMPLE_BYTES: usize = 256 << 10;
 const BURST_WRITES: u32 = 128;
 /// On a fast network messages are cheap, so sweeps are at most this many round trips apart.
 const ROUND_TRIPS_PER_SWEEP_MAX: u32 = 6;
+/// A relay holds back once its round trip is so many times the usual one, by the square of the excess. Its sweeps are then at
+/// most so many times as far apart, and so many of its round trips. journal/deferred-batches.md has what else was tried.
+const LATE_RATIO: f64 = 1.3;
+const HOLDING_BACK_MAX: f64 = 5.0;
+const ROUND_TRIPS_HELD_BACK_MAX: u32 = 3;
 /// Silent peers may leave a sweep's responses wanting for good.
 const TIMING_MAX: Duration = Duration::from_millis(300);
 
@@ -28,6 +36,8 @@ pub struct Pacer {
     /// The time up to which the budget has been spent. It is never far in the past.
     spent_until: Instant,
     round_trip: Option<Duration>,
+    /// That of the other relays, if it is to hold back by comparison.
+    usual_trip: Option<Duration>,
     /// When the sweep that is being timed left, and for how many more responses it waits.
     timing: Option<(Instant, usize)>,
 }
@@ -36,7 +46,7 @@ impl Pacer {
     /// With no writes saved up yet.
     pub fn new(writes_per_second: u32, now: Instant) -> Pacer {
         let cost = Duration::from_secs(1) / writes_per_second;
-        Pacer { cost, spent_until: now, round_trip: None, timing: None }
+        Pacer { cost, spent_until: now, round_trip: None, usual_trip: None, timing: None }
     }
 
     /// How long it is until the next sweep. Zero means now.
@@ -53,7 +63,17 @@ impl Pacer {
     pub fn record(&mut self, writes: u32, now: Instant) {
         let earliest = now.checked_sub(self.cost * BURST_WRITES).unwrap_or(now);
         let most = self.round_trip.map_or(Duration::MAX, |trip| trip * ROUND_TRIPS_PER_SWEEP_MAX);
-        self.spent_until = self.spent_until.max(earliest) + most.min(self.cost * writes);
+        let price = most.min(self.cost * writes);
+        let held_back = self.round_trip.zip(self.usual_trip).map_or(price, |(own, usual)| {
+            let times = (own.div_duration_f64(usual) / LATE_RATIO).powi(2).min(HOLDING_BACK_MAX);
+            price.mul_f64(times).min(own * ROUND_TRIPS_HELD_BACK_MAX)
+        });
+        self.spent_until = self.spent_until.max(earliest) + price.max(held_back);
+    }
+
+    /// Notes the usual round trip of the other relays. In a grid it carries their requests too, and so never holds back.
+    pub fn compare(&mut self, usual_trip: Option<Duration>, is_in_grid: bool) {
+        self.usual_trip = usual_trip.filter(|_| !is_in_grid);
     }
 
     /// Times a sweep that has left `outstanding` requests under way, unless one is being timed.
@@ -81,8 +101,13 @@ mod tests {
     /// Offers 63 sockets something every `interval` for a second, and answers after `round_trip`.
     /// Returns the sweeps made, and the offers that had to wait.
     fn offer(interval: Duration, round_trip: Duration) -> (u32, u32) {
+        offer_after(interval, round_trip, |_| {})
+    }
+
+    fn offer_after(interval: Duration, round_trip: Duration, prepare: impl Fn(&mut Pacer)) -> (u32, u32) {
         let start = Instant::now();
         let mut pacer = Pacer::new(UPLINK_WRITES_PER_SECOND, start);
+        prepare(&mut pacer);
         let (mut sweeps, mut waits) = (0, 0);
         for step in 1..=Duration::from_secs(1).div_duration_f64(interval) as u32 {
             let now = start + interval * step;
@@ -107,6 +132,19 @@ mod tests {
     fn a_heavy_load_is_held_near_the_budget() {
         let writes = 63 * offer(Duration::from_micros(20), Duration::from_millis(5)).0;
         assert!(writes.abs_diff(UPLINK_WRITES_PER_SECOND) < UPLINK_WRITES_PER_SECOND / 10, "{writes}");
+    }
+
+    #[test]
+    fn only_a_relay_that_is_far_later_than_the_others_holds_back_and_only_so_far() {
+        let gap_ms = |own_ms, usual_ms, is_in_grid| {
+            let compare =
+                |pacer: &mut Pacer| pacer.compare(Some(Duration::from_millis(usual_ms)), is_in_grid);
+            1000 / offer_after(Duration::from_micros(20), Duration::from_millis(own_ms), compare).0
+        };
+        assert_eq!([gap_ms(8, 7, false), gap_ms(40, 40, false), gap_ms(40, 7, true)], [17; 3]);
+        assert!((35..45).contains(&gap_ms(20, 10, false)));
+        assert!((70..=90).contains(&gap_ms(200, 7, false)));
+        assert!((25..=30).contains(&gap_ms(10, 1, false)));
     }
 
     #[test]

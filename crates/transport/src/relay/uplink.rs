@@ -114,7 +114,10 @@ impl Uplink {
                     let queue = self.peers.values().find(|(peer, _)| *peer == header.peer);
                     lost.extend(queue.map(|&(_, agent)| (agent, broken(agent, "its gateway has lost it"))));
                 }
-                frame::CALLERS => self.cadence.callers = header.tag as usize,
+                frame::CALLERS => {
+                    (self.cadence.callers, self.cadence.usual_trip) =
+                        (header.tag as usize, frame::trip_in(header))
+                }
                 frame::ALIVE => {}
                 _ => return Err(frame::unexpected(header)),
             }

@@ -134,7 +134,8 @@ impl Uplinks {
                 .saturating_duration_since(now);
             if delay.is_zero() || uplink.link.outbound().unsent_bytes() >= AMPLE_BYTES {
                 if uplink.cadence.write(now, is_sweep) {
-                    uplink.link.outbound().push(frame::header(frame::CALLERS, 0, self.name), &[]);
+                    uplink.link.outbound().push(frame::callers(self.name, self.pacer.round_trip()), &[]);
+                    self.pacer.compare(uplink.cadence.usual_trip, self.grid.is_formed());
                 }
                 uplink.link.send();
                 writes += 1;

@@ -18,6 +18,14 @@ use crate::wire::layout::{CONTROL, control};
 use farline_verbs::rules::Rule;
 use smallvec::SmallVec;
 
+/// The updates that need a slow member go in deferred batches, and all others in prompt ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Haste {
+    #[default]
+    Prompt,
+    Deferred,
+}
+
 #[derive(Debug)]
 struct Decided {
     pending: Boxed,
@@ -39,12 +47,18 @@ struct Voucher {
 #[derive(Debug, Default)]
 pub struct Batch {
     pub number: BatchNumber,
+    pub haste: Haste,
+    /// It rises in the order in which a writer's batches are decided, which their numbers need not.
+    pub ordinal: u64,
     pub serial: u32,
     pub started: Time,
     pub load_bytes: usize,
     /// Whether the sequencer may have been told.
     pub is_ready: bool,
+    requests: usize,
     unanswered: usize,
+    /// When half of its requests had been answered, where members are timed.
+    pub half_answered: Option<Time>,
     decided: Vec<Decided>,
     /// How many of its updates were refused, including those that have been reported.
     refused: u64,
@@ -58,13 +72,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn begin(&mut self, number: BatchNumber, unreported: usize) {
+    pub fn begin(&mut self, number: BatchNumber, haste: Haste, first_unreported: BatchNumber) {
         assert!(self.decided.is_empty(), "a batch is reused only when all its updates have been reported");
         (self.number, self.is_ready, self.unanswered, self.refused, self.closed) =
             (number, false, 0, 0, None);
+        (self.haste, self.half_answered) = (haste, None);
         self.vouchers.clear();
         self.forwarding.clear();
-        self.petitioning.begin(unreported);
+        self.petitioning.begin(number.index() - first_unreported.index());
     }
 
     #[inline]
@@ -100,6 +115,17 @@ impl Batch {
         self.unanswered == 0
     }
 
+    /// Whether some update of it has ended as unknown.
+    pub fn has_unknown(&self) -> bool {
+        self.decided.iter().any(|update| update.pending.overdue)
+    }
+
+    pub fn note_progress(&mut self, now: Time) {
+        if 2 * self.unanswered <= self.requests {
+            self.half_answered.get_or_insert(now);
+        }
+    }
+
     /// WRITEs its `changes` to the inboxes. If it has refusals that need no cut, it also asks the witnesses to vouch for them.
     pub fn post(&mut self, shared: &mut Shared, sender: &mut Sender, changes: &Changes) {
         let map = sender.view.map();
@@ -123,6 +149,7 @@ impl Batch {
             self.vouchers.iter().filter(|voucher| !voucher.is_posted_to).map(|voucher| voucher.member);
         self.unanswered =
             self.posts.members().chain(others).inspect(|&member| self.request(sender, member)).count();
+        self.requests = self.unanswered;
     }
 
     #[inline]
@@ -148,7 +175,7 @@ impl Batch {
     }
 
     /// L5: once, when every witness has answered under the writer's key, a cut that has closed. The session and its epoch
-    /// then still stood after the updates of this batch, and of all before it, had been decided.
+    /// then still stood after the updates of this batch, and of all with a lower ordinal, had been decided.
     pub fn take_vouched(&mut self) -> Option<CutNumber> {
         self.closed.take_if(|_| self.vouchers.is_empty() || !Rule::L5.holds())
     }

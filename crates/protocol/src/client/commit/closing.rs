@@ -25,10 +25,13 @@ impl Writer {
             self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
-        let mut vouched = None;
-        for batch in self.batches.iter_mut().rev() {
-            vouched = vouched.max(batch.take_vouched());
-            vouched.inspect(|&closed| batch.report_refusals(shared, &mut self.queues, closed));
+        for index in 0..self.batches.len() {
+            let Some(closed) = self.batches[index].take_vouched() else { continue };
+            let ordinal = self.batches[index].ordinal;
+            for batch in self.batches.iter_mut().filter(|batch| batch.ordinal <= ordinal || !Rule::L5.holds())
+            {
+                batch.report_refusals(shared, &mut self.queues, closed);
+            }
         }
         let settled = self.acknowledgements.occupancy.settled();
         while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
@@ -44,6 +47,7 @@ impl Writer {
 
     /// R4: a batch is ready only when it, and all before it, are in memory on every replica.
     pub(super) fn declare_ready(&mut self) {
+        self.spend_numbers_before_answered();
         let posted = self.batches.iter_mut().take_while(|batch| batch.is_answered() || !Rule::R4.holds());
         for batch in posted.filter(|batch| !batch.is_ready) {
             assert!(batch.number > self.acknowledgements.ready, "batches become ready in order");

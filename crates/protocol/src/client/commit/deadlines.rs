@@ -11,8 +11,7 @@ use crate::timing::VIEW_STALE_AFTER;
 impl Writer {
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed) = (shared.now, shared.passed);
-        let sent =
-            self.batches.front().map(|batch| batch.started).into_iter().chain(self.locking.oldest_sent());
+        let sent = self.batches.iter().map(|batch| batch.started).chain(self.locking.oldest_sent());
         sent.min().into_iter().for_each(|sent| shared.note_wait(sent));
         shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
         let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
@@ -27,6 +26,7 @@ impl Writer {
         self.queues.retain_unsent(&mut is_in_time);
         self.locking.retain(|pending| is_in_time(pending));
         self.batches.iter_mut().for_each(|batch| batch.expire(shared));
+        self.spend_numbers_before_unknown();
         self.queues
             .forwarded
             .values_mut()

@@ -2,13 +2,15 @@
 //!
 //! A wave or a batch costs the same messages however small it is. So updates gather while a wave is on its usual trip, and a
 //! few wait for company while many are under way. Both make batches grow with the load, and neither waits for a straggler.
+//! Beside a slow member batches are spaced out further, so that the places in the inboxes last until it has applied them.
 
 use super::Writer;
-use super::batch::Batch;
+use super::batch::{Batch, Haste};
 use super::pending;
 use super::policy::{
-    GATHERING_MIN, GATHERINGS_PER_COMMIT, RESERVED_FOR_COMMITS, RESERVED_FOR_MAX, RESERVED_FOR_MIN,
-    SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX, WAITING_PER_LOCKING_MAX,
+    DEFERRED_BATCHES_PER_SETTLING, GATHERING_MIN, GATHERINGS_PER_COMMIT, PROMPT_BATCHES_PER_SETTLING,
+    RESERVED_FOR_COMMITS, RESERVED_FOR_MAX, RESERVED_FOR_MIN, SMALL_BATCH_MAX, UNDER_WAY_PER_WAITING_MAX,
+    WAITING_PER_LOCKING_MAX,
 };
 use super::request::Sender;
 use super::step::CommitStep;
@@ -32,26 +34,28 @@ impl Writer {
     }
 
     /// And its place in the inboxes. The metadata has room for only so much of its rulings.
-    fn has_place_for_a_batch(&self) -> bool {
+    fn has_place_for_a_batch(&self, haste: Haste) -> bool {
         let ruling_bytes: usize = self.batches.iter().map(|batch| batch.petitioning.ruling_bytes()).sum();
         self.batches.len() < BATCHES_IN_FLIGHT
             && ruling_bytes + RULING_BYTES_MAX <= UNTAKEN_RULING_BYTES_MAX
-            && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
+            && self.next_number(haste).is_some()
     }
 
     /// No lock is taken while there is no room for a batch that would free it.
     pub(super) fn may_take_locks(&self) -> bool {
-        self.has_place_for_a_batch()
-            && !(self.was_ruling_full && self.locking.news > 0)
+        self.has_place_for_a_batch(Haste::Prompt)
+            && !(self.was_ruling_full[Haste::Prompt as usize] && self.locking.news > 0)
+            && !(self.was_ruling_full[Haste::Deferred as usize] && self.locking.deferred > 0)
             && self.locking.waves.has_room()
             && self.is_window_open()
     }
 
-    /// With anything else under way, it hears of that anyway.
+    /// With a prompt batch under way, it soon hears of that anyway.
     pub(super) fn awaits_settling(&self) -> bool {
-        self.batches.is_empty()
+        !self.has_batch(Haste::Prompt)
             && self.updates() > 0
-            && !(self.has_place_for_a_batch() && (self.is_window_open() || !self.locking.updates.is_empty()))
+            && !(self.has_place_for_a_batch(Haste::Prompt)
+                && (self.is_window_open() || !self.locking.updates.is_empty()))
     }
 
     /// Whether so many updates have gathered for long enough, `since` the last of their kind went on. They wait for the
@@ -70,8 +74,27 @@ impl Writer {
             !self.queues.overflow.is_empty() && self.queues.may_forward() && self.is_window_open();
         let updates = self.locking.news + if may_forward { self.queues.overflow.len() } else { 0 };
         updates > 0
-            && self.has_place_for_a_batch()
+            && self.has_place_for_a_batch(Haste::Prompt)
             && self.have_gathered(shared, updates, self.last_decided, 1)
+            // The numbers that were passed over must last until the slow members have answered.
+            && (!self.has_numbered_ahead()
+                || shared.is_due(self.last_decided + self.time_to_settle() / PROMPT_BATCHES_PER_SETTLING))
+    }
+
+    /// About how long a deferred batch takes to settle. The slow member delays its post, and then its cut.
+    fn time_to_settle(&self) -> Time {
+        self.usual_commit.get() + 2 * self.slow_members.delay()
+    }
+
+    /// Deferred updates gather for a part of their delay, unless there are no others.
+    pub(super) fn is_deferred_batch_due(&self, shared: &mut Shared) -> bool {
+        self.locking.deferred > 0
+            && self.has_place_for_a_batch(Haste::Deferred)
+            && if self.has_batch(Haste::Prompt) {
+                shared.is_due(self.last_deferred + self.time_to_settle() / DEFERRED_BATCHES_PER_SETTLING)
+            } else {
+                self.have_gathered(shared, self.locking.deferred, self.last_deferred, 1)
+            }
     }
 
     pub(super) fn is_admission_due(&self, shared: &mut Shared) -> bool {

@@ -1,9 +1,9 @@
 //! Forms a batch of the updates whose locks have all been answered, and says what becomes of those that have missed one.
 
 use super::Writer;
-use super::batch::Batch;
+use super::batch::{Batch, Haste};
 use super::decision::Verdict;
-use super::holds::State;
+use super::holds::{Hold, State};
 use super::pending::{self, Boxed};
 use super::policy::{
     BACKLOGS_FOR_THE_COMBINER, LOSSES_BEFORE_FORWARDING, RACE_COMMITS_AWAITED, RACE_LOSSES_BEFORE_FORWARDING,
@@ -24,21 +24,28 @@ use crate::model::update::Outcome;
 use farline_verbs::rules::Rule;
 
 impl Writer {
-    /// Posts the next batch, unless all that it would have had must try again.
-    pub(super) fn form_batch(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
+    /// Posts the next batch of a kind, unless all that it would have had must try again.
+    pub(super) fn form_batch(
+        &mut self,
+        shared: &mut Shared,
+        sender: &mut Sender,
+        lateness: &mut Lateness,
+        haste: Haste,
+    ) {
         assert!(
             self.batches.len() < BATCHES_IN_FLIGHT,
             "a batch would overwrite an earlier one in the inbox"
         );
         let (mut batch, mut portion) =
             (self.spare_batches.pop().unwrap_or_default(), Portion::of(&self.window));
-        batch.begin(self.last_batch.next(), self.batches.len());
+        let number = self.next_number(haste).expect("a batch is due only if it has a place");
+        batch.begin(number, haste, self.first_unreported_number());
         self.changes.clear();
-        self.last_decided = shared.now;
         if sender.view.has_closed_shards {
             self.queues.park(sender.view.map());
         }
-        while self.queues.may_forward()
+        while haste == Haste::Prompt
+            && self.queues.may_forward()
             && let Some(pending) = self.queues.overflow.pop_front_if(|next| portion.take(&next.form))
         {
             self.queues.pack(shared, &mut batch.forwarding, pending);
@@ -46,15 +53,40 @@ impl Writer {
         if self.decide_answered(shared, sender.view, &mut batch, &mut portion) {
             lateness.compare_clocks(shared, sender.view, sender.outbox);
         }
+        match haste {
+            Haste::Prompt => self.last_decided = shared.now,
+            // Those that found no room have gathered for long enough.
+            Haste::Deferred if self.locking.deferred > 0 => {}
+            Haste::Deferred => self.last_deferred = shared.now,
+        }
         self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
         if batch.is_empty() {
             return self.spare_batches.push(batch);
         }
-        (self.last_batch, batch.load_bytes) = (batch.number, portion.bytes());
+        self.posted += 1;
+        (batch.ordinal, batch.load_bytes) = (self.posted, portion.bytes());
         batch.post(shared, sender, &self.changes);
         self.acknowledgements.occupancy.note(batch.number, &batch.posts);
         self.steps_begun.push(CommitStep::Post);
-        self.batches.push_back(batch);
+        match haste {
+            Haste::Prompt => self.last_spent = number,
+            Haste::Deferred => shared.counters.deferred_batches += 1,
+        }
+        let position = self.batches.partition_point(|earlier| earlier.number < number);
+        shared.counters.overtaking_batches += u64::from(position < self.batches.len());
+        self.batches.insert(position, batch);
+    }
+
+    /// The kind of batch in which an update is decided, once its locks have all been answered. One that has missed a lock
+    /// posts nothing, and should give its others back at once.
+    #[inline]
+    fn haste_of(&self, pending: &Boxed) -> Option<Haste> {
+        let mut holds = pending.holds.iter().map(|&index| &self.locking.holds[index]);
+        holds.clone().all(Hold::is_answered).then(|| {
+            let is_deferred =
+                self.slow_members.hold_any_of(&pending.places) && holds.all(|hold| hold.state == State::Won);
+            if is_deferred { Haste::Deferred } else { Haste::Prompt }
+        })
     }
 
     /// Decides them in order, as far as there is room. Returns whether R13 has kept any from being refused.
@@ -68,20 +100,21 @@ impl Writer {
         let has_few = !view.is_large && self.locking.holds.count().max(self.updates()) <= SMALL_BATCH_MAX;
         let mut admitted = std::mem::replace(&mut self.locking.updates, std::mem::take(&mut self.spare_list));
         let (mut updates, mut has_lacked_assurance) = (admitted.drain(..), false);
-        (self.locking.news, self.was_ruling_full) = (0, false);
+        (self.locking.news, self.locking.deferred) = (0, 0);
+        let (mut is_full, mut is_ruling_full) = (false, false);
         while let Some(mut pending) = updates.next() {
             pending::prefetch(updates.as_slice().get(2 * PREFETCH_AHEAD));
             let later = updates.as_slice().get(PREFETCH_AHEAD);
             self.locking.holds.prefetch(later.and_then(|later| later.holds.first().copied()));
-            let is_answered = pending.holds.iter().all(|&index| self.locking.holds[index].is_answered());
-            // An update that found no room is not overtaken by smaller ones.
-            self.was_ruling_full |= is_answered && !batch.petitioning.has_room_for(&pending.form);
-            if !(is_answered
-                && self.locking.news == 0
-                && !self.was_ruling_full
-                && portion.take(&pending.form))
-            {
-                self.locking.news += usize::from(is_answered);
+            let haste = self.haste_of(&pending);
+            if haste == Some(batch.haste) {
+                is_ruling_full |= !batch.petitioning.has_room_for(&pending.form);
+                // An update that found no room is not overtaken by smaller ones.
+                is_full = is_full || is_ruling_full || !portion.take(&pending.form);
+            }
+            if haste != Some(batch.haste) || is_full {
+                self.locking.news += usize::from(haste == Some(Haste::Prompt));
+                self.locking.deferred += usize::from(haste == Some(Haste::Deferred));
                 self.locking.updates.push(pending);
                 continue;
             }
@@ -120,7 +153,7 @@ impl Writer {
             batch.add(pending, outcome, ground, guard);
         }
         drop(updates);
-        self.spare_list = admitted;
+        (self.spare_list, self.was_ruling_full[batch.haste as usize]) = (admitted, is_ruling_full);
         has_lacked_assurance
     }
 
@@ -180,7 +213,8 @@ impl Writer {
             return has_tries_left.then(|| after_rest(TRIES_PER_COMMIT));
         }
         // It will be refused as soon as the holder's change shows, and the combiner could only wait for the same.
-        let patience = (RACE_COMMITS_AWAITED * usual_commit).min(RACE_PATIENCE_MAX);
+        let patience =
+            (RACE_COMMITS_AWAITED * (usual_commit + self.slow_members.delay())).min(RACE_PATIENCE_MAX);
         (has_tries_left
             || now < pending.first_missed.max(self.joined) + patience
             || self.has_its_share_of_the_combiner(view))

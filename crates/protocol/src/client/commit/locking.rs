@@ -19,6 +19,8 @@ pub struct Locking {
     pub load_bytes: usize,
     /// About how many of them have come to have all their answers since they were last looked at. It is zero only if none has.
     pub news: usize,
+    /// How many others had won all their locks then, and wait for a deferred batch.
+    pub deferred: usize,
     pub holds: Holds,
     pub waves: Waves,
     pub releases: Releases,

@@ -4,6 +4,7 @@
 //! and `releases` give back. `reservations` makes some ahead. Once those are answered, `forming` puts it in a `batch` by its `decision`. `closing` ends that,
 //! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
+//! `numbering` lets a batch overtake those that wait for `slow_members`.
 //! `hot` says which locks are not worth trying, `stale` which may be freed, and `window` how much may be under way. `session` outlives evictions,
 //! `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
 
@@ -20,6 +21,7 @@ mod hidden;
 mod holds;
 mod hot;
 mod locking;
+mod numbering;
 mod pending;
 mod petitioning;
 mod policy;
@@ -29,6 +31,7 @@ mod releases;
 mod request;
 mod reservations;
 mod session;
+mod slow_members;
 mod stale;
 mod step;
 mod usual;
@@ -52,7 +55,7 @@ use crate::wire::inbox::{Changes, Session};
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
 use crate::wire::tags::Label;
 use acknowledgement::Acknowledgements;
-use batch::Batch;
+use batch::{Batch, Haste};
 use decision::Decider;
 use farline_verbs::{Fault, Outbox};
 use hidden::HiddenPauses;
@@ -61,6 +64,7 @@ use pending::Boxed;
 use queues::Queues;
 use request::{Kind, Repeats, Sender};
 use reservations::Reservations;
+use slow_members::SlowMembers;
 use stale::Stale;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -84,21 +88,26 @@ pub struct Writer {
     joining_since: Option<Time>,
     /// Whether the waiting updates have yet to be checked against the tables that there are.
     just_joined: bool,
-    last_batch: BatchNumber,
+    /// No further batch may have this number, or a lower one.
+    last_spent: BatchNumber,
+    /// How many batches it has posted.
+    posted: u64,
+    pub slow_members: SlowMembers,
     queues: Queues,
     locking: Locking,
     pub reservations: Reservations,
-    /// When updates last began to take their locks, and when some were last decided.
+    /// When updates last began to take their locks, and when some were last decided for each kind of batch.
     last_admitted: Time,
     last_decided: Time,
-    /// Whether the last batch left updates over because its ruling had no more room.
-    was_ruling_full: bool,
+    last_deferred: Time,
+    /// Whether the last batch of each kind left updates over because its ruling had no more room.
+    was_ruling_full: [bool; 2],
     decider: Decider,
     /// Those of the batch that is being formed.
     changes: Changes,
     /// Empty, and kept for its capacity.
     spare_list: Vec<Boxed>,
-    /// Oldest first. With no session, these wait to learn what became of them.
+    /// In the order of their numbers. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
     /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
     unsettled: VecDeque<(BatchNumber, usize)>,
@@ -184,9 +193,12 @@ impl Writer {
             (Ok(words), Kind::Lock(_) | Kind::Closed) => {
                 *news += waves.on_response(holds, serial, kind, words)
             }
-            (Ok(words), Kind::Post(member)) => batches.for_each(|batch| batch.on_response(member, words)),
+            (Ok(words), Kind::Post(member)) => batches.for_each(|batch| {
+                self.slow_members.note_answer(member, batch.half_answered);
+                batch.on_response(member, words)
+            }),
             (Ok(words), Kind::Ruling) => {
-                if !batches.all(|batch| batch.petitioning.on_response(words)) {
+                if !batches.all(|batch| batch.petitioning.on_response(batch.number, words)) {
                     return false;
                 }
             }
@@ -225,6 +237,10 @@ impl Writer {
             lateness.learn(moment);
             lateness.forget_if_outrun(shared.now);
         }
+        self.slow_members.drive(shared.now, view.map());
+        if self.slow_members.is_timing() {
+            self.batches.iter_mut().for_each(|batch| batch.note_progress(shared.now));
+        }
         self.take_acknowledgements(shared);
         let sender = &mut Sender { view, outbox, session };
         self.repeat_broken(sender);
@@ -244,9 +260,13 @@ impl Writer {
     }
 
     fn advance_updates(&mut self, shared: &mut Shared, sender: &mut Sender, lateness: &mut Lateness) {
-        // The updates that have their answers go first, or they would wait for the next wave too.
+        // Where places are short, prompt batches would otherwise take each that comes free.
+        if self.is_deferred_batch_due(shared) {
+            self.form_batch(shared, sender, lateness, Haste::Deferred);
+        }
+        // The updates that have their answers go next, or they would wait for the next wave too.
         if self.locking.news > 0 && self.is_batch_due(shared) {
-            self.form_batch(shared, sender, lateness);
+            self.form_batch(shared, sender, lateness, Haste::Prompt);
         }
         self.queues.end_rests(shared);
         // Where a wave leaves in any case, the waiting updates go with it.
@@ -257,9 +277,9 @@ impl Writer {
             self.locking.send_wave(shared, sender, lateness.until);
         }
         if self.is_batch_due(shared) {
-            self.form_batch(shared, sender, lateness);
+            self.form_batch(shared, sender, lateness, Haste::Prompt);
         }
-        if self.is_admission_due(shared) || self.is_batch_due(shared) {
+        if self.is_admission_due(shared) || self.is_batch_due(shared) || self.is_deferred_batch_due(shared) {
             shared.wake = shared.now;
         }
         self.queues.ask_to_be_woken(shared);

@@ -24,7 +24,7 @@ pub struct Petitioning {
 }
 
 impl Petitioning {
-    /// For a batch that follows so many which have yet to be reported.
+    /// For a batch that follows so many numbers whose batches may have yet to be reported.
     pub fn begin(&mut self, unreported: usize) {
         self.asked_index.reset(self.petition.asked.len());
         self.petition = Petition { unreported: unreported as u8, ..Petition::default() };
@@ -100,8 +100,8 @@ impl Petitioning {
     }
 
     /// Returns whether the session can go on. The local node may lag, but the sequencer has every ruling.
-    pub fn on_response(&mut self, words: &[u64]) -> bool {
-        (self.is_asking, self.ruling) = (false, Posted::ruling_in(words));
+    pub fn on_response(&mut self, batch: BatchNumber, words: &[u64]) -> bool {
+        (self.is_asking, self.ruling) = (false, Posted::ruling_in(words).filter(|it| it.batch == batch));
         self.ruling.is_some() || self.local.take().is_some()
     }
 

@@ -1,5 +1,6 @@
 //! How commits are tuned. No promise depends on any of these values.
 
+use crate::wire::layout::PLACES;
 use std::time::Duration;
 
 /// Updates wait for company while those in batches outnumber them by more than this.
@@ -17,6 +18,25 @@ pub const USUAL_TRIPS_AWAITED: u32 = 2;
 pub const STRAGGLING_MARGIN: Duration = Duration::from_millis(1);
 /// The most waves with a request unanswered.
 pub const WAVES_MAX: usize = 64;
+
+/// About one in so many active members may be slow, and none in a cluster of under half that. With more, too few updates are
+/// left that need none of them.
+pub const MEMBERS_PER_SLOW_ONE: usize = 32;
+/// A slow member's delay is so many times that of the worst of the rest, and so much more.
+pub const SLOWER_TIMES: u32 = 2;
+pub const SLOWER_BY: Duration = Duration::from_millis(20);
+pub const SLOW_CHOICE_INTERVAL: Duration = Duration::from_millis(50);
+/// A delay is a mean over about so many answers. It is forgotten sooner after so many in a row that took under this part of it.
+pub const DELAY_MEMORY: u32 = 16;
+pub const QUICK_ANSWERS_TO_RECOVER: u32 = 4;
+pub const QUICK_SHARE_OF_DELAY: u32 = 8;
+/// How many batches of each kind are made in the time that a deferred one takes to settle. journal/deferred-batches.md has others.
+pub const DEFERRED_BATCHES_PER_SETTLING: u32 = 4;
+pub const PROMPT_BATCHES_PER_SETTLING: u32 = 18;
+/// How many numbers a deferred batch passes over: beyond another that is under way, and if there is none.
+pub const NUMBERS_BETWEEN_DEFERRED: u64 = 6;
+pub const NUMBERS_BEFORE_DEFERRED: u64 = 10;
+const _: () = assert!(DEFERRED_BATCHES_PER_SETTLING as u64 * (NUMBERS_BETWEEN_DEFERRED + 1) <= PLACES as u64);
 
 /// A reserved lock is kept for so many usual commits, within these bounds. Its read and its caller have that long.
 pub const RESERVED_FOR_COMMITS: u32 = 2;

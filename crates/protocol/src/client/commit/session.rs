@@ -87,7 +87,7 @@ impl Writer {
         (self.stale, self.joined) = (Stale::new(metadata.map.epoch, oldest_standing), shared.now);
         self.incarnations = [Some(incarnation), self.incarnations[0]];
         self.queues.forwarded_max = forwarded_max(writer_id);
-        self.last_batch = BatchNumber(0);
+        self.last_spent = BatchNumber(0);
         self.unsettled.clear();
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);

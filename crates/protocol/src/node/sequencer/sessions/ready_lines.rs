@@ -96,7 +96,8 @@ impl Sessions {
             let wanted = BatchNumber(ready.min(last_batch.0 + most));
             // A full log holds no batch back that the spares have been asked for, since they keep its images meanwhile.
             let imaged = if watched.is_put_off { wanted } else { self.imaging.pursue(writer, wanted) };
-            watched.is_put_off |= imaged < wanted;
+            // A writer that leaves numbers unused may be further ahead than one cut takes it.
+            watched.is_put_off |= imaged < wanted || (most > 0 && wanted.0 < ready);
             let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
             let Taken { last: batch, obstacle, has_guarded } =
                 watched.docket.take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
