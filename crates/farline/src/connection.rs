@@ -46,6 +46,7 @@ impl Connection {
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
             .with_protocol(PROTOCOL)
             .with_cluster(name.name_on_links())
+            .with_shared_memory(crate::route::may_share_memory()?)
             .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
         // A process that is short of threads cannot do without this one.
         let lookup = Lookup::start(&name).map_err(|error| fail(&error))?;

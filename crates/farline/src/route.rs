@@ -53,6 +53,16 @@ impl Route {
     }
 }
 
+/// `FARLINE_SHARED_MEMORY=off` gains nothing, so it is unset. Set it to capture or disturb a worker's traffic with its own node,
+/// which then goes over TCP (journal/shared-memory.md).
+pub(crate) fn may_share_memory() -> Result<bool> {
+    match std::env::var_os("FARLINE_SHARED_MEMORY") {
+        None => Ok(true),
+        Some(value) if value == "on" || value == "off" => Ok(value == "on"),
+        Some(value) => Err(Error::Invalid(format!("FARLINE_SHARED_MEMORY must be on or off, not {value:?}"))),
+    }
+}
+
 /// The name by which the members know the machine with this host name. Another counts if exactly those that `run_here` bear it,
 /// unless they are on loopback: the nodes of a local cluster each stand for a machine of their own.
 pub(crate) fn machine_name(members: &[Member], host: String, run_here: impl Fn(&Member) -> bool) -> String {

@@ -30,6 +30,9 @@ const MAGIC: u64 = u64::from_le_bytes(*b"farline\n");
 const TLS_FLAG: u64 = 1 << 8;
 /// Set there by an endpoint that is a node's.
 const NODE_FLAG: u64 = 1 << 9;
+/// Set there by an endpoint that has called for [shared memory](crate::shared_memory). The proofs cover it, so nobody
+/// can pass such a call, which has no TLS, on to a port.
+const MEMORY_FLAG: u64 = 1 << 10;
 /// The upper half of the purpose's word is the version of the protocol.
 const PROTOCOL_SHIFT: u32 = 32;
 
@@ -50,6 +53,7 @@ pub struct Secret {
     bytes: [u8; 32],
     pub(crate) uses_tls: bool,
     pub(crate) is_for_node: bool,
+    pub(crate) may_share_memory: bool,
     protocol: u32,
     cluster: String,
 }
@@ -62,13 +66,26 @@ impl Secret {
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret { bytes, uses_tls: false, is_for_node: false, protocol: 0, cluster: String::new() }
+        Secret {
+            bytes,
+            uses_tls: false,
+            is_for_node: false,
+            may_share_memory: true,
+            protocol: 0,
+            cluster: String::new(),
+        }
     }
 
     /// Says whether the links made with this secret use TLS. Both ends of a link must agree.
     #[must_use]
     pub fn with_tls(self, uses_tls: bool) -> Secret {
         Secret { uses_tls, ..self }
+    }
+
+    /// Says whether the links opened with this secret may pass through shared memory, as they do by default.
+    #[must_use]
+    pub fn with_shared_memory(self, may_share_memory: bool) -> Secret {
+        Secret { may_share_memory, ..self }
     }
 
     /// Says that the links opened with this secret are a node's. An agent admits those when it has no room for clients.
@@ -200,6 +217,16 @@ impl Hello {
         Err(Fault::Denied(format!(
             "the {with} uses TLS and the {without} does not: FARLINE_TLS must be the same for both"
         )))
+    }
+
+    #[must_use]
+    pub fn for_shared_memory(mut self) -> Hello {
+        self.0[2] |= MEMORY_FLAG;
+        self
+    }
+
+    pub fn is_for_shared_memory(&self) -> bool {
+        self.0[2] & MEMORY_FLAG != 0
     }
 
     pub fn is_from_node(&self) -> bool {

@@ -1,4 +1,5 @@
-//! The transport: a network card in software, which carries out the verbs of `farline-verbs` over TCP.
+//! The transport: a network card in software, which carries out the verbs of `farline-verbs` over TCP,
+//! and within one machine through shared memory.
 //!
 //! A node starts an [`Agent`] on its [`Memory`]. Others fill an [`Outbox`], and an [`Endpoint`]
 //! carries it out. All that one endpoint sends to one agent is a *queue*. A queue travels on a
@@ -28,6 +29,7 @@ mod poller;
 mod relay;
 mod reserve;
 mod reverse_connections;
+mod shared_memory;
 mod socket;
 mod tls;
 mod waker;

@@ -21,11 +21,19 @@ pub struct PathFinder {
     pub pacer: CallPacer,
     pub offers: Offers,
     pub table: PathTable<Link, Purpose>,
+    /// The purposes whose last call for shared memory came to nothing. The next goes by TCP.
+    unshared: Vec<Purpose>,
 }
 
 impl PathFinder {
     pub fn new(secret: Secret, pacer: CallPacer) -> PathFinder {
-        PathFinder { secret, pacer, offers: Offers::default(), table: PathTable::new(fastrand::u64(..)) }
+        PathFinder {
+            secret,
+            pacer,
+            offers: Offers::default(),
+            table: PathTable::new(fastrand::u64(..)),
+            unshared: Vec::new(),
+        }
     }
 
     pub fn set_neighbours(&mut self, neighbours: Neighbours) {
@@ -39,8 +47,18 @@ impl PathFinder {
     pub fn open(&mut self, address: SocketAddr, purpose: Purpose, is_retry: bool) -> Result<Link, Fault> {
         let opened = self.table.take(address, purpose).map(Ok).unwrap_or_else(|| {
             let is_due = !is_retry || self.pacer.take_turn(Call::Direct(address));
-            let open = if is_due { Link::open } else { Link::hold };
-            open(address, &self.secret, purpose).map(|link| link.paced_by(&self.pacer))
+            // A client belongs to one node's machine, and reaches every other node over the network, wherever that runs.
+            let is_own_node = purpose == Purpose::Relay || self.table.local_agent == Some(address);
+            let may_share = is_own_node
+                && self.secret.may_share_memory
+                && self.unshared.extract_if(.., |it| *it == purpose).count() == 0;
+            let link = if is_due {
+                let local = may_share.then(|| Link::open_locally(address, &self.secret, purpose)).flatten();
+                local.map_or_else(|| Link::open(address, &self.secret, purpose), Ok)?
+            } else {
+                Link::hold(address, &self.secret, purpose)?.sharing_memory_if(may_share)
+            };
+            Ok(link.paced_by(&self.pacer))
         });
         opened.inspect_err(|_| self.table.note_failed_call(address, purpose, Instant::now()))
     }
@@ -64,6 +82,7 @@ impl PathFinder {
     pub fn successor(&mut self, link: Link) -> Option<Link> {
         let (address, purpose) = (link.address(), link.purpose());
         if !link.is_established() {
+            self.unshared.extend(link.shares_memory().then_some(purpose));
             self.table.note_failed_call(address, purpose, Instant::now());
         }
         link.into_successor().or_else(|| self.table.take(address, purpose))
@@ -75,7 +94,7 @@ impl PathFinder {
 
     /// Acts on what a wait found for each probe, in the order of the [`interests`](Self::interests), and sends the probes that are due.
     pub fn turn(&mut self, found: impl FnMut(&Link) -> Readiness, looked: Instant) {
-        let PathFinder { secret, pacer, offers, table } = self;
+        let PathFinder { secret, pacer, offers, table, .. } = self;
         if table.is_searching() {
             table.turn(&mut Sockets { secret, pacer, offers, found }, looked, Instant::now());
         }

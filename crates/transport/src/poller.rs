@@ -60,7 +60,7 @@ impl Poller {
     pub fn watch_if_reading(&mut self, connection: &Connection, is_reading: bool) -> Token {
         let (socket, mut flags) = (&connection.socket, EventFlags::empty());
         flags.set(EventFlags::IN, is_reading);
-        flags.set(EventFlags::OUT, connection.blocked);
+        flags.set(EventFlags::OUT, connection.awaits_socket());
         let (token, outcome) = match socket.registration.get() {
             Some(known) if known.flags == flags => return known.token,
             Some(Registration { token, .. }) => {

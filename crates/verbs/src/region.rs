@@ -109,7 +109,7 @@ impl Region {
     }
 
     /// The first `bytes` of a file, which must stay that long, in common with all who map it. The locks of lines are each
-    /// process's own, so it is only good for a [`BackOff`](crate::BackOff).
+    /// process's own, so it is only good for a [`BackOff`](crate::BackOff) or for [`Rings`](crate::Rings).
     pub fn of_file(file: &std::fs::File, bytes: u64) -> io::Result<Region> {
         assert!(bytes.is_multiple_of(LINE_BYTES), "a region has whole lines");
         Ok(Region::of(Mapping { map: MmapOptions::new().len(bytes as usize).map_raw(file)?, start: 0 }))

@@ -203,6 +203,9 @@ impl Local {
                     command.envs(
                         (machine < self.direct_machines).then_some((farline::ROUTE_VARIABLE, "direct")),
                     );
+                    // Only a connection over TCP can be stalled.
+                    let may_stall = self.scenes.iter().any(|&scene| scene >= Scene::StallWorker);
+                    command.envs(may_stall.then_some(("FARLINE_SHARED_MEMORY", "off")));
                     command
                 };
                 let (sender, orders) = mpsc::channel();

@@ -1,20 +1,21 @@
 //! Accepts connections, and passes on only those that prove that they know the secret, and finish TLS if that is on.
 
 use super::Shared;
-use crate::connection::Connection;
+use crate::connection::{Connection, Medium};
 use crate::ferry::Manifest;
 use crate::handshake::{HANDSHAKE_LIMIT, Hello, Proof, Purpose, Replies, Reply};
 use crate::idle_sockets::IdleSockets;
 use crate::reserve::{Reserve, give_up_spare_for};
 use crate::reverse_connections::ReverseConnections;
-use crate::socket::{read_some, unless_blocked};
+use crate::shared_memory::{self, SharedMemory};
+use crate::socket::{Socket, read_some, unless_blocked};
 use crate::tls::Tls;
 use crate::waker::{lock, wait_for};
 use crate::{Denials, Secret, frame};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use rustix::event::{PollFd, PollFlags};
-use rustix::net::sockopt;
+use rustix::net::{SocketFlags, sockopt};
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -33,6 +34,8 @@ const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
 
 pub struct Acceptor {
     listener: TcpListener,
+    /// Where callers on this machine come for shared memory.
+    local_listener: Option<Socket>,
     shared: Arc<Shared>,
     advertised: SocketAddr,
     /// No earlier than the listener took its address.
@@ -48,7 +51,8 @@ pub struct Acceptor {
 /// A connection that has not finished its handshakes.
 struct Unauthenticated {
     connection: Connection,
-    machine: IpAddr,
+    /// There is none if it came to the local listener.
+    machine: Option<IpAddr>,
     accepted: Instant,
     hello: Hello,
     /// Known once the hello is whole.
@@ -68,6 +72,7 @@ impl Acceptor {
         let (started, reserve) = (Instant::now(), Reserve::of_this_process());
         reserve.stock_spares();
         Ok(Acceptor {
+            local_listener: listen_locally(listener.local_addr()?, advertised, &shared.options.secret),
             reverse_connections: ReverseConnections::new(shared.options.secret.clone(), advertised),
             listener,
             shared,
@@ -89,9 +94,11 @@ impl Acceptor {
             ];
             let due =
                 self.reverse_connections.next_due().map(|due| due.saturating_duration_since(Instant::now()));
-            let all = own.into_iter().chain(self.reverse_connections.interests());
+            let local = self.local_listener.iter().map(|listener| PollFd::new(listener, PollFlags::IN));
+            let all = local.chain(own).chain(self.reverse_connections.interests());
             let mut found = wait_for(all, due.unwrap_or(Duration::MAX).min(EXPIRY_INTERVAL));
             let mut next = || found.next().unwrap_or_default();
+            let is_called_locally = self.local_listener.is_some() && next().readable;
             let (has_mail, someone_knocks) = (next().readable, next().readable);
             if next().readable {
                 for (number, unauthenticated) in self.unauthenticated.take_readable() {
@@ -105,25 +112,28 @@ impl Acceptor {
             }
             for (stream, member) in self.reverse_connections.turn(&mut next) {
                 // If that fails, the bridge finds its link broken.
-                let _ = self.take_in(stream, member);
+                let _ = Unauthenticated::over_tcp((stream, member)).map(|it| self.take_in(it));
             }
             if has_mail {
                 let Some(letters) = self.shared.acceptor_mailbox.take() else { return };
                 letters.last().inspect(|members| self.reverse_connections.set_members(members));
             }
-            if !someone_knocks {
+            let callers = [(false, someone_knocks), (true, is_called_locally)];
+            let accepted =
+                callers.iter().filter(|it| it.1).try_for_each(|&(is_local, _)| self.accept(is_local));
+            if !someone_knocks && !is_called_locally {
                 self.reserve.stock_spares();
-            } else if self.accept().is_err_and(|error| !give_up_spare_for(&error)) {
+            } else if accepted.is_err_and(|error| !give_up_spare_for(&error)) {
                 // Most likely the process is out of descriptors, and the listener stays readable.
                 std::thread::sleep(ACCEPT_RETRY_AFTER);
             }
         }
     }
 
-    fn accept(&mut self) -> io::Result<()> {
+    fn accept(&mut self, is_local: bool) -> io::Result<()> {
         for taken in 0..ACCEPTS_PER_TURN_MAX {
-            match unless_blocked(|| self.listener.accept()) {
-                Ok(Some((stream, address))) => self.take_in(stream, address)?,
+            match unless_blocked(|| self.next_caller(is_local)) {
+                Ok(Some(newcomer)) => self.take_in(newcomer),
                 // With no descriptor it fails even if nobody is waiting, and only the first is known to be.
                 Err(error) if taken == 0 => return Err(error),
                 _ => break,
@@ -132,15 +142,21 @@ impl Acceptor {
         Ok(())
     }
 
-    fn take_in(&mut self, stream: TcpStream, address: SocketAddr) -> io::Result<()> {
-        let newcomer = Unauthenticated::new(stream, address.ip())?;
+    fn next_caller(&self, is_local: bool) -> io::Result<Unauthenticated> {
+        let Some(listener) = self.local_listener.as_ref().filter(|_| is_local) else {
+            return Unauthenticated::over_tcp(self.listener.accept()?);
+        };
+        let socket = rustix::net::accept_with(listener, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?;
+        Ok(Unauthenticated::new(Socket::new(socket), None))
+    }
+
+    fn take_in(&mut self, newcomer: Unauthenticated) {
         let is_full = self.unauthenticated.count() == self.reserve.unauthenticated_max;
         if let Some(oldest) = self.unauthenticated.remove_first_if(|_| is_full) {
             self.deny(oldest, &Fault::Broken("too many connections are shaking hands".into()));
         }
         self.taken_in += 1;
         self.unauthenticated.insert(self.taken_in, newcomer);
-        Ok(())
     }
 
     fn turn(&mut self, number: u64, mut unauthenticated: Unauthenticated) {
@@ -157,6 +173,7 @@ impl Acceptor {
         // The handshake does not count as served.
         connection.take_wire_bytes();
         lock(&self.shared.counters).links_accepted += 1;
+        lock(&self.shared.counters).links_in_memory += u64::from(hello.is_for_shared_memory());
         match hello.purpose() {
             Purpose::Relay => self.shared.relay_mailbox.send(connection),
             Purpose::Ferry => {
@@ -175,7 +192,8 @@ impl Acceptor {
 
     fn deny(&mut self, mut unauthenticated: Unauthenticated, fault: &Fault) {
         lock(&self.shared.counters).links_denied += 1;
-        self.denials.log(format_args!("a link from {}", unauthenticated.machine), fault);
+        let machine = unauthenticated.machine.unwrap_or(self.advertised.ip());
+        self.denials.log(format_args!("a link from {machine}"), fault);
         if unauthenticated.replies.is_some() {
             return unauthenticated.connection.send_closing(fault);
         }
@@ -188,6 +206,18 @@ impl Acceptor {
     }
 }
 
+/// An agent that is reached through a proxy or a translated port takes no local calls, which would go round those.
+fn listen_locally(own: SocketAddr, advertised: SocketAddr, secret: &Secret) -> Option<Socket> {
+    let is_reached_directly =
+        own == advertised || (own.ip().is_unspecified() && own.port() == advertised.port());
+    let listener = is_reached_directly.then(|| shared_memory::listen(advertised, secret, LISTEN_BACKLOG))?;
+    listener
+        .inspect_err(|error| {
+            tracing::warn!("this machine's workers will use TCP, and no shared memory: {error}")
+        })
+        .ok()
+}
+
 impl AsFd for Unauthenticated {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.connection.socket.as_fd()
@@ -195,13 +225,17 @@ impl AsFd for Unauthenticated {
 }
 
 impl Unauthenticated {
-    fn new(stream: TcpStream, machine: IpAddr) -> io::Result<Unauthenticated> {
+    fn over_tcp((stream, caller): (TcpStream, SocketAddr)) -> io::Result<Unauthenticated> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, KEEPALIVE_AFTER)?;
-        Ok(Unauthenticated {
-            connection: Connection::new(stream),
+        Ok(Unauthenticated::new(stream.into(), Some(caller.ip())))
+    }
+
+    fn new(socket: Socket, machine: Option<IpAddr>) -> Unauthenticated {
+        Unauthenticated {
+            connection: Connection::new(socket),
             machine,
             accepted: Instant::now(),
             hello: Hello::default(),
@@ -209,7 +243,7 @@ impl Unauthenticated {
             proof: Proof::default(),
             arrived_bytes: 0,
             manifest: None,
-        })
+        }
     }
 
     /// Takes the next step, and returns the endpoint's reply once there is nothing more to wait for. Without TLS it
@@ -238,8 +272,13 @@ impl Unauthenticated {
         let is_whole = self.arrived_bytes == awaited.len();
         if let Some(replies) = &self.replies {
             let reply = is_whole.then(|| replies.recognise(&self.proof)).transpose()?;
+            if reply == Some(Reply::Proof) && self.hello.is_for_shared_memory() {
+                self.connection.medium =
+                    Medium::Memory(SharedMemory::offer(&self.connection.socket).map_err(broken)?);
+                return Ok(reply);
+            }
             if reply == Some(Reply::Proof) && self.hello.needs_tls(secret) {
-                self.connection.tls = Some(Box::new(Tls::for_agent(secret, agent)));
+                self.connection.medium = Medium::Tls(Box::new(Tls::for_agent(secret, agent)));
                 return Ok(None);
             }
             if reply == Some(Reply::Proof) && self.hello.purpose() == Purpose::Ferry {
@@ -251,6 +290,9 @@ impl Unauthenticated {
         self.hello.check_start(self.arrived_bytes, secret)?;
         if is_whole {
             self.hello.check_tls(secret)?;
+            if self.hello.is_for_shared_memory() != self.machine.is_none() {
+                return Err(Fault::Denied("the call was meant for another kind of socket".into()));
+            }
             reserve.admit(&self.connection.socket, self.hello.is_from_node())?;
             let (challenge, replies) = self.hello.challenge(secret, agent, started.elapsed());
             self.replies = Some(replies);

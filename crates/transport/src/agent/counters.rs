@@ -24,7 +24,9 @@ pub struct AgentCounters {
     pub frames_damaged: u64,
     /// Connections that proved that they know the secret.
     pub links_accepted: u64,
-    /// Connections that did not.
+    /// Those of them whose frames pass through shared memory.
+    pub links_in_memory: u64,
+    /// Connections that did not prove it.
     pub links_denied: u64,
     /// Bytes received and sent on served links. A relayed request counts only where it is served.
     pub wire_bytes: u64,

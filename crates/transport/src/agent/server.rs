@@ -259,6 +259,8 @@ impl Worker {
     fn turn(&mut self, token: usize, link: &mut ServedLink) -> io::Result<()> {
         if link.readable && !link.backlog {
             link.readable = link.connection.receive_as_called()? || link.ending;
+        } else if link.readable {
+            link.connection.put_off_receiving()?;
         }
         let served = self.serve_frames(token, link);
         if let Err(fault) = &served {

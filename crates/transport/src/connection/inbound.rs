@@ -24,6 +24,7 @@ pub struct Inbound {
     words: Vec<u64>,
     start_words: usize,
     end_bytes: usize,
+    lacks_checksums: bool,
     pub(super) frames_taken: u64,
     /// That of the next frame.
     pub(super) place: Place,
@@ -39,10 +40,7 @@ impl Inbound {
     /// Reads once. Returns how many bytes came, and whether they filled the buffer.
     pub fn fill(&mut self, source: impl Read) -> io::Result<(usize, bool)> {
         let was_filled = self.end_bytes == 8 * self.words.len();
-        if self.start_words > 0 {
-            self.words.copy_within(self.start_words..self.end_bytes.div_ceil(8), 0);
-            self.end_bytes -= 8 * std::mem::take(&mut self.start_words);
-        }
+        self.drop_taken();
         // Growing only with what has come means that a length alone cannot claim memory.
         let is_full = self.end_bytes == 8 * self.words.len();
         if is_full || (was_filled && self.words.len() < INBOUND_AMPLE_WORDS) {
@@ -52,6 +50,22 @@ impl Inbound {
         let bytes = read_some(source, room)?;
         self.end_bytes += bytes;
         Ok((bytes, bytes == room.len()))
+    }
+
+    /// The room for so many words from shared memory. No network can have damaged their frames, which have no checksums.
+    pub fn append(&mut self, words: usize) -> &mut [u64] {
+        self.drop_taken();
+        let start = self.end_bytes / 8;
+        self.words.resize(self.words.len().max(start + words), 0);
+        (self.end_bytes, self.lacks_checksums) = (8 * (start + words), true);
+        &mut self.words[start..start + words]
+    }
+
+    fn drop_taken(&mut self) {
+        if self.start_words > 0 {
+            self.words.copy_within(self.start_words..self.end_bytes.div_ceil(8), 0);
+            self.end_bytes -= 8 * std::mem::take(&mut self.start_words);
+        }
     }
 
     /// Takes the agent's reply to a hello, which has no checksum, if all of it has arrived.
@@ -70,13 +84,13 @@ impl Inbound {
         while self.untaken.is_empty() {
             let (arrived, number) =
                 (&self.words[self.start_words..self.end_bytes / 8], self.frames_taken + 1);
-            if checksum::header_is_damaged(arrived, self.place) {
+            if !self.lacks_checksums && checksum::header_is_damaged(arrived, self.place) {
                 return Err(
                     self.damaged(format!("the header of frame {number} arrived damaged, or out of turn"))
                 );
             }
             let Some((header, body)) = self.first_frame(arrived, HEADING_WORDS)? else { return Ok(None) };
-            if checksum::body_is_damaged(&arrived[..body.end], self.place) {
+            if !self.lacks_checksums && checksum::body_is_damaged(&arrived[..body.end], self.place) {
                 return Err(self.damaged(format!("the body of frame {number} arrived damaged")));
             }
             let body = self.start_words + body.start..self.start_words + body.end;

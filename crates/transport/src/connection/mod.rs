@@ -11,6 +11,7 @@ pub use outbound::Outbound;
 
 use crate::checksum::Place;
 use crate::frame;
+use crate::shared_memory::{self, SharedMemory};
 use crate::socket::{Socket, unless_blocked};
 use crate::tls::Tls;
 use farline_verbs::Fault;
@@ -21,6 +22,14 @@ use std::time::{Duration, Instant};
 /// How often an endpoint hears that a long frame is still arriving. A relay would seem late at 100 ms.
 const ARRIVING_INTERVAL: Duration = Duration::from_millis(20);
 
+/// What the frames pass through, once the handshake is over.
+#[derive(Debug)]
+pub enum Medium {
+    Socket,
+    Tls(Box<Tls>),
+    Memory(SharedMemory),
+}
+
 #[derive(Debug)]
 pub struct Connection {
     pub socket: Socket,
@@ -28,7 +37,7 @@ pub struct Connection {
     pub outbound: Outbound,
     /// The socket took less than it was offered, and has not been writable since.
     pub blocked: bool,
-    pub tls: Option<Box<Tls>>,
+    pub medium: Medium,
     wire_bytes: u64,
     /// How many frames had been taken when bytes last came. If those completed none, since when the other
     /// side has not been told.
@@ -43,7 +52,7 @@ impl Connection {
             inbound,
             outbound,
             blocked: false,
-            tls: None,
+            medium: Medium::Socket,
             wire_bytes: 0,
             arriving: None,
         }
@@ -57,15 +66,17 @@ impl Connection {
     /// Reads once, and says whether the socket may hold more. Whole frames must have been taken.
     pub fn receive(&mut self) -> io::Result<bool> {
         let was_shaking_hands = self.is_shaking_hands();
-        let (bytes, filled) = match &mut self.tls {
-            None => self.inbound.fill(&self.socket)?,
-            Some(tls) => tls.receive(&self.socket, &mut self.inbound)?,
+        let (bytes, filled) = match &mut self.medium {
+            Medium::Memory(memory) => memory.receive(&self.socket, &mut self.inbound)?,
+            Medium::Socket => self.inbound.fill(&self.socket)?,
+            Medium::Tls(tls) => tls.receive(&self.socket, &mut self.inbound)?,
         };
         self.wire_bytes += bytes as u64;
-        if bytes == 0 {
+        if bytes == 0 && !self.shares_memory() {
             self.socket.discard_queued_error();
         }
-        if was_shaking_hands {
+        // The bell may have been for room.
+        if was_shaking_hands || (self.blocked && self.shares_memory()) {
             self.send()?;
         }
         Ok(filled)
@@ -73,24 +84,46 @@ impl Connection {
 
     /// Offers the socket everything unsent in one write, and returns how many bytes it took.
     pub fn send(&mut self) -> io::Result<usize> {
-        if let Some(tls) = &mut self.tls {
-            // Nothing is packed under TLS, since the lengths would give away how large the numbers are.
-            self.outbound.finish(false);
-            let bytes = tls.send(&self.socket, &mut self.outbound)?;
-            self.blocked = tls.has_unsent();
-            self.wire_bytes += bytes as u64;
-            return Ok(bytes);
-        }
-        if self.outbound.unsent_bytes() == 0 {
-            return Ok(0);
-        }
-        // Whoever sends packed frames is answered in kind.
-        self.outbound.finish(self.outbound.packs || self.inbound.has_unpacked());
-        let bytes = unless_blocked(|| (&self.socket).write(self.outbound.unsent()))?.unwrap_or(0);
-        self.outbound.advance(bytes);
-        self.blocked = self.outbound.unsent_bytes() > 0;
+        let bytes = match &mut self.medium {
+            Medium::Tls(tls) => {
+                // Nothing is packed under TLS, since the lengths would give away how large the numbers are.
+                self.outbound.finish(false);
+                tls.send(&self.socket, &mut self.outbound)?
+            }
+            _ if self.outbound.unsent_bytes() == 0 => return Ok(0),
+            Medium::Memory(memory) => memory.send(&self.socket, &mut self.outbound)?,
+            Medium::Socket => {
+                // Whoever sends packed frames is answered in kind.
+                self.outbound.finish(self.outbound.packs || self.inbound.has_unpacked());
+                let bytes = unless_blocked(|| (&self.socket).write(self.outbound.unsent()))?.unwrap_or(0);
+                self.outbound.advance(bytes);
+                bytes
+            }
+        };
+        self.blocked = match &self.medium {
+            Medium::Tls(tls) => tls.has_unsent(),
+            _ => self.outbound.unsent_bytes() > 0,
+        };
         self.wire_bytes += bytes as u64;
         Ok(bytes)
+    }
+
+    /// For an owner that will [`receive`](Self::receive) later, unasked. Bells that piled up meanwhile would keep the next from coming.
+    pub fn put_off_receiving(&mut self) -> io::Result<()> {
+        if self.shares_memory() {
+            self.blocked = false;
+            shared_memory::take_bells(&self.socket)?;
+        }
+        Ok(())
+    }
+
+    fn shares_memory(&self) -> bool {
+        matches!(self.medium, Medium::Memory(_))
+    }
+
+    /// Whether a wait should end when the socket can be written. Room in shared memory makes it readable instead.
+    pub fn awaits_socket(&self) -> bool {
+        self.blocked && !self.shares_memory()
     }
 
     /// As [`receive`](Self::receive), for the end that was called. A ping would wait behind a long frame, so
@@ -113,9 +146,13 @@ impl Connection {
         Ok(more)
     }
 
-    /// Whether frames must wait for TLS to finish its handshake.
+    /// Whether frames must wait for TLS to finish its handshake, or for the memory to come.
     pub fn is_shaking_hands(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.is_shaking_hands())
+        match &self.medium {
+            Medium::Socket => false,
+            Medium::Tls(tls) => tls.is_shaking_hands(),
+            Medium::Memory(memory) => memory.is_awaited(),
+        }
     }
 
     /// Tells the other side why the connection is about to be dropped, if the socket has room.
@@ -144,7 +181,7 @@ impl Connection {
 
     pub fn interest(&self) -> PollFd<'_> {
         let mut flags = PollFlags::IN;
-        flags.set(PollFlags::OUT, self.blocked);
+        flags.set(PollFlags::OUT, self.awaits_socket());
         PollFd::new(&self.socket, flags)
     }
 }

@@ -120,6 +120,12 @@ impl Outbound {
         self.packed = packed;
     }
 
+    /// For shared memory, which takes whole words and needs neither packing nor checksums.
+    pub fn unsent_as_they_are(&mut self) -> &[u64] {
+        self.fresh_words = self.end_words;
+        &self.words[self.sent_bytes / 8..self.end_words]
+    }
+
     pub fn unsent(&self) -> &[u8] {
         &self.words[..self.end_words].as_bytes()[self.sent_bytes..]
     }

@@ -46,6 +46,9 @@ pub struct Link {
     pacer: CallPacer,
     /// Whether it waits for its turn to call. Its socket is not connected meanwhile, and nobody waits on that.
     is_held: bool,
+    /// Whether it calls for shared memory first, and whether its last call was such a one.
+    may_share_memory: bool,
+    shares_memory: bool,
     /// Since when the next move has been the other side's.
     silent_since: Option<Instant>,
     /// Ends with any byte that moves, though a pong breaks no silence: it says nothing of the node.

@@ -1,12 +1,13 @@
 //! How a link connects and shakes hands, and starts again if it must.
 
 use super::{Link, broken};
-use crate::connection::Connection;
+use crate::connection::{Connection, Medium};
 use crate::handshake::{Hello, PROOF_WORDS, Purpose, Reply};
 use crate::machine::{Call, CallPacer};
 use crate::paths::Path;
 use crate::paths::crawl_detector::CrawlDetector;
-use crate::socket::{self, unconnected};
+use crate::shared_memory::{self, SharedMemory};
+use crate::socket::{self, Socket, unconnected};
 use crate::tls::Tls;
 use crate::{Secret, frame};
 use farline_verbs::Fault;
@@ -28,6 +29,12 @@ impl Handshake {
     fn new(purpose: Purpose, secret: &Secret) -> Handshake {
         Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() }
     }
+
+    fn call_locally(agent: SocketAddr, purpose: Purpose, secret: &Secret) -> Option<(Socket, Handshake)> {
+        let handshake = Handshake::new(purpose, secret);
+        let socket = shared_memory::connect(agent, secret).ok()?;
+        Some((socket, Handshake { hello: handshake.hello.for_shared_memory(), ..handshake }))
+    }
 }
 
 impl Link {
@@ -40,13 +47,33 @@ impl Link {
     /// The same, but it connects only when its [pacer](Self::paced_by) lets it. To its owner it
     /// is a link that is slow to open, so whatever would be sent again after each failure waits here instead.
     pub fn hold(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
-        let stream = unconnected().map_err(|error| broken(address, error))?.into();
+        let stream = Socket::new(unconnected().map_err(|error| broken(address, error))?);
         Ok(Link { is_held: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) })
     }
 
     #[must_use]
     pub fn paced_by(self, pacer: &CallPacer) -> Link {
         Link { pacer: pacer.clone(), ..self }
+    }
+
+    /// For a link that is held.
+    #[must_use]
+    pub fn sharing_memory_if(self, may_share_memory: bool) -> Link {
+        Link { may_share_memory, ..self }
+    }
+
+    pub fn shares_memory(&self) -> bool {
+        self.shares_memory
+    }
+
+    /// As [`open`](Self::open), if that agent is on this machine and takes calls for shared memory.
+    pub fn open_locally(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Option<Link> {
+        let (socket, handshake) = Handshake::call_locally(address, purpose, secret)?;
+        Some(Link {
+            may_share_memory: true,
+            shares_memory: true,
+            ..Link::on(socket, handshake, address, secret)
+        })
     }
 
     pub fn is_held(&self) -> bool {
@@ -66,8 +93,8 @@ impl Link {
         Link { is_ferried: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) }
     }
 
-    fn on(stream: TcpStream, handshake: Handshake, address: SocketAddr, secret: &Secret) -> Link {
-        let mut connection = Connection::new(stream);
+    fn on(socket: impl Into<Socket>, handshake: Handshake, address: SocketAddr, secret: &Secret) -> Link {
+        let mut connection = Connection::new(socket);
         // The proof goes here, to leave in the same write as the first frames.
         connection.outbound.push_preamble(&[0; PROOF_WORDS]);
         Link {
@@ -81,6 +108,8 @@ impl Link {
             handshake: Some(handshake),
             pacer: CallPacer::default(),
             is_held: false,
+            may_share_memory: false,
+            shares_memory: false,
             silent_since: None,
             stall_detector: None,
             standby: None,
@@ -125,6 +154,12 @@ impl Link {
     /// Starts the handshake again on a new connection. No frame has left yet, so none is lost.
     pub(super) fn call_again(&mut self) -> Result<(), Fault> {
         let (called, purpose) = self.called();
+        if self.may_share_memory
+            && let Some((socket, handshake)) = Handshake::call_locally(called, purpose, &self.secret)
+        {
+            self.start_again(socket, handshake, false);
+            return Ok(());
+        }
         let handshake = Handshake::new(purpose, &self.secret);
         self.start_again(connect(called)?, handshake, false);
         Ok(())
@@ -140,8 +175,9 @@ impl Link {
         }
     }
 
-    fn start_again(&mut self, stream: TcpStream, handshake: Handshake, is_ferried: bool) {
-        (self.connection.socket, self.handshake) = (stream.into(), Some(handshake));
+    fn start_again(&mut self, socket: impl Into<Socket>, handshake: Handshake, is_ferried: bool) {
+        self.shares_memory = handshake.hello.is_for_shared_memory();
+        (self.connection.socket, self.handshake) = (socket.into(), Some(handshake));
         (self.connection.blocked, self.is_ferried) = (false, is_ferried);
         self.connection.take_wire_bytes();
         (self.connection.inbound, self.silent_since, self.send_error) = Default::default();
@@ -171,15 +207,20 @@ impl Link {
         }
         let [outbound, inbound] = handshake.hello.first_places();
         self.connection.count_from(outbound, inbound);
-        if !self.secret.uses_tls {
+        if !self.secret.uses_tls && !self.shares_memory {
             self.connection.outbound.replace_preamble(&proof);
         } else if self.connection.inbound.waiting_bytes() > 0 {
             // They would pass for frames that had come through TLS.
             return Err(Fault::Broken("bytes came between the challenge and TLS".into()));
+        } else if self.shares_memory {
+            self.connection.outbound.advance(size_of_val(&proof));
+            // A socket with so little in it takes this whole.
+            self.send_error = (&self.connection.socket).write_all(proof.as_bytes()).err();
+            self.connection.medium = Medium::Memory(SharedMemory::default());
         } else {
             self.connection.outbound.advance(size_of_val(&proof));
             let tls = Tls::for_endpoint(&self.secret, called, proof.as_bytes());
-            self.connection.tls = Some(Box::new(tls));
+            self.connection.medium = Medium::Tls(Box::new(tls));
         }
         if self.path() == Path::Direct {
             self.pacer.succeed(Call::Direct(self.address), handshake.started.elapsed());

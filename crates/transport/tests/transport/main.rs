@@ -20,6 +20,7 @@ mod rejection;
 mod relay;
 mod revocation;
 mod rig;
+mod shared_memory;
 mod stalls;
 mod strangers;
 mod tls;
