@@ -34,7 +34,7 @@ enum What {
         #[command(flatten)]
         setup: TimelineSetup,
         // It shows where a slow step's time and messages went. It is off because it takes a page for each line, so turn
-        // it on to trace a long wait (journal/two-hundred-fifty-six.md).
+        // it on to trace a long wait (journal/long-waits.md).
         /// Give each step's stages and traffic too.
         #[arg(long)]
         explain: bool,
