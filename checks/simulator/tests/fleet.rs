@@ -1,6 +1,6 @@
 //! The runs that measure: at sizes that take seconds, and at those which show the known walls.
 
-use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Phase};
+use farline_simulator::{CensusSetup, Detail, Figures, Findings, Moment, MovesSetup, Phase, TimelineSetup};
 use std::time::Duration;
 
 const SMALL: MovesSetup = MovesSetup {
@@ -53,6 +53,29 @@ fn bounded_moves_keep_half_the_rate_while_the_arbiter_learns_its_values() {
 #[test]
 fn a_seed_gives_the_same_figures_each_time() {
     assert_eq!(moves(false).to_string(), moves(false).to_string());
+}
+
+fn timeline(moves: MovesSetup, change: impl FnOnce(&mut TimelineSetup)) -> Vec<Moment> {
+    let (destroy_after, cut_off_after, successor, mut moments) = <(_, _, _, Vec<_>)>::default();
+    let mut setup =
+        TimelineSetup { moves, idle: 1, destroy_after, destroy_gap: 0, cut_off_after, successor, step: 100 };
+    change(&mut setup);
+    setup
+        .follow(0, Detail::Quiet, |moment| {
+            println!("{moment}");
+            moments.push(moment)
+        })
+        .unwrap();
+    moments
+}
+
+#[test]
+fn the_losers_of_races_do_not_flood_the_combiner_while_locks_are_held_up() {
+    let moves = MovesSetup { members: 20, window: 2048, records: 100_000, seconds: 1, calm: true, ..SMALL };
+    let moments = timeline(moves, |it| it.cut_off_after = Some(0));
+    let forwarded: u64 = moments.iter().map(|it| it.forwarded).sum();
+    let in_flight = u64::from(moves.window) * u64::from(moves.workers * moves.members);
+    assert!((1..in_flight / 4).contains(&forwarded), "{forwarded} were forwarded");
 }
 
 /// The kinds of traffic whose busiest machine's share grows faster than the members, with what they carry that does.
@@ -121,4 +144,16 @@ fn the_sequencer_of_256_keeps_up_with_four_writers_on_each() {
     };
     assert!(!findings.shares.iter().any(is_too_slow), "{findings}");
     assert!(findings.longest_wait < Duration::from_secs(5), "{findings}");
+}
+
+#[test]
+#[ignore = "it takes several minutes, so scripts/check-long runs it"]
+fn a_grid_at_full_load_waits_under_3_s_for_a_machine_that_is_cut_off_and_for_two_that_are_destroyed() {
+    let (records, seconds) = (64_000_000, 10);
+    let moves = MovesSetup { members: 128, window: 8192, records, scale: 64, seconds, budget: 40, ..SMALL };
+    let moments = timeline(moves, |it| {
+        (it.idle, it.cut_off_after, it.destroy_after, it.destroy_gap) = (8, Some(1), Some(5), 2000)
+    });
+    assert!(moments.iter().all(|it| it.longest_wait < Duration::from_secs(3)));
+    assert!(moments.iter().rev().take(5).any(|it| it.moves_per_second > 3e6));
 }

@@ -15,6 +15,7 @@ pub const RPC_RESPONSE: u16 = 4;
 /// The requests that follow belong to this queue. For a relay, the body says where `peer` listens.
 pub const QUEUE: u16 = 5;
 /// From a relay: `peer`'s queue of the generation in the tag is broken, and gets no more responses.
+/// The key is 1 if the relay has another path to that agent already.
 pub const QUEUE_BROKEN: u16 = 6;
 /// There is no response yet, but none is due: a long frame is still on its way, or a relay is waiting itself.
 pub const ALIVE: u16 = 7;

@@ -24,6 +24,12 @@ pub struct Ways {
     scouts_sent: usize,
 }
 
+impl Ways {
+    pub fn has_found_a_bridge_to(&self, address: SocketAddr) -> bool {
+        self.found.iter().any(|it| it.0 == address)
+    }
+}
+
 impl Network {
     pub fn introduce(&mut self, stage: &Stage, process: ProcessId, map: &Map) {
         let ways = self.ways.entry(process).or_default();

@@ -139,16 +139,17 @@ impl Network {
             Homeward::Response(queue, outcome) if purpose == Purpose::Uplink => {
                 self.pass_back(stage, id, queue, outcome)
             }
-            Homeward::QueueBroken(queue) if purpose == Purpose::Uplink => {
+            Homeward::QueueBroken(queue, is_mended) if purpose == Purpose::Uplink => {
                 let node = link.caller;
-                self.lose_queue(stage, node, queue)
+                self.lose_queue(stage, node, queue, is_mended)
             }
-            Homeward::Response(queue, _) | Homeward::QueueBroken(queue) if self.queues[queue].is_broken => {}
+            Homeward::Response(queue, _) | Homeward::QueueBroken(queue, _)
+                if self.queues[queue].is_broken => {}
             Homeward::Response(queue, outcome) => {
                 self.queues[queue].take_response(stage, &mut self.links, outcome);
                 self.post_parked(stage, queue);
             }
-            Homeward::QueueBroken(queue) => {
+            Homeward::QueueBroken(queue, _) => {
                 self.queues[queue].fail(stage, &mut self.links, "the uplink failed")
             }
             Homeward::RpcResponse(rpc, response) => {

@@ -28,8 +28,14 @@ impl Network {
     }
 
     /// Takes a gateway's word that a queue has broken.
-    pub(super) fn lose_queue(&mut self, stage: &mut Stage, node: ProcessId, id: QueueId) {
-        if !self.queues[id].is_abandoned {
+    pub(super) fn lose_queue(&mut self, stage: &mut Stage, node: ProcessId, id: QueueId, is_mended: bool) {
+        if self.queues[id].is_abandoned {
+            return;
+        }
+        if is_mended {
+            stage.diary.count("relay: a gateway has changed its path to an agent");
+            self.break_queues(stage, node, self.queues[id].address);
+        } else {
             stage.diary.count("relay: a gateway has lost an agent");
             self.lose_agent(stage, node, self.queues[id].address);
         }
@@ -59,6 +65,7 @@ impl Network {
     }
 
     fn break_queues(&mut self, stage: &mut Stage, node: ProcessId, agent: SocketAddr) {
+        let is_mended = self.ways.get(&node).is_some_and(|ways| ways.has_found_a_bridge_to(agent));
         let uplinks = Vec::from_iter(self.relay(node).uplinks());
         for link in uplinks {
             if !self.links[link].is_to_gateway && self.links[link].address == agent {
@@ -70,7 +77,7 @@ impl Network {
                 let queue = &mut self.queues[id];
                 if queue.uplink != Some(link) || !std::mem::replace(&mut queue.is_abandoned, true) {
                     let client = queue.change_awaited(&mut self.links, link, |_| 0);
-                    self.tell_client(stage, node, client, Homeward::QueueBroken(id));
+                    self.tell_client(stage, node, client, Homeward::QueueBroken(id, is_mended));
                 }
             }
         }

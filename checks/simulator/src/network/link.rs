@@ -94,8 +94,8 @@ pub enum Homeward {
     /// To the oldest request of that queue.
     Response(QueueId, Result<Vec<u64>, Fault>),
     RpcResponse(RpcId, Vec<u64>),
-    /// From a relay, whose uplink has failed.
-    QueueBroken(QueueId),
+    /// From a relay, whose uplink has failed, and whether it has found another path.
+    QueueBroken(QueueId, bool),
     /// From a relay that is still waiting for answers itself.
     Alive,
     Pong,

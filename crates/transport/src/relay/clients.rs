@@ -130,9 +130,9 @@ impl Askers for Clients {
         }
     }
 
-    fn break_queues(&mut self, address: SocketAddr, fault: &Fault) {
-        self.busy.values_mut().for_each(|client| _ = client.break_queues(address, fault));
-        self.busy.extend(self.idle.extract_if(|_, client| client.break_queues(address, fault)));
+    fn break_queues(&mut self, address: SocketAddr, fault: &Fault, is_mended: bool) {
+        self.busy.values_mut().for_each(|client| _ = client.break_queues(address, fault, is_mended));
+        self.busy.extend(self.idle.extract_if(|_, client| client.break_queues(address, fault, is_mended)));
     }
 }
 
@@ -143,11 +143,11 @@ impl Client {
     }
 
     /// Returns whether it had any to `address`.
-    fn break_queues(&mut self, address: SocketAddr, fault: &Fault) -> bool {
+    fn break_queues(&mut self, address: SocketAddr, fault: &Fault, is_mended: bool) -> bool {
         let before = self.queues.len();
         for (peer, (name, _)) in self.queues.extract_if(|_, queue| queue.1 == address) {
             let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
-            self.connection.outbound.push_fault(header, fault);
+            self.connection.outbound.push_fault(Header { key: is_mended.into(), ..header }, fault);
         }
         self.queues.len() < before
     }

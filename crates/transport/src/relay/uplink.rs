@@ -18,7 +18,8 @@ use std::time::Instant;
 pub trait Askers {
     /// Ends one of an asker's requests. It has no response if its uplink has failed.
     fn answer(&mut self, asker: Token, response: Option<(Header, &[u64])>);
-    fn break_queues(&mut self, address: SocketAddr, fault: &Fault);
+    /// With `is_mended`, the uplink has a successor.
+    fn break_queues(&mut self, address: SocketAddr, fault: &Fault, is_mended: bool);
 }
 
 /// A request that the relay has taken.
@@ -27,6 +28,15 @@ pub struct Asked {
     pub asker: Token,
     pub header: Header,
     pub agent: SocketAddr,
+}
+
+/// An agent to which all queues must break.
+pub struct Lost {
+    pub agent: SocketAddr,
+    pub fault: Fault,
+    /// Whether its gateway has found another path. To go direct then would be to risk the same wait again, or to crowd an
+    /// agent that is slow.
+    pub keeps_way: bool,
 }
 
 pub struct Uplink {
@@ -98,7 +108,7 @@ impl Uplink {
         readiness: Readiness,
         looked: Instant,
         clients: &mut impl Askers,
-        lost: &mut Vec<(SocketAddr, Fault)>,
+        lost: &mut Vec<Lost>,
     ) -> Result<(), Fault> {
         let is_to_gateway = self.is_to_gateway();
         self.link.turn(readiness, |header, body| {
@@ -112,7 +122,11 @@ impl Uplink {
                 },
                 frame::QUEUE_BROKEN if is_to_gateway => {
                     let queue = self.peers.values().find(|(peer, _)| *peer == header.peer);
-                    lost.extend(queue.map(|&(_, agent)| (agent, broken(agent, "its gateway has lost it"))));
+                    lost.extend(queue.map(|&(_, agent)| Lost {
+                        agent,
+                        fault: broken(agent, "its gateway has lost it"),
+                        keeps_way: header.key == 1,
+                    }));
                 }
                 frame::CALLERS => self.cadence.callers = header.tag as usize,
                 frame::ALIVE => {}

@@ -2,7 +2,7 @@
 
 use super::grid::Grid;
 use super::pacing::{AMPLE_BYTES, Pacer, UPLINK_WRITES_PER_SECOND};
-use super::uplink::{Askers, Uplink};
+use super::uplink::{Askers, Lost, Uplink};
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::DIRECT_GAP;
@@ -28,7 +28,7 @@ pub struct Uplinks {
     open: HashMap<End, Uplink>,
     /// Uplinks that have failed, and agents that are lost to their queues, whose clients are yet to be told.
     failed: Vec<(End, Fault)>,
-    lost: Vec<(SocketAddr, Fault)>,
+    lost: Vec<Lost>,
     pacer: Pacer,
     /// What the agents count it by.
     name: u64,
@@ -77,15 +77,19 @@ impl Uplinks {
                 self.replace(end, clients);
                 // The fault is not passed on, since a refusal there would be taken for one by the agent.
                 let behind = self.grid.behind(address).into_iter();
-                self.lost.extend(
-                    behind.map(|it| (it, broken(it, format_args!("its gateway {address} has failed")))),
-                );
+                self.lost.extend(behind.map(|agent| Lost {
+                    agent,
+                    fault: broken(agent, format_args!("its gateway {address} has failed")),
+                    keeps_way: false,
+                }));
             } else {
-                self.lost.push((address, fault));
+                self.lost.push(Lost { agent: address, fault, keeps_way: false });
             }
         }
-        for (agent, fault) in std::mem::take(&mut self.lost) {
-            self.grid.note_failure(agent, Instant::now());
+        for Lost { agent, fault, keeps_way } in std::mem::take(&mut self.lost) {
+            if !keeps_way {
+                self.grid.note_failure(agent, Instant::now());
+            }
             self.break_queues(agent, &fault, clients);
         }
     }
@@ -107,7 +111,9 @@ impl Uplinks {
             .for_each(|is_apart| self.replace((agent, Purpose::Serve, is_apart), clients));
         let to_gateways = self.open.iter_mut().filter(|((_, purpose, _), _)| *purpose == Purpose::Relay);
         to_gateways.for_each(|(_, uplink)| uplink.abandon(agent, clients));
-        clients.break_queues(agent, fault);
+        let is_mended =
+            [false, true].iter().any(|&is_apart| self.open.contains_key(&(agent, Purpose::Serve, is_apart)));
+        clients.break_queues(agent, fault, is_mended);
     }
 
     fn replace(&mut self, end: End, clients: &mut impl Askers) {

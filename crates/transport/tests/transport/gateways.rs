@@ -1,5 +1,6 @@
 //! Among very many nodes, requests pass a gateway, and nothing depends on that.
 
+use crate::gate::{Gated, write_in_the_end};
 use crate::rig::{Client, Node, REGION, assert_fault, eventually, happens_within, secret};
 use farline_transport::{AgentOptions, Disorder, SILENCE_LIMIT};
 use farline_verbs::sizes::GRID_MIN;
@@ -80,4 +81,33 @@ fn a_gateway_that_refuses_is_left_and_does_not_make_its_target_seem_dead() {
     let mut client = row.client();
     assert!(!client.flush().unwrap_err().is_refusal());
     eventually("the target is reached", || client.flush().is_ok());
+}
+
+#[test]
+fn a_gateway_that_has_found_a_bridge_is_kept() {
+    // On a host that stands still for a moment, the relay rightly gives the gateway up.
+    eventually("requests still pass the gateway", || {
+        // A gate shuts out only the links that say that they are a node's.
+        let options = || AgentOptions {
+            secret: secret().for_node(),
+            advertised: None,
+            threads: 1,
+            disorder: Disorder::Mild,
+        };
+        let ([relay, gateway], trailing) =
+            ([3, 1].map(|host| Node::start_with(listener_on(host), options())), listener_on(2));
+        let [target, bridge] = [(); 2].map(|()| Gated::start(&secret()));
+        let mut neighbours = vec![(trailing.local_addr().unwrap(), false); GRID_MIN];
+        neighbours.extend([(gateway.address(), true), (target.address, true)]);
+        relay.agent.set_neighbours(neighbours, vec![target.address]);
+        gateway.agent.set_neighbours(vec![(target.address, true), (bridge.address, true)], Vec::new());
+        let mut client = crate::gate::client(&secret(), std::slice::from_ref(&target));
+        client.endpoint.set_relay(Some(relay.address()));
+        write_in_the_end(&mut client, 1);
+        target.shut(true);
+        write_in_the_end(&mut client, 2);
+        let passed = || gateway.agent.counters().relayed_requests;
+        let before = passed();
+        (0..10).all(|_| client.flush().is_ok()) && happens_within(SILENCE_LIMIT, || passed() >= before + 10)
+    });
 }
