@@ -30,3 +30,33 @@ It caught all 18 errors that it plants in a record. With rules taken out of the 
 | R14, the eviction at a drop | Nothing |
 
 The audit's own recorders ran beside it, and found all three runs legal.
+
+**Its check of the fence is not shown to be sharp.** It catches a late update that is planted in a record. But it reported nothing in three more runs against a store with less of the fence:
+two without the guard's check at a new join, and one in which no update depended on the guard. Longer pauses, with an update unsent, did not help, and the reason was not found.
+
+## A wrong answer in deferred batches
+
+The first form of the batches that overtake a slow member's reported refused updates as committed, on 7 pages in two runs. That design is not in the store.
+A batch could take the place of one whose ruling had yet to be fetched, and its zeros then read as a ruling with no refusals. A probe counted 1,947 such posts in two runs, and two zeroed rulings.
+The simulator had found the same a little earlier. With the fix, four runs with deferral forced on were legal.
+
+## The last check
+
+It was of `438d7bea`. The whole test suite ran on the same machine meanwhile, so the waits are those of a crowded host. Nothing was run a second time.
+
+| Checker | Operations | Faults | Result |
+|---|---|---|---|
+| The audit's standard set | 1.78 million | Not counted | All 40 scenarios held. |
+| The examiner, in 12 scenarios of 5 to 130 nodes | 7.3 million reads, and 5.5 million updates, of which 4.0 million were acknowledged | 617 of nodes, links and etcd, 914 clients paused and 406 killed | No answer was wrong, and no update was lost. Three scenarios missed a time bound. |
+| The job, three times | 1.5 million edges each | 21 | The files were whole, the communities connected, and the modularity as printed. |
+| The witness, twice | 273,000 reads and 83,000 commits | 17 scenes | It found no violation. |
+| Chaos | 692,000 | 40 | It found no violation. |
+
+These were the misses.
+
+- On 130 nodes an update waited for 13.4 s, and the cluster was not whole again within 60 s. An earlier run on four cores had a wait of 14.1 s, so that scenario has never passed. Overload is the likely cause, but that was not shown.
+- In `examined-held-faults`, an update on the shared route waited for 6.0 s, while one node was dead and another's port dropped all packets. The cause was not found.
+- In `examined-storm`, 49 pages had an update that appeared over 2 s after its writer was stopped. On the one page that was looked at, the stop had lasted 70 ms at most, and the writer ran on and was told of the commit.
+  The store counts no stop of 0.25 s or less as a pause, and the examiner counts every stop. It was left that strict.
+
+At `a7a3bf1d`, 39 of the audit's 40 scenarios held, in 2.0 million operations. `slow-three` had a wait of 6.0 s, which is a known issue.
