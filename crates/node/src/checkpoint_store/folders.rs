@@ -184,14 +184,17 @@ impl DataDirectory {
         let (free_bytes, lack) = (free_bytes(&path), *self.lack());
         let room =
             if free_bytes.is_some_and(|it| it < last_bytes as i64) { Room::Short } else { Room::Enough };
+        // A quota that took nothing may be overdrawn by any amount.
+        let left_bytes = lack.accepted_bytes.map(|it| if it == 0 { i64::MIN } else { it as i64 });
+        let (Some(free_bytes), Ok(metadata)) = (left_bytes.or(free_bytes), path.metadata()) else {
+            return Ok((room, None));
+        };
         // What one node got of a quota says nothing of its neighbours' shares, so it counts as a disk of its own.
         let share = lack.accepted_bytes.map(|_| &path);
         let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, path.metadata()?.dev(), share));
-        // A quota that took nothing may be overdrawn by any amount.
-        let left_bytes = lack.accepted_bytes.map(|it| if it == 0 { i64::MIN } else { it as i64 });
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, metadata.dev(), share));
         let needed_bytes = lack.needed_bytes.unwrap_or(last_bytes);
-        Ok((room, left_bytes.or(free_bytes).map(|free_bytes| Disk { id, free_bytes, needed_bytes })))
+        Ok((room, Some(Disk { id, free_bytes, needed_bytes })))
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
