@@ -6,7 +6,7 @@
 use crate::Time;
 use crate::model::ids::MemberIndex;
 use crate::model::metadata::Metadata;
-use crate::node::context::{Role, Shared, purpose};
+use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::message::{self, Rejection, Request, Response};
 use crate::wire::tags::{self, Label};
@@ -21,6 +21,7 @@ pub struct AddressSpace(Option<Question>);
 
 #[derive(Debug)]
 struct Question {
+    caller: RpcId,
     bytes: u64,
     serial: u32,
     /// The members to which it has yet to be sent, and when.
@@ -36,21 +37,24 @@ impl AddressSpace {
         shared: &mut Shared,
         role: &Role,
         metadata: &Metadata,
+        caller: RpcId,
         bytes: u64,
     ) -> Result<bool, Rejection> {
         let reserved_bytes: u64 = metadata.tables.values().map(|entry| entry.shape.reserved_bytes()).sum();
         if bytes < UNASKED_BYTES - reserved_bytes % UNASKED_BYTES {
             return Ok(true);
         }
-        // An answer serves once, since the room is then taken.
+        // An answer serves once, since the room is then taken. To a later caller it would be stale.
         let answered = self.0.take_if(|question| question.unanswered == 0);
-        if let Some(question) = answered.filter(|question| question.bytes == bytes) {
+        if let Some(question) =
+            answered.filter(|question| (question.caller, question.bytes) == (caller, bytes))
+        {
             return question.refusal.map_or(Ok(true), Err);
         }
         self.0.get_or_insert_with(|| {
             let unsent: Vec<_> = role.map.active().map(|member| (member, shared.now)).collect();
             let serial = shared.serials.take(purpose::ADDRESS_SPACE);
-            Question { bytes, serial, unanswered: unsent.len(), unsent, refusal: None }
+            Question { caller, bytes, serial, unanswered: unsent.len(), unsent, refusal: None }
         });
         Ok(false)
     }

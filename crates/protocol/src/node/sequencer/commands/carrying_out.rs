@@ -1,11 +1,11 @@
 //! Turns a command into the events of a cut, or says why it must wait or can never be carried out.
 
+use super::queue::Waiter;
 use super::{Commands, Owed, is_in_use, restore, tables};
-use crate::Time;
 use crate::model::activity::Eviction;
 use crate::model::ids::Incarnation;
-use crate::model::metadata::{Event, Metadata};
-use crate::node::context::{Role, Shared};
+use crate::model::metadata::Event;
+use crate::node::context::{Role, RpcId, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
 use crate::wire::message::{
@@ -23,11 +23,10 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
-        command: &Command,
-        fence: Option<(Fence, Time)>,
+        &(caller, ref command, fence): &Waiter,
     ) -> Result<Option<Owed>, Box<Response>> {
         let Some((fence @ Fence { order, sent_after, .. }, until)) = fence else {
-            return self.carry_out(shared, role, draft, sessions, command);
+            return self.carry_out(shared, role, draft, sessions, caller, command);
         };
         if draft.metadata.orders.has(order, sent_after).ok_or(Response::Forgotten)? {
             return Ok(Some(Owed::ClientMetadata));
@@ -36,7 +35,7 @@ impl Commands {
         if shared.now >= until {
             return Err(self.issue_ticket(shared.now, fence).into());
         }
-        let owed = self.carry_out(shared, role, draft, sessions, command)?;
+        let owed = self.carry_out(shared, role, draft, sessions, caller, command)?;
         Ok(owed.inspect(|_| draft.record(Event::Ordered(order))))
     }
 
@@ -47,6 +46,7 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
+        caller: RpcId,
         command: &Command,
     ) -> Result<Option<Owed>, Box<Response>> {
         // Until then any node may clear its map. Without cuts no table is made in any case.
@@ -121,7 +121,7 @@ impl Commands {
                 if let Some(entry) =
                     tables::admit(&role.map, draft.metadata, spec.clone()).map_err(Response::Rejected)?
                 {
-                    if !self.has_addresses_for(shared, role, draft.metadata, entry.shape.reserved_bytes())? {
+                    if !self.has_addresses_for(shared, role, draft, caller, entry.shape.reserved_bytes())? {
                         return Ok(None);
                     }
                     draft.record(Event::Create(Arc::new(entry)));
@@ -135,7 +135,7 @@ impl Commands {
                         return Err(Response::NotNow(MAP_IS_CHANGING.into()).into());
                     }
                     let bytes = grown.reserved_bytes() - draft.metadata.tables[&table].shape.reserved_bytes();
-                    if !self.has_addresses_for(shared, role, draft.metadata, bytes)? {
+                    if !self.has_addresses_for(shared, role, draft, caller, bytes)? {
                         return Ok(None);
                     }
                     draft.record(Event::Grow(table, record_count));
@@ -175,7 +175,7 @@ impl Commands {
                         _ => 0,
                     });
                     let old = draft.metadata.tables.keys().copied().collect();
-                    if !self.has_addresses_for(shared, role, draft.metadata, created.sum())?
+                    if !self.has_addresses_for(shared, role, draft, caller, created.sum())?
                         || !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old)
                     {
                         return Ok(None);
@@ -199,10 +199,14 @@ impl Commands {
         &mut self,
         shared: &mut Shared,
         role: &Role,
-        metadata: &Metadata,
+        draft: &Draft,
+        caller: RpcId,
         bytes: u64,
     ) -> Result<bool, Box<Response>> {
-        Ok(self.address_space.has_room(shared, role, metadata, bytes).map_err(Response::Rejected)?)
+        Ok(self
+            .address_space
+            .has_room(shared, role, draft.metadata, caller, bytes)
+            .map_err(Response::Rejected)?)
     }
 
     /// Evicts the writer's `previous` incarnation, and gives it a writer id as a new one.

@@ -25,7 +25,7 @@ use crate::node::applier::Applier;
 use crate::node::context::{Role, RpcId, Shared, purpose};
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
-use crate::wire::message::{ClientMetadata, Command, Fence, Response};
+use crate::wire::message::{ClientMetadata, Command, Fence, Rejection, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags::Label;
 use address_space::AddressSpace;
@@ -55,6 +55,8 @@ pub enum Owed {
     },
     /// To a writer that cannot join during a stop: what became of its previous incarnation.
     Account(Option<Incarnation>),
+    /// It rests on the metadata, and only a cut that closes shows that to be the latest (C3).
+    Rejection(Rejection),
 }
 
 impl Owed {
@@ -62,6 +64,7 @@ impl Owed {
     pub fn pay(self, role: &Role, metadata: &Metadata) -> Response {
         match self {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
+            Owed::Rejection(rejection) => Response::Rejected(rejection),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
             Owed::Account(previous) => {
                 Response::Stopping(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
@@ -192,17 +195,19 @@ impl Commands {
         for _ in 0..self.waiting.len() {
             let last_change = draft.cut.events.iter().rfind(|event| !matches!(event, Event::Ordered(_)));
             let is_full = matches!(last_change, Some(Event::Create(_) | Event::Restored(..)));
-            let Some((rpc, command, fence)) =
+            let Some(waiter @ (rpc, ..)) =
                 self.waiting.pop_front_if(|_| orders < COMMANDS_PER_CUT && !is_full)
             else {
                 break;
             };
-            match self.carry_out_once(shared, role, draft, sessions, &command, fence) {
+            match self.carry_out_once(shared, role, draft, sessions, &waiter).map_err(|it| *it) {
                 Ok(Some(debt)) => {
                     orders += usize::from(!matches!(debt, Owed::WriterId { .. }));
                     owed.push((rpc, debt));
                 }
-                Ok(None) => self.waiting.push_back((rpc, command, fence)),
+                Ok(None) => self.waiting.push_back(waiter),
+                Err(Response::Rejected(rejection)) => owed.push((rpc, Owed::Rejection(rejection))),
+                // These say nothing of the tables.
                 Err(response) => shared.respond(rpc, &response),
             }
         }

@@ -5,5 +5,6 @@ use crate::node::context::RpcId;
 use crate::wire::message::{Command, Fence};
 use std::collections::VecDeque;
 
-/// Each with its caller. An order also has its fence, and the moment at which its ticket runs out.
-pub type Queue = VecDeque<(RpcId, Command, Option<(Fence, Time)>)>;
+/// A command with its caller. An order also has its fence, and the moment at which its ticket runs out.
+pub type Waiter = (RpcId, Command, Option<(Fence, Time)>);
+pub type Queue = VecDeque<Waiter>;
