@@ -9,7 +9,8 @@ use farline::{Fields, Result};
 use std::ffi::c_void;
 
 /// Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
-/// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm.
+/// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm. After
+/// FARLINE_UNKNOWN a part may yet happen, until farline_outcome has answered for farline_last_update_id().
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_load(
     client: Option<&FarlineClient>,

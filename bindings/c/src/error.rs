@@ -2,7 +2,7 @@
 
 use crate::arguments::given;
 use farline::Error;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -26,7 +26,8 @@ pub const FARLINE_BUSY: FarlineError = 5;
 pub const FARLINE_CONNECT: FarlineError = 6;
 /// The deadline passed, and the operation did not happen.
 pub const FARLINE_TIMED_OUT: FarlineError = 7;
-/// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+/// The deadline passed while the cluster could not be reached. The change may have happened, or may yet. An update does
+/// so whole or not at all, and a load perhaps in part.
 pub const FARLINE_UNKNOWN: FarlineError = 8;
 /// Some of the snapshot's records are no longer kept.
 pub const FARLINE_SNAPSHOT_TOO_OLD: FarlineError = 9;
@@ -50,6 +51,7 @@ pub const FARLINE_GROUP_CHANGED: FarlineError = 17;
 
 thread_local! {
     static LAST_MESSAGE: RefCell<CString> = RefCell::default();
+    static LAST_UPDATE_ID: Cell<u64> = const { Cell::new(0) };
 }
 
 /// What this thread's last error was. The text lasts until its next error.
@@ -57,6 +59,12 @@ thread_local! {
 pub extern "C" fn farline_last_error() -> *const c_char {
     // A destructor may call this after the thread's own variables have gone.
     LAST_MESSAGE.try_with(|message| message.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+/// What to ask farline_outcome about, if this thread's last error was the FARLINE_UNKNOWN of a load or an update.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_last_update_id() -> u64 {
+    LAST_UPDATE_ID.get()
 }
 
 /// Runs the body of a function that C has called.
@@ -97,7 +105,10 @@ pub(crate) fn report(error: &Error) -> FarlineError {
         Error::Busy => FARLINE_BUSY,
         Error::Connect { .. } => FARLINE_CONNECT,
         Error::TimedOut(_) => FARLINE_TIMED_OUT,
-        Error::Unknown { .. } => FARLINE_UNKNOWN,
+        Error::Unknown { update, .. } => {
+            LAST_UPDATE_ID.set(update.map_or(0, u64::from));
+            FARLINE_UNKNOWN
+        }
         Error::Partial(_) => FARLINE_PARTIAL,
         Error::SnapshotTooOld => FARLINE_SNAPSHOT_TOO_OLD,
         Error::Lost { .. } => FARLINE_LOST,

@@ -188,6 +188,44 @@ static void a_checkpoint_is_restored(Bank *bank) {
     farline_table_free(copy.table);
 }
 
+static void signal_every_node(const char *status, int number) {
+    while ((status = strstr(status, "\"pid\":"))) {
+        const pid_t pid = atoi(status += strlen("\"pid\":"));
+        if (pid > 1) kill(pid, number);
+    }
+}
+
+static void freeze_when_ready(void *context, FarlineCommitStep step) {
+    const char **status = context;
+    if (step != FARLINE_STEP_READY || !*status) return;
+    signal_every_node(*status, SIGSTOP);
+    *status = NULL;
+}
+
+// The load is more than can be in flight at once, so it cannot have happened whole.
+static void a_load_that_may_yet_land_can_be_asked_about(Bank *bank) {
+    enum { RECORDS = 100000 };
+    static Account records[RECORDS];
+    char *status, *to_freeze = NULL;
+    FarlineOptions options = farline_default_options();
+    options.on_commit_step = freeze_when_ready, options.context = &to_freeze;
+    FarlineClient *client;
+    FarlineTable *table;
+    FarlineOutcome outcome;
+    OK(farline_connect_with(getenv("FARLINE_CLUSTER"), &options, &client));
+    OK(farline_create_table(client, "undecided", bank_schema, 4, RECORDS, &table));
+    OK(farline_status(bank->client, &status));
+    to_freeze = status;
+    OK(farline_set_timeout(client, 3));
+    const FarlineError loaded = farline_load(client, table, 0, records, sizeof records);
+    signal_every_node(status, SIGCONT);
+    EXPECT(loaded == FARLINE_UNKNOWN);
+    OK(farline_set_timeout(client, 60));
+    const FarlineError asked = farline_outcome(client, farline_last_update_id(), &outcome);
+    EXPECT(asked == FARLINE_PARTIAL || (asked == FARLINE_OK && !outcome.committed));
+    farline_json_free(status), farline_table_free(table), farline_client_free(client);
+}
+
 void test_faults(Bank *bank) {
     FarlineUpdate *update = farline_update_new();
     transfers_survive_the_sequencer(bank, update);
@@ -197,5 +235,6 @@ void test_faults(Bank *bank) {
     an_update_goes_on_while_the_program_is_away(bank, update);
     the_status_says_that_a_frozen_node_trails_and_why(bank);
     a_checkpoint_is_restored(bank);
+    a_load_that_may_yet_land_can_be_asked_about(bank);
     farline_update_free(update);
 }

@@ -65,11 +65,12 @@ impl<'scope> Loaders<'scope> {
         self.queues.iter().all(|queue| queue.send(Arc::clone(&piece)).is_ok())
     }
 
-    /// Waits for all. Of several errors, it gives one that may have changed something.
+    /// Waits for all. Of several errors, it gives the one that leaves most in doubt.
     pub fn finish(self) -> Result<()> {
         drop(self.queues);
         let errors =
             self.threads.into_iter().filter_map(|it| it.join().expect("a load does not panic").err());
-        errors.max_by_key(Error::may_have_happened).map_or(Ok(()), Err)
+        let doubt = |error: &Error| (matches!(error, Error::Unknown { .. }), error.may_have_happened());
+        errors.max_by_key(doubt).map_or(Ok(()), Err)
     }
 }

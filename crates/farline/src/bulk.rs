@@ -2,7 +2,7 @@
 
 use crate::overwriting::Overwriting;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Fields, Handover, Result, Table};
+use crate::{Client, Error, Fields, Handover, OtherSteps, Result, Table};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 
@@ -20,6 +20,9 @@ impl Client {
     /// Each record changes as one step, but the load as a whole does not. If it stops after a part of
     /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
     /// stops it, as it does one update: see [`Error::Paused`].
+    ///
+    /// If the cluster cannot be reached while a part is under way, the error is [`Error::Unknown`]. That part may then
+    /// land over later updates, until [`outcome`](Self::outcome) has answered.
     pub fn load(&mut self, table: &Table, first_id: u64, bytes: &[u8]) -> Result<()> {
         let work = self.take_on();
         self.load_part(work.handover(), table, first_id, bytes)
@@ -94,14 +97,15 @@ impl Client {
     ) -> Result<()> {
         self.check_not_lost(fields.table(), records.clone().map(|(id, _)| id))?;
         let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
-        let (mut is_in_doubt, mut step) = (false, Overwriting::new(fields));
+        let (mut undecided, mut step) = (Vec::new(), Overwriting::new(fields));
         let step_records =
             LOAD_STEP_BYTES / (8 * step.steps_per_record()).max(fields.table().record_bytes()).max(64);
         let most_bytes = (self.description().map.members.len() * LOAD_BYTES_PER_MEMBER).min(LOAD_BYTES_MAX);
         let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
         let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
         let mut records = records.peekable();
-        let (mut in_flight, mut loaded, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), false, None);
+        let (mut in_flight, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), None);
+        let mut others = OtherSteps::default();
         loop {
             while failure.is_none() && in_flight.len() < most_in_flight && records.peek().is_some() {
                 // Updates in flight together take effect in any order, so none may have an id of another.
@@ -117,19 +121,32 @@ impl Client {
                 let (token, update) = (self.awaited_token(), step.fill(records.by_ref().take(step_records)));
                 match self.start_filled(token, handover, update) {
                     Ok(()) => in_flight.push_back((token, ids)),
-                    Err(error) => failure = Some(error),
+                    Err(error) => (failure, others.some_did_not) = (Some(error), true),
                 }
             }
             let Some((token, _)) = in_flight.pop_front() else { break };
             let result = self.await_update(token);
-            is_in_doubt |= matches!(result, Err(Error::Unknown { .. }));
-            loaded |= result.as_ref().err().is_none_or(Error::may_have_happened);
+            match result {
+                Ok(_) => others.some_happened = true,
+                Err(Error::Unknown { update: Some(id), .. }) => undecided.push(id),
+                Err(_) => others.some_did_not = true,
+            }
             failure = failure.or(result.err());
         }
-        if is_in_doubt {
-            // The caller has no way to ask about a step, so none may land over what comes next.
-            self.connection.settle_unknown_updates();
+        let Some(mut error) = failure else { return Ok(()) };
+        others.some_did_not |= records.peek().is_some();
+        if let Some((&first, further)) = undecided.split_first() {
+            if self.connection.settle_unknown_updates() {
+                others.some_happened = true;
+                if let Error::Unknown { update, .. } = &mut error {
+                    *update = None;
+                }
+            } else {
+                self.await_too(first, further);
+                let reason = format!("{}; a part of the load may yet happen", error.into_reason());
+                error = Error::Unknown { reason, update: Some(first) };
+            }
         }
-        failure.map_or(Ok(()), |error| Err(if loaded { error.into_partial() } else { error }))
+        Err(self.widen(error, others))
     }
 }

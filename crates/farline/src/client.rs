@@ -7,7 +7,7 @@ use crate::intake::Sets;
 use crate::results::{AWAITED, IN_FLIGHT_MAX};
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
-    Snapshot, Table, Update, UpdateId,
+    Snapshot, Table, Update,
 };
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Failure, Token};
@@ -219,25 +219,6 @@ impl Client {
             driver.engine.swap_done(&mut self.over);
         } else {
             std::mem::swap(&mut driver.results.set_aside, &mut self.over);
-        }
-    }
-
-    /// What became of an update that ended with [`Error::Unknown`]: its outcome, or `None` if it did not
-    /// happen. It waits for the cluster like any call. Each update's outcome is given once.
-    pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
-        let deadline = self.connection.deadline();
-        loop {
-            if let Some(outcome) = self.filed().results.late.remove(&update) {
-                return Ok(outcome);
-            }
-            let left = deadline.checked_sub(self.connection.now());
-            let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {
-                return Err(Error::Unknown {
-                    reason: "the cluster has not said".into(),
-                    update: Some(update),
-                });
-            };
-            self.connection.poll(wait, |_| false);
         }
     }
 

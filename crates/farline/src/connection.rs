@@ -11,6 +11,7 @@ use crate::shared::Shared;
 use crate::{Error, Options, Result, random};
 use farline_config::ClusterName;
 use farline_protocol::Time;
+use farline_protocol::timing::PROMISED_SETTLING;
 use farline_protocol::wire::message::ClientMetadata;
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{Secret, machine_back_off};
@@ -18,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
-/// How long past its deadline or an interruption a load waits for its last steps to be settled.
+/// How long past its deadline a load waits for its last steps to be settled.
 const SETTLING_PATIENCE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Connection {
@@ -178,12 +179,13 @@ impl Connection {
         }
     }
 
-    /// Ends the session, and waits a little for the next, even if the caller has interrupted. Nothing that ended as
-    /// unknown can happen after that.
-    pub fn settle_unknown_updates(&mut self) {
+    /// Ends the session, and waits a little for the next. Returns whether that has come, after which nothing that ended
+    /// as unknown can happen.
+    pub fn settle_unknown_updates(&mut self) -> bool {
+        // A program that is interrupted usually ends, and asks nothing. It must outlast what a crash would leave behind.
+        let until = self.now() + if self.is_interrupted() { PROMISED_SETTLING } else { SETTLING_PATIENCE };
         let mut driver = self.driver();
         driver.engine.settle_unknown_updates();
-        let until = self.now() + SETTLING_PATIENCE;
         loop {
             let now = self.now();
             let wake = driver.drive(now);
@@ -194,5 +196,6 @@ impl Connection {
             }
         }
         self.shared.expect_program(&mut driver);
+        !driver.engine.is_settling()
     }
 }

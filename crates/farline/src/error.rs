@@ -22,7 +22,7 @@ impl From<u64> for UpdateId {
 }
 
 /// Every error but [`Unknown`](Error::Unknown), [`Partial`](Error::Partial) and a partial [`GroupChanged`](Error::GroupChanged) means that nothing has
-/// changed, and nothing will. [`may_have_happened`](Error::may_have_happened) tells them apart.
+/// changed. [`may_have_happened`](Error::may_have_happened) tells them apart. Only after `Unknown` may anything still happen.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -52,12 +52,13 @@ pub enum Error {
     /// The deadline passed, and the operation did not happen.
     #[error("timed out, and nothing was changed: {0}")]
     TimedOut(String),
-    /// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+    /// The deadline passed while the cluster could not be reached. The change may have happened, or may yet. An update
+    /// does so whole or not at all, and a load perhaps in part.
     #[error("timed out, and the change may or may not have happened: {reason}")]
     Unknown {
         /// The last trouble seen.
         reason: String,
-        /// For an update: what to ask [`Client::outcome`](crate::Client::outcome) about later.
+        /// For an update or a load: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
     /// This process was stopped while it had the update, which did not happen. The pauses came to over 1.1 s,
@@ -112,15 +113,20 @@ impl Error {
     /// What this error comes to when it stops longer work, whose earlier steps have changed something.
     pub fn into_partial(self) -> Error {
         match self {
-            Error::Partial(_) => self,
+            // The step may yet happen, and only its id lets the caller wait for that.
+            Error::Partial(_) | Error::Unknown { update: Some(_), .. } => self,
             Error::GroupChanged { .. } => Error::GroupChanged { is_partial: true },
-            // Their own words speak of the one step, and would be untrue of the whole.
-            Error::TimedOut(reason) | Error::Unknown { reason, .. } => {
-                Error::Partial(format!("timed out: {reason}"))
-            }
-            Error::Paused => Error::Partial("this client was paused for too long".into()),
-            Error::Stopping => Error::Partial("the cluster is being stopped".into()),
-            other => Error::Partial(other.to_string()),
+            other => Error::Partial(other.into_reason()),
+        }
+    }
+
+    /// Why a step has failed. What its own words say of that step would be untrue of the whole.
+    pub(crate) fn into_reason(self) -> String {
+        match self {
+            Error::TimedOut(reason) | Error::Unknown { reason, .. } => format!("timed out: {reason}"),
+            Error::Paused => "this client was paused for too long".into(),
+            Error::Stopping => "the cluster is being stopped".into(),
+            other => other.to_string(),
         }
     }
 

@@ -67,6 +67,7 @@ mod stops;
 mod submitted;
 mod table;
 mod transaction;
+mod undecided;
 mod update;
 mod updates;
 
@@ -93,5 +94,6 @@ pub use snapshot::Snapshot;
 pub use submitted::Submitted;
 pub use table::{RecordId, Table};
 pub use transaction::Transaction;
+pub use undecided::OtherSteps;
 pub use update::Update;
 pub use updates::Updates;

@@ -1,6 +1,7 @@
 //! Operations that are over: where their results wait until somebody asks, and what their failures mean.
 
 use crate::driver::Driver;
+use crate::undecided::RestOfCall;
 use crate::{Error, Outcome, Records, Result, Table, UpdateId};
 use farline_protocol::client::{Done, Failure, Token};
 use farline_protocol::model::ids::TableId;
@@ -68,6 +69,8 @@ pub(crate) struct Results {
     pub rows_over: Vec<Done>,
     /// What became of the updates that ended as unknown, until the caller asks.
     pub late: BTreeMap<UpdateId, Option<Outcome>>,
+    /// For those of them that stand for a call of many steps.
+    pub rests_of_calls: BTreeMap<UpdateId, RestOfCall>,
     /// Whether another thread has taken or filed something for which a poll may be waiting.
     pub has_news: bool,
     /// Every table that this client has heard of, dropped ones too, so that errors can name them.

@@ -248,7 +248,8 @@ class Client(Reader):
     def load(self, table: Table, first_id: int, records: Array) -> None:
         """Overwrites consecutive records. Each changes as one step, but the load as a whole does not.
 
-        After a PartialError a part may have happened, and loading again does no harm.
+        After a PartialError a part may have happened, and loading again does no harm. After an UnknownError
+        a part may yet happen, until `outcome` has answered.
         """
         with closing(_native.Preparation()) as call:
             _arrays.check_integers(flat(first_id, "first ids"), 0, 2**64 - 1, "first ids")

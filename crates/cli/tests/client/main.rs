@@ -19,3 +19,4 @@ mod snapshots;
 mod some_fields;
 mod tables;
 mod transactions;
+mod undecided_loads;

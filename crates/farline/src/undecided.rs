@@ -1,0 +1,81 @@
+//! What became of a call that ended as [`Error::Unknown`]. That is the only error after which anything may still happen.
+
+use crate::results::Results;
+use crate::{Client, Error, Outcome, Result, UpdateId};
+
+/// How the other steps of a call have ended, if it takes several.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OtherSteps {
+    pub some_happened: bool,
+    /// Those that were never begun count too.
+    pub some_did_not: bool,
+}
+
+/// The rest of a call that is known by the id of one of its steps.
+#[derive(Debug, Default)]
+pub(crate) struct RestOfCall {
+    decided: OtherSteps,
+    undecided: Vec<UpdateId>,
+}
+
+impl Client {
+    /// What became of an update that ended with [`Error::Unknown`]: its outcome, or `None` if it did not
+    /// happen. It waits for the cluster like any call. Each update's outcome is given once.
+    ///
+    /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
+    /// part has happened. After any answer but `Unknown`, no more of the call happens.
+    pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
+        let deadline = self.connection.deadline();
+        loop {
+            if let Some(outcome) = self.filed().results.take_outcome(update) {
+                return outcome;
+            }
+            let left = deadline.checked_sub(self.connection.now());
+            let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {
+                return Err(Error::Unknown {
+                    reason: "the cluster has not said".into(),
+                    update: Some(update),
+                });
+            };
+            self.connection.poll(wait, |_| false);
+        }
+    }
+
+    /// Turns the `error` of one step into that of the whole call. The step may itself be a call of many.
+    #[doc(hidden)]
+    pub fn widen(&mut self, error: Error, others: OtherSteps) -> Error {
+        if let Error::Unknown { update: Some(id), .. } = error {
+            let mut driver = self.connection.driver();
+            let decided = &mut driver.results.rests_of_calls.entry(id).or_default().decided;
+            decided.some_happened |= others.some_happened;
+            decided.some_did_not |= others.some_did_not;
+        }
+        if others.some_happened { error.into_partial() } else { error }
+    }
+
+    /// Has the outcome of `call` wait for these further steps of it.
+    pub(crate) fn await_too(&mut self, call: UpdateId, steps: &[UpdateId]) {
+        self.connection.driver().results.rests_of_calls.entry(call).or_default().undecided.extend(steps);
+    }
+}
+
+impl Results {
+    /// `None` while any step of the call is undecided.
+    fn take_outcome(&mut self, id: UpdateId) -> Option<Result<Option<Outcome>>> {
+        let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
+        if !further.chain([&id]).all(|step| self.late.contains_key(step)) {
+            return None;
+        }
+        let RestOfCall { decided, undecided } = self.rests_of_calls.remove(&id).unwrap_or_default();
+        let outcomes = Vec::from_iter([id].iter().chain(&undecided).flat_map(|step| self.late.remove(step)));
+        let committed = outcomes.iter().filter(|&&outcome| outcome == Some(Outcome::Committed)).count();
+        let is_partial =
+            (decided.some_happened || committed > 0) && (decided.some_did_not || committed < outcomes.len());
+        Some(if is_partial {
+            Err(Error::Partial("only a part of it has happened".into()))
+        } else {
+            Ok(outcomes[0])
+        })
+    }
+}
