@@ -1,8 +1,8 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
 use crate::jobs::{self, Progress, Results};
-use crate::room::{self, Shortage};
-use crate::scan::{Scanned, lacks_room, scan};
+use crate::room;
+use crate::scan::{Scanned, scan};
 use crate::schedule;
 use crate::uncounted::{self, Listing};
 use farline::rpc::Rpc;
@@ -135,32 +135,14 @@ fn save(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Scanned, Listing)> {
     loop {
-        let mut listing = uncounted::list(client)?;
+        let listing = uncounted::list(client)?;
         listing.end_other_saves(client)?;
         uncounted::discard(client, &listing, observe)?;
-        if listing.is_short_of_room() {
-            // What has just been discarded may have made enough.
-            listing = uncounted::list(client)?;
+        // Only a save shows how much room it takes, and how much a quota leaves.
+        match scan(client, true, listing.latest(), observe)? {
+            Ok(saved) => return Ok((saved, listing)),
+            Err(shortfalls) => room::make(client, &shortfalls, kind, keep, removed, observe)?,
         }
-        let mut retired = if listing.is_short_of_room() {
-            room::retire(client, &listing, kind, keep, Shortage::Expected, observe)?
-        } else {
-            None
-        };
-        if retired.is_none() {
-            // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
-            match scan(client, true, listing.latest(), observe) {
-                Err(error) if lacks_room(&error) => {
-                    let listing = uncounted::list(client)?;
-                    let oldest = room::retire(client, &listing, kind, keep, Shortage::Met, observe)?;
-                    retired = Some(oldest.ok_or_else(|| {
-                        Error::Failed(format!("{error}; no older checkpoint can be spared, or not enough of them: see `farline checkpoint list`"))
-                    })?);
-                }
-                other => return other.map(|saved| (saved, listing)),
-            }
-        }
-        removed.extend(retired.map(|state| state.to_string()));
     }
 }
 

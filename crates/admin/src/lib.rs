@@ -107,8 +107,6 @@ impl Admin for Client {
     }
 
     fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
-        schedule::holding(self, &mut observe, |client, observe| {
-            Ok(scan::scan(client, false, None, observe)?.verification())
-        })
+        schedule::holding(self, &mut observe, |client, observe| scan::verify(client, observe))
     }
 }

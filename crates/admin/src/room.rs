@@ -1,46 +1,135 @@
-//! Removes an old checkpoint before the next is saved, where a disk has no room for both.
+//! Removes old checkpoints from the disks on which the next has been tried, and did not fit.
 //!
 //! One goes only if a later one can stand in for it: the present state has come of both, and the later one has been read
 //! back whole. So the newest confirmed one never goes, nor one that a damaged newer one relies on. One that is on more
-//! machines than any later one goes last, and only when nothing could be saved otherwise. None goes if all that may
-//! would not be enough.
+//! machines than any later one goes last. None goes unless every disk can be given the room that it lacks.
 
 use crate::checkpoint::Kind;
 use crate::jobs::{self, Progress};
+use crate::scan::Shortfalls;
 use crate::schedule;
 use crate::uncounted::{self, Listing};
-use farline::{Client, Result};
+use farline::{Client, Error, Result};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Job, StateId};
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-/// How it is known that a disk has no room.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Shortage {
-    /// By the size of the last checkpoint.
-    Expected,
-    /// A save has failed.
-    Met,
+/// A disk or a quota that is short.
+struct Shortage {
+    nodes: Vec<SocketAddr>,
+    /// What it would still lack without the checkpoints that are `going`.
+    missing_bytes: i64,
+    /// Each with what it takes there.
+    going: Vec<(StateId, i64)>,
 }
 
-/// Removes the first checkpoint that can be spared for one of this `kind`, and returns it.
-pub(crate) fn retire(
+impl Shortage {
+    fn all(listing: &Listing, shortfalls: &Shortfalls) -> Vec<Shortage> {
+        let mut by_nodes = BTreeMap::<Vec<SocketAddr>, (u64, i64)>::new();
+        for (node, shortfall) in shortfalls {
+            // Nothing says whether nodes share a quota, so each must find its room in its own folders.
+            let shares = |other: &SocketAddr| {
+                other == node
+                    || (shortfall.free_bytes.is_some() && listing.disks.get(other) == listing.disks.get(node))
+            };
+            let nodes = listing.disks.keys().copied().filter(shares).collect();
+            // A quota that took nothing may be overdrawn by any amount.
+            let free_bytes = shortfall.free_bytes.unwrap_or(if shortfall.has_written { 0 } else { i64::MIN });
+            let (unwritten, free) = by_nodes.entry(nodes).or_insert((0, free_bytes));
+            (*unwritten, *free) = (*unwritten + shortfall.unwritten_bytes, free_bytes.min(*free));
+        }
+        let shortage = |(nodes, (unwritten, free)): (_, (u64, i64))| Shortage {
+            nodes,
+            missing_bytes: (unwritten as i64).saturating_sub(free).max(1),
+            going: Vec::new(),
+        };
+        by_nodes.into_iter().map(shortage).collect()
+    }
+
+    /// What a checkpoint takes here, if that is of any use.
+    fn gain(&self, listing: &Listing, state: StateId) -> Option<i64> {
+        let here = listing.of(state).filter(|(member, _)| self.nodes.contains(&member.address));
+        Some(here.map(|(_, folder)| folder.bytes as i64).sum()).filter(|&it| it > 0 && self.missing_bytes > 0)
+    }
+
+    fn give_up(&mut self, listing: &Listing, state: StateId) {
+        if let Some(bytes) = self.gain(listing, state) {
+            self.missing_bytes -= bytes;
+            self.going.push((state, bytes));
+        }
+    }
+
+    /// A later choice may have made enough room without an earlier one.
+    fn spare_what_is_not_needed(&mut self) {
+        self.going.reverse();
+        self.going.retain(|&(_, bytes)| {
+            let is_needed = self.missing_bytes + bytes > 0;
+            self.missing_bytes += if is_needed { 0 } else { bytes };
+            is_needed
+        });
+    }
+}
+
+/// Makes the room that a checkpoint of this `kind` has lacked, and adds the names of those that went to `removed`. It
+/// fails if it removes nothing.
+pub(crate) fn make(
     client: &mut Client,
-    listing: &Listing,
+    shortfalls: &Shortfalls,
     kind: Kind,
     keep: NonZeroUsize,
-    shortage: Shortage,
+    removed: &mut Vec<String>,
     observe: &mut dyn FnMut(Progress),
-) -> Result<Option<StateId>> {
-    let Some(present) = listing.present else { return Ok(None) };
+) -> Result<()> {
+    let listing = uncounted::list(client)?;
+    let mut shortages = Shortage::all(&listing, shortfalls);
+    choose(client, &listing, &mut shortages, kind, keep, observe)?;
+    let Some(present) = listing.present.filter(|_| shortages.iter().all(|it| it.missing_bytes <= 0)) else {
+        let stays_short = |node| shortages.iter().any(|it| it.missing_bytes > 0 && it.nodes.contains(node));
+        let (node, first) =
+            shortfalls.iter().min_by_key(|(node, _)| !stays_short(node)).expect("one has lacked room");
+        return Err(Error::Failed(format!(
+            "saving failed on node {node}: {}; no older checkpoint can be spared, or not enough of them: see \
+             `farline checkpoint list`",
+            first.reason
+        )));
+    };
+    let mut holders = BTreeMap::<StateId, Vec<SocketAddr>>::new();
+    for mut shortage in shortages {
+        shortage.spare_what_is_not_needed();
+        shortage
+            .going
+            .iter()
+            .for_each(|&(state, _)| holders.entry(state).or_default().extend(&shortage.nodes));
+    }
+    for (state, nodes) in holders {
+        let nodes = listing.of(state).map(|(member, _)| member.address).filter(|it| nodes.contains(it));
+        let orders = nodes.map(|node| (node, Job::Retire { state, present: present.state }));
+        let results = jobs::try_jobs(client, "making room", orders, observe)?;
+        if !results.finished.is_empty() && !removed.contains(&state.to_string()) {
+            removed.push(state.to_string());
+        }
+        if results.finished.is_empty() || !results.failed.is_empty() {
+            return Err(results.shortage("a disk has no room"));
+        }
+    }
+    Ok(())
+}
+
+/// Gives up checkpoints on paper, until no disk is short or none is left that may go.
+fn choose(
+    client: &mut Client,
+    listing: &Listing,
+    shortages: &mut [Shortage],
+    kind: Kind,
+    keep: NonZeroUsize,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<()> {
     let ancestors = listing.ancestors();
     let kinds = Vec::from_iter(ancestors.iter().map(|&state| (state, listing.kind(state))));
     let candidates = candidates(&kinds, &schedule::last_with_a_table(client, listing)?, kind, keep);
-    if !listing.might_have_room_without(&candidates) {
-        return Ok(None);
-    }
     let mut known = BTreeMap::new();
     let mut copies = |state| match known.entry(state) {
         Entry::Occupied(entry) => Ok(*entry.get()),
@@ -48,23 +137,25 @@ pub(crate) fn retire(
     };
     // A member that was not heard may have what makes the older one whole.
     let least = usize::from(!listing.is_complete);
-    let (mut spared, mut last_resort) = (None, None);
+    let mut last_resorts = Vec::new();
     for candidate in candidates {
+        if shortages.iter().all(|it| it.gain(listing, candidate).is_none()) {
+            continue;
+        }
         let (mut best, mut later) = (0, ancestors.iter().take_while(|&&state| state != candidate));
         while let Some(&state) = later.next().filter(|_| best < COPIES) {
             best = best.max(copies(state)?);
         }
         if best == COPIES || best >= copies(candidate)?.max(least) {
-            spared = Some(candidate);
-            break;
+            shortages.iter_mut().for_each(|it| it.give_up(listing, candidate));
+        } else if best > 0 {
+            last_resorts.push(candidate);
         }
-        last_resort = last_resort.or((shortage == Shortage::Met && best > 0).then_some(candidate));
     }
-    let Some(state) = spared.or(last_resort) else { return Ok(None) };
-    let retire = Job::Retire { state, present: present.state };
-    let holders = listing.of(state).map(|(member, _)| (member.address, retire.clone()));
-    let results = jobs::run_jobs(client, "making room", holders, &|_| true, observe)?;
-    Ok((!results.finished.is_empty()).then_some(state))
+    for candidate in last_resorts {
+        shortages.iter_mut().for_each(|it| it.give_up(listing, candidate));
+    }
+    Ok(())
 }
 
 /// Those of `ancestors`, of which the newest comes first, that may make room for one of this `kind`, in the order in

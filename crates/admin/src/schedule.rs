@@ -7,12 +7,13 @@ use crate::jobs::{self, Progress};
 use crate::uncounted::Listing;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
+use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, Job, JobResult, NO_TABLES, RESTORING, StateId};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::{Request, Response};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// How many checkpoints are kept for their dropped tables, at most. Every checkpoint lists all the others.
 const KEPT_FOR_TABLES_MAX: usize = 32;
@@ -53,15 +54,20 @@ pub(crate) fn holding<T>(
     result
 }
 
-/// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them. Those that were
-/// asked for do not count, since they go without regard to their tables. In doubt a checkpoint is among these.
+/// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them on as many
+/// machines. Those that were asked for do not count, since they go without regard to their tables.
+/// In doubt a checkpoint is among these.
 pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Result<Vec<StateId>> {
     let mut scheduled = listing.ancestors();
     scheduled.retain(|&state| listing.kind(state) == Kind::Scheduled);
-    let mut seen = BTreeSet::from_iter(client.description().tables.iter().map(|entry| entry.spec.nonce));
-    let mut last = Vec::new();
+    let live = client.description().tables.iter().map(|entry| (entry.spec.nonce, Some(COPIES)));
+    let (mut most_copies, mut last) = (BTreeMap::from_iter(live), Vec::new());
     for state in scheduled {
-        let is_news = |table: &&TableSpec| seen.insert(table.nonce) && !is_passing(&table.name);
+        let copies = Some(listing.copies(state));
+        let is_news = |table: &&TableSpec| {
+            let most = most_copies.entry(table.nonce).or_default();
+            std::mem::replace(most, copies.max(*most)) < copies && !is_passing(&table.name)
+        };
         if tables_of(client, listing, state)?.is_none_or(|tables| tables.iter().filter(is_news).count() > 0) {
             last.push(state);
         }

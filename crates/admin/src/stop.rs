@@ -9,7 +9,7 @@ use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, Room, StateId};
+use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, StateId};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -59,7 +59,7 @@ fn carry_out(
     keep: NonZeroUsize,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
-    if let Some((node, _)) = uncounted::list(client)?.rooms.iter().find(|it| it.1 == Room::Nowhere) {
+    if let Some((node, _)) = uncounted::list(client)?.disks.iter().find(|it| it.1.is_none()) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
     let attempt = JobId(draw_random());

@@ -15,7 +15,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::{COPIES, Member, machines};
 use farline_protocol::model::ids::{JobId, ShardId};
 use farline_protocol::model::job::{
-    ALREADY_SCANNING, Disk, Folder, Job, JobResult, Part, Present, Room, StateId,
+    ALREADY_SCANNING, DiskId, Folder, Job, JobResult, Part, Present, StateId,
 };
 use farline_protocol::timing::STANDSTILL_MAX;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,8 +36,8 @@ pub(crate) struct Listing {
     saving: Vec<(SocketAddr, JobId, StateId)>,
     /// The latest state that any of them knows of.
     pub present: Option<Present>,
-    pub rooms: Vec<(SocketAddr, Room)>,
-    disks: BTreeMap<SocketAddr, Disk>,
+    /// `None` stands for a member that has no data directory.
+    pub disks: BTreeMap<SocketAddr, Option<DiskId>>,
 }
 
 /// It reads no records, so it has no progress to report.
@@ -51,17 +51,15 @@ pub(crate) fn list(client: &mut Client) -> Result<Listing> {
         folders: Vec::new(),
         saving: Vec::new(),
         present: None,
-        rooms: Vec::new(),
         disks: BTreeMap::new(),
         is_complete: listed.len() == map.members.len(),
     };
     for (address, result) in listed {
-        let JobResult::Listed { saving, folders, present, room, disk, .. } = result else {
+        let JobResult::Listed { saving, folders, present, disk, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         listing.present = listing.present.into_iter().chain(present).max_by_key(|it| it.state.cut);
-        listing.disks.extend(disk.map(|disk| (address, disk)));
-        listing.rooms.push((address, room));
+        listing.disks.insert(address, disk);
         listing.saving.extend(saving.map(|(job, state)| (address, job, state)));
         let member = *members.iter().find(|member| member.address == address).expect("only they were asked");
         listing.folders.extend(folders.into_iter().map(|folder| (member.clone(), folder)));
@@ -104,24 +102,15 @@ impl Listing {
         Vec::from_iter(BTreeSet::from_iter(needed))
     }
 
-    pub fn is_short_of_room(&self) -> bool {
-        self.rooms.iter().any(|&(_, room)| room == Room::Short)
-    }
-
-    /// Whether every disk might have room for the next checkpoint without these. Of nodes that share a disk, often
-    /// only one has found out what it needs.
-    pub fn might_have_room_without(&self, states: &[StateId]) -> bool {
-        self.disks.values().all(|disk| {
-            let sharers =
-                Vec::from_iter(self.disks.iter().filter(|(_, it)| it.id == disk.id).map(|(&node, _)| node));
-            let going = self
-                .folders
-                .iter()
-                .filter(|(it, folder)| sharers.contains(&it.address) && states.contains(&folder.state));
-            let room = disk.free_bytes.saturating_add_unsigned(going.map(|(_, folder)| folder.bytes).sum());
-            // The others may hold somewhat less.
-            room >= (disk.needed_bytes + (sharers.len() as u64 - 1) * (disk.needed_bytes / 4 * 3)) as i64
-        })
+    /// On how many machines each shard of a checkpoint was found, at least. Its records have not been read.
+    pub fn copies(&self, state: StateId) -> usize {
+        let parts =
+            self.of(state).filter_map(|(member, folder)| Some((member, folder.contents.as_ref().ok()?)));
+        let parts = Vec::from_iter(parts);
+        let copies = |shard| {
+            machines(parts.iter().filter(|(_, it)| it.shards.contains(&ShardId(shard))).map(|&(it, _)| it))
+        };
+        parts.first().map_or(0, |(_, it)| (0..it.shard_count).map(copies).fold(COPIES, usize::min))
     }
 
     /// The newest comes first.

@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod counted_room;
 mod drained_disks;
 mod draining;
 #[path = "../../../config/tests/etcd_server/mod.rs"]

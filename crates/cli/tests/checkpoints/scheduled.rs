@@ -58,6 +58,31 @@ fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
 }
 
 #[test]
+fn the_last_with_a_users_table_stays_whatever_that_was_called() {
+    let lab = Lab::new(3);
+    let last = ["job-42/results", "job-42/run", "unfinished-table-1"].map(|name| {
+        succeed(&mut lab.farline(&format!("table create {name} --records 1 label:u64")));
+        let with_it = scheduled(&lab);
+        succeed(&mut lab.farline(&format!("table drop {name}")));
+        with_it
+    });
+    (0..3).for_each(|_| drop(scheduled(&lab)));
+    assert!(listed(&lab).starts_with(&last), "{last:?} are not among {:?}", listed(&lab));
+}
+
+#[test]
+fn one_with_fewer_copies_of_a_dropped_table_does_not_displace_one_with_more() {
+    let lab = Lab::new(3);
+    let is_everywhere = |name: &String| (0..3).all(|node| lab.folders(node).contains(name));
+    let [full, thin] =
+        lab.with_every_member(|| [(); 2].map(|()| scheduled(&lab)), |it| it.iter().all(is_everywhere));
+    (0..2).for_each(|node| std::fs::remove_dir_all(lab.file(node, &thin, "")).unwrap());
+    succeed(&mut lab.farline("table drop wide"));
+    (0..3).for_each(|_| drop(scheduled(&lab)));
+    assert!(is_everywhere(&full));
+}
+
+#[test]
 fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be_restored() {
     let lab = Lab::new(3);
     let (old, before) = (scheduled(&lab), lab.contents());

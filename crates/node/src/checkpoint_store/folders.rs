@@ -12,7 +12,7 @@ use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
-use farline_protocol::model::job::{Disk, Folder, JobResult, Present, Retention, Room, StateId};
+use farline_protocol::model::job::{DiskId, Folder, JobResult, Present, Retention, StateId};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -32,16 +32,6 @@ pub struct DataDirectory {
     handle: Mutex<File>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<StateId>>,
-    lack: Mutex<Lack>,
-}
-
-/// What the last save learned, if it found no room.
-#[derive(Clone, Copy, Default)]
-pub struct Lack {
-    /// Its size, if it got so far.
-    pub needed_bytes: Option<u64>,
-    /// How much of it the system took before it refused. Nothing else tells what a quota leaves.
-    pub accepted_bytes: Option<u64>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -65,12 +55,7 @@ impl DataDirectory {
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
             let newest = Mutex::new(confirmed_checkpoints(path).ok().and_then(Iterator::max));
-            anyhow::Ok(DataDirectory {
-                place: Place::of(path, cluster)?,
-                handle: Mutex::new(handle),
-                newest,
-                lack: Mutex::default(),
-            })
+            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle), newest })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
@@ -83,17 +68,12 @@ impl DataDirectory {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn lack(&self) -> MutexGuard<'_, Lack> {
-        self.lack.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn folder(&self, state: StateId) -> PathBuf {
         self.place.path().join(format!("{PREFIX}{state}"))
     }
 
     /// Makes the folder of a new checkpoint, in the room of any that were never finished.
     pub fn begin(&self, state: StateId) -> Result<PathBuf> {
-        *self.lack() = Lack::default();
         // No restore could be told of it otherwise.
         real_path(&self.place.path())?;
         self.remove(|_, folder| !is_confirmed(folder) && !has(folder, MANIFEST))?;
@@ -177,24 +157,19 @@ impl DataDirectory {
         })
     }
 
-    /// Goes by the size of the last checkpoint, so that a disk is not filled just to find out.
-    fn room(&self) -> Result<(Room, Option<Disk>)> {
-        let path = self.place.path();
-        let last_bytes = confirmed_checkpoints(&path)?.max().map_or(0, |last| bytes_of(&self.folder(last)));
-        let (free_bytes, lack) = (free_bytes(&path), *self.lack());
-        let room =
-            if free_bytes.is_some_and(|it| it < last_bytes as i64) { Room::Short } else { Room::Enough };
-        // A quota that took nothing may be overdrawn by any amount.
-        let left_bytes = lack.accepted_bytes.map(|it| if it == 0 { i64::MIN } else { it as i64 });
-        let (Some(free_bytes), Ok(metadata)) = (left_bytes.or(free_bytes), path.metadata()) else {
-            return Ok((room, None));
-        };
-        // What one node got of a quota says nothing of its neighbours' shares, so it counts as a disk of its own.
-        let share = lack.accepted_bytes.map(|_| &path);
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, metadata.dev(), share));
-        let needed_bytes = lack.needed_bytes.unwrap_or(last_bytes);
-        Ok((room, Some(Disk { id, free_bytes, needed_bytes })))
+    /// A directory that has gone is on no disk that another could share.
+    fn disk(&self) -> DiskId {
+        let (path, boot) =
+            (self.place.path(), fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
+        let device = path.metadata().map(|it| it.dev()).map_err(|_| &path);
+        DiskId(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, device)))
+    }
+
+    /// What its disk has beyond the reserve, if that says.
+    pub fn free_bytes(&self) -> Option<i64> {
+        let disk = rustix::fs::statvfs(self.place.path()).ok().filter(|disk| disk.f_blocks > 0)?;
+        let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+        free.checked_signed_diff(RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR))
     }
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
@@ -211,13 +186,6 @@ impl DataDirectory {
         }
         Ok(())
     }
-}
-
-/// What a disk has beyond its reserve, if it says.
-pub fn free_bytes(path: &Path) -> Option<i64> {
-    let disk = rustix::fs::statvfs(path).ok().filter(|disk| disk.f_blocks > 0)?;
-    let [free, whole] = [disk.f_bavail, disk.f_blocks].map(|blocks| blocks.saturating_mul(disk.f_frsize));
-    free.checked_signed_diff(RESERVE_BYTES_MAX.min(whole / RESERVE_DIVISOR))
 }
 
 pub fn bytes_of(folder: &Path) -> u64 {
@@ -303,7 +271,7 @@ pub fn list(
     saving: Option<(JobId, StateId)>,
     present: Option<Present>,
 ) -> Result<JobResult> {
-    let (room, disk) = own.map_or(Ok((Room::Nowhere, None)), DataDirectory::room)?;
+    let disk = own.map(DataDirectory::disk);
     let others = directories_among(others)?;
     let own = directories_among(own.map(|own| own.place.path()))?;
     let directories: BTreeSet<_> =
@@ -338,5 +306,5 @@ pub fn list(
             });
         }
     }
-    Ok(JobResult::Listed { saving, folders: found, directories: others, present, room, disk })
+    Ok(JobResult::Listed { saving, folders: found, directories: others, present, disk })
 }

@@ -5,12 +5,11 @@ use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
 use super::pace::Pace;
 use anyhow::{Context, Result};
-use farline_protocol::model::job::{Contents, NO_ROOM};
+use farline_protocol::model::job::{Contents, Shortfall};
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use zerocopy::IntoBytes;
 
@@ -30,21 +29,12 @@ pub fn step(scan: &mut Scan, tracker: &Tracker, visit: impl FnMut(Visited<'_>)) 
     Ok(more)
 }
 
-/// Returns how much it wrote, once that is synced. After a failure it leaves nothing.
-pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<u64> {
+/// Returns how much it wrote, once that is synced, or else by how much it did not fit. After any other failure it leaves
+/// nothing.
+pub fn save(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Result<u64, Shortfall>> {
     let state = scan.state;
-    let name_lack_of_room = |error: anyhow::Error| match error.downcast_ref() {
-        Some(lack) if is_lack_of_room(lack) => {
-            let accepted_bytes = is_unforeseen(lack).then(|| folders::bytes_of(&data.folder(state)));
-            data.lack().accepted_bytes = accepted_bytes;
-            error.context(NO_ROOM)
-        }
-        _ => error,
-    };
-    let folder = data.begin(state).map_err(name_lack_of_room)?;
-    fill(scan, data, &folder, tracker)
-        .with_context(|| format!("cannot save {}", folder.display()))
-        .map_err(name_lack_of_room)
+    fill(scan, data, tracker)
+        .with_context(|| format!("cannot save {}", data.folder(state).display()))
         // If this fails too, the next checkpoint tries again.
         .inspect_err(|_| _ = data.discard(state))
 }
@@ -53,63 +43,94 @@ fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
-/// Whether it was the system that found no room, though the disk's figures had shown some. So it is under a quota.
-fn is_unforeseen(lack: &io::Error) -> bool {
-    lack.raw_os_error().is_some()
-}
-
+/// Once there is no room, it only counts. That tells whether the removal of older checkpoints would help.
 struct Writer<'a> {
-    folder: &'a Path,
-    tracker: &'a Tracker,
-    file: File,
+    data: &'a DataDirectory,
+    records: Option<File>,
     manifest: Manifest,
-    written_bytes: u64,
+    counted_bytes: u64,
     synced_bytes: u64,
-    /// Once there is no room, it only counts. That tells whether the removal of older checkpoints would help.
-    lack: Option<io::Error>,
+    /// With whether the system refused though the disk had room.
+    lack: Option<(anyhow::Error, bool)>,
 }
 
 impl Writer<'_> {
-    /// Writes and empties the block that was being filled for the table and shard at `index`.
-    fn write(&mut self, index: usize, block: &mut Vec<u8>) -> io::Result<()> {
-        self.written_bytes += block.len() as u64;
-        if self.lack.is_none() {
-            match self.append(index, block) {
-                Err(error) if is_lack_of_room(&error) => {
-                    // No other node can tell how much this one lacks of its quota.
-                    self.tracker.must_finish.store(is_unforeseen(&error), Relaxed);
-                    self.lack = Some(error);
-                }
-                other => other?,
+    fn while_there_is_room(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        match self.lack.is_none().then(|| write(self)) {
+            Some(Err(error)) if error.downcast_ref().is_some_and(is_lack_of_room) => {
+                let is_the_systems = error.downcast_ref().and_then(io::Error::raw_os_error).is_some();
+                let is_unforeseen = is_the_systems && self.data.free_bytes().is_none_or(|free| free > 0);
+                self.lack = Some((error, is_unforeseen));
+                Ok(())
             }
+            other => other.unwrap_or(Ok(())),
         }
-        block.clear();
-        Ok(())
     }
 
-    fn append(&mut self, index: usize, block: &[u8]) -> io::Result<()> {
+    fn create(&self, name: &str) -> io::Result<File> {
+        folders::private().create_new(true).open(self.data.folder(self.manifest.state).join(name))
+    }
+
+    fn records(&self) -> &File {
+        self.records.as_ref().expect("it is made before anything is written")
+    }
+
+    /// Writes and empties the block that was being filled for the table and shard at `index`.
+    fn write(&mut self, index: usize, block: &mut Vec<u8>) -> Result<()> {
         let shards = &self.manifest.contents.shards;
         let (table, shard) = (index / shards.len(), shards[index % shards.len()]);
         let (bytes, hash) = (block.len() as u32, blake3::hash(block).into());
         self.manifest.blocks.push(Block { table, shard, bytes, hash });
-        if folders::free_bytes(self.folder).is_some_and(|free| free < bytes.into()) {
+        self.counted_bytes += u64::from(bytes);
+        self.while_there_is_room(|writer| Ok(writer.append(block)?))?;
+        block.clear();
+        Ok(())
+    }
+
+    fn append(&mut self, block: &[u8]) -> io::Result<()> {
+        if self.data.free_bytes().is_some_and(|free| free < block.len() as i64) {
             let reason = "No space left on device, but for a reserve that checkpoints leave to others";
             return Err(io::Error::new(ErrorKind::StorageFull, reason));
         }
-        self.file.write_all(block)?;
-        if self.written_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+        self.records().write_all(block)?;
+        if self.counted_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.file.sync_data()?;
+        self.records().sync_data()?;
         // From the start, since a page that straddles the range would be kept.
-        fadvise(&self.file, 0, None, Advice::DontNeed)?;
-        self.synced_bytes = self.written_bytes;
+        fadvise(self.records(), 0, None, Advice::DontNeed)?;
+        self.synced_bytes = self.counted_bytes;
         Ok(())
+    }
+
+    fn finish(mut self) -> Result<Result<u64, Shortfall>> {
+        let (manifest, folder) = (self.manifest.encode(), self.data.folder(self.manifest.state));
+        self.while_there_is_room(|writer| {
+            writer.sync()?;
+            let mut file = writer.create(MANIFEST)?;
+            file.write_all(&manifest)?;
+            file.sync_all()?;
+            Ok(folders::sync(&folder)?)
+        })?;
+        let bytes = self.counted_bytes + manifest.len() as u64;
+        let Some((error, is_unforeseen)) = self.lack else { return Ok(Ok(bytes)) };
+        // A folder without one is known to be unfinished.
+        let _ = std::fs::remove_file(folder.join(MANIFEST));
+        let (written_bytes, mib) = (folders::bytes_of(&folder), bytes.div_ceil(1 << 20));
+        Ok(Err(Shortfall {
+            reason: format!(
+                "its disk has no room: cannot save {}: it takes {mib} MiB: {error:#}",
+                folder.display()
+            ),
+            unwritten_bytes: bytes.saturating_sub(written_bytes),
+            free_bytes: self.data.free_bytes().filter(|_| !is_unforeseen),
+            has_written: written_bytes > 0,
+        }))
     }
 }
 
-fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker) -> Result<u64> {
+fn fill(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Result<u64, Shortfall>> {
     let contents = Contents {
         tables: scan.tables.iter().map(|entry| entry.spec.clone()).collect(),
         shard_count: scan.tables.first().map_or(1, |entry| 1 << entry.shape.shard_bits),
@@ -118,10 +139,12 @@ fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker)
     let record_bytes: Vec<usize> = scan.tables.iter().map(|entry| entry.shape.record_bytes.into()).collect();
     let manifest =
         Manifest { state: scan.state, restored_from: scan.restored_from, contents, blocks: Vec::new() };
-    let create = |name| folders::private().create_new(true).open(folder.join(name));
-    let file = create(RECORDS)?;
-    let mut writer =
-        Writer { folder, tracker, file, manifest, written_bytes: 0, synced_bytes: 0, lack: None };
+    let mut writer = Writer { data, records: None, manifest, counted_bytes: 0, synced_bytes: 0, lack: None };
+    writer.while_there_is_room(|writer| {
+        data.begin(scan.state)?;
+        writer.records = Some(writer.create(RECORDS)?);
+        Ok(())
+    })?;
 
     let (shard_count, mut filling) = (scan.shards.len(), vec![Vec::new(); scan.digests.len()]);
     let small_bytes = (FILLING_BYTES_MAX / filling.len().max(1)).min(BLOCK_BYTES_MAX);
@@ -154,16 +177,5 @@ fn fill(scan: &mut Scan, data: &DataDirectory, folder: &Path, tracker: &Tracker)
             }
         }
     }
-    data.lack().needed_bytes = Some(writer.written_bytes);
-    if let Some(lack) = writer.lack.take() {
-        return Err(lack).context(format!("it takes {} MiB", writer.written_bytes.div_ceil(1 << 20)));
-    }
-    writer.sync()?;
-
-    let (bytes, mut file) = (writer.manifest.encode(), create(MANIFEST)?);
-    file.write_all(&bytes)?;
-    file.sync_all()?;
-    folders::sync(folder)?;
-    data.lack().needed_bytes = None;
-    Ok(writer.written_bytes + bytes.len() as u64)
+    writer.finish()
 }

@@ -25,8 +25,6 @@ pub const DISCARDED: &str = "a restore has discarded the state that was being sa
 pub const NO_TABLES: &str = "the cluster has no tables to save";
 /// Why a node saves nothing.
 pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --data";
-/// Why a node has failed to save, where the removal of an older checkpoint may help.
-pub const NO_ROOM: &str = "its disk has no room";
 
 /// The attempt of a restore that has founded the cluster, and given no order yet.
 pub(crate) const AWAITED: JobId = JobId(0);
@@ -151,26 +149,22 @@ pub struct Retention {
     pub lineage: Vec<(StateId, StateId)>,
 }
 
-/// Whether a node could save a checkpoint.
+/// Names the disk that a node saves to. It is the same for the nodes of one machine that share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Room {
-    /// It has no data directory.
-    Nowhere,
-    /// Its disk would not take another as large as its last.
-    Short,
-    /// It would, as far as the node can tell.
-    Enough,
-}
+pub struct DiskId(pub u64);
 
-/// The disk that a node saves to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Disk {
-    /// It is the same for the nodes of one machine that share the disk.
-    pub id: u64,
-    /// What checkpoints may yet take. It is below zero if others have used the reserve.
-    pub free_bytes: i64,
-    /// What the node's last save took, or would have taken if there had been room.
-    pub needed_bytes: u64,
+/// By how much a node's part of a checkpoint did not fit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// In an operator's words.
+    pub reason: String,
+    /// What could only be counted.
+    pub unwritten_bytes: u64,
+    /// What checkpoints could still take of the disk then, which is below zero if others have used the reserve. It is
+    /// `None` if the system refused though the disk had room, as it does under a quota.
+    pub free_bytes: Option<i64>,
+    /// Whether any of it was accepted.
+    pub has_written: bool,
 }
 
 /// How a node stands with its checkpoints.
@@ -350,6 +344,9 @@ pub enum JobResult {
         /// How much went to disk.
         saved_bytes: u64,
     },
+    /// A scan of this state found no room to save it. What it has written stays until it is abandoned, so that other nodes
+    /// on the same disk or quota learn how much they lack together.
+    NoRoom(StateId, Shortfall),
     /// See [`Job::List`].
     Listed {
         /// The scan that the node is saving, and its state, which may have no folder yet.
@@ -360,10 +357,8 @@ pub enum JobResult {
         directories: Vec<PathBuf>,
         /// The last state that the node knows of, dated at the end of time.
         present: Option<Present>,
-        /// What its own directory has left.
-        room: Room,
-        /// The same in figures, if the system gives any.
-        disk: Option<Disk>,
+        /// That of its own data directory, if it has been given one.
+        disk: Option<DiskId>,
     },
     /// See [`Job::Check`]: the shards that are damaged, and how.
     Checked(Vec<(ShardId, String)>),
