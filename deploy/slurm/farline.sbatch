@@ -118,14 +118,32 @@ steps+=("$command")
 while is_running $command && ! $is_cancelled && ! is_time_up; do sleep 0.2 || true; done
 ! is_running $command || echo "farline.sbatch: the job is about to end, so updates are refused from now on" >&2
 
-# The command may have stopped the cluster itself. A machine that is lost meanwhile may fail one attempt.
-trap 'exit 143' TERM INT
-attempts=0
-while is_running "${node_steps[@]}" && ! farline stop 2>"$folder/stop.log" && is_running "${node_steps[@]}"; do
+# Somebody else may have stopped the cluster. Only a supervisor's word shows that, since steps also end in other ways.
+is_stopped() { grep -hs '^the cluster has been stopped' "$folder"/farline-*.log >"$folder/stop.out"; }
+try_to_stop() {
+  farline stop >"$folder/stop.out" 2>>"$folder/stop.log" &
+  steps+=($!)
+  while is_running $! && is_running "${node_steps[@]}"; do sleep 0.2 || true; done
+  ! is_running $! && wait $! && cat "$folder/stop.out"
+}
+fail_unsaved() {
   cat "$folder/stop.log" >&2
-  ((++attempts < 3)) || fail "the tables were not saved; any earlier checkpoint is in $folder/data"
+  fail "the tables were not saved; any earlier checkpoint is in $folder/data"
+}
+
+# A machine that is lost meanwhile may fail one attempt.
+: >"$folder/stop.log"
+trap fail_unsaved TERM INT
+attempts=0
+until is_stopped; do
+  if ! is_running "${node_steps[@]}" || ((++attempts > 3)); then
+    is_stopped || fail_unsaved
+  elif try_to_stop; then
+    break
+  fi
 done
-! compgen -G "$folder/data/*/checkpoint-*/confirmed" >/dev/null ||
+trap 'exit 143' TERM INT
+! grep -q 'is confirmed' "$folder/stop.out" ||
   echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
 
 # A command that has been refused an update gets a moment to end in its own way.

@@ -188,7 +188,10 @@ fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Parting {
     /// Its cluster has been stopped.
-    Stopped,
+    Stopped {
+        /// Whether there were any tables to save.
+        has_checkpoint: bool,
+    },
     /// Its cluster has gone on without it.
     Left,
     /// Neither, so far.
@@ -200,7 +203,9 @@ pub fn parting(cluster: &ClusterName, node: SocketAddr) -> Result<Parting> {
     let (_, configuration) = bootstrap::read_configuration(&mut cluster.config_store())?;
     Ok(match configuration.map() {
         _ if configuration.founders.iter().any(|founder| founder.address == node) => Parting::Pending,
-        None if configuration.stopped.is_some() => Parting::Stopped,
+        None if let Some(it) = &configuration.stopped => {
+            Parting::Stopped { has_checkpoint: it.checkpoint.is_some() }
+        }
         Some(_) if !configuration.addresses().contains(&node) => Parting::Left,
         _ => Parting::Pending,
     })

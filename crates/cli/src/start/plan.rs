@@ -223,8 +223,10 @@ impl Plan {
             .create(&folder)
             .with_context(|| format!("cannot make {}", folder.display()))?;
         let lock = File::create(folder.join("lock"))?;
-        let is_stopped =
-            || farline_admin::parting(&self.cluster(), node).is_ok_and(|it| it == Parting::Stopped);
+        let is_stopped = || {
+            farline_admin::parting(&self.cluster(), node)
+                .is_ok_and(|it| matches!(it, Parting::Stopped { .. }))
+        };
         let is_ours = retry(ENDING_TIMEOUT, || match lock.try_lock() {
             Err(fs::TryLockError::WouldBlock) if is_listened_on(node) && !is_stopped() => Ok(false),
             other => other.map(|()| true),

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use farline_admin::Parting;
+use farline_workers::println;
 
 use super::etcd_member::Keeper;
 use super::plan::Plan;
@@ -160,6 +161,15 @@ fn await_parting(plan: &Plan) -> Parting {
             Ok(Parting::Pending) => heard = Instant::now(),
             Ok(parting) => {
                 tracing::info!(?parting, "the node has ended for good");
+                // The Slurm script takes this line, and nothing less, as proof of a stop that it did not make.
+                if let Parting::Stopped { has_checkpoint } = parting {
+                    let saved = if has_checkpoint {
+                        "its checkpoint is confirmed"
+                    } else {
+                        "it had no tables to save"
+                    };
+                    println!("the cluster has been stopped, and {saved}");
+                }
                 thread::sleep(LINGER);
                 return parting;
             }
