@@ -112,7 +112,15 @@ pub(crate) fn checkpoint(
     if kind == Kind::Scheduled {
         spared.extend(schedule::last_with_a_table(client, &listing).unwrap_or_else(|_| confirmed.clone()));
     }
-    let retention = Retention { keep: keep.get(), confirmed, spared, lineage: listing.lineage() };
+    // One that has lost a shard is no way back, and takes no other's place.
+    let ancestors = listing.ancestors().into_iter().filter(|it| confirmed.contains(it));
+    let mut whole = 1;
+    let earlier = ancestors.take_while(|&it| {
+        let is_kept = whole < keep.get();
+        whole += usize::from(listing.copies(it) > 0);
+        is_kept
+    });
+    let retention = Retention { keep: 1 + earlier.count(), confirmed, spared, lineage: listing.lineage() };
     let supersede = Job::Supersede { state, copies, uncounted, retention };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
@@ -134,15 +142,23 @@ fn save(
     removed: &mut Vec<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Scanned, Listing)> {
+    let mut were_short = Vec::new();
     loop {
         let listing = uncounted::list(client)?;
         listing.end_other_saves(client)?;
         uncounted::discard(client, &listing, observe)?;
         // Only a save shows how much room it takes, and how much a quota leaves.
-        match scan(client, true, listing.latest(), observe)? {
+        let shortfalls = match scan(client, true, listing.latest(), observe)? {
             Ok(saved) => return Ok((saved, listing)),
-            Err(shortfalls) => room::make(client, &shortfalls, kind, keep, removed, observe)?,
+            Err(shortfalls) => shortfalls,
+        };
+        // A removal may free nothing, as where a file system keeps snapshots. A second would be as vain.
+        let is_still_short = |node| were_short.contains(&node);
+        if shortfalls.keys().copied().any(is_still_short) {
+            return Err(Error::Failed(room::describe(&shortfalls, is_still_short)));
         }
+        room::make(client, &shortfalls, kind, keep, removed, observe)?;
+        were_short.extend(shortfalls.into_keys());
     }
 }
 

@@ -37,7 +37,8 @@ impl Shortage {
             };
             let nodes = listing.disks.keys().copied().filter(shares).collect();
             // A quota that took nothing may be overdrawn by any amount.
-            let free_bytes = shortfall.free_bytes.unwrap_or(if shortfall.has_written { 0 } else { i64::MIN });
+            let free_bytes =
+                shortfall.free_bytes.unwrap_or(if shortfall.accepted_bytes > 0 { 0 } else { i64::MIN });
             let (unwritten, free) = by_nodes.entry(nodes).or_insert((0, free_bytes));
             (*unwritten, *free) = (*unwritten + shortfall.unwritten_bytes, free_bytes.min(*free));
         }
@@ -87,13 +88,10 @@ pub(crate) fn make(
     let mut shortages = Shortage::all(&listing, shortfalls);
     choose(client, &listing, &mut shortages, kind, keep, observe)?;
     let Some(present) = listing.present.filter(|_| shortages.iter().all(|it| it.missing_bytes <= 0)) else {
-        let stays_short = |node| shortages.iter().any(|it| it.missing_bytes > 0 && it.nodes.contains(node));
-        let (node, first) =
-            shortfalls.iter().min_by_key(|(node, _)| !stays_short(node)).expect("one has lacked room");
+        let stays_short = |node| shortages.iter().any(|it| it.missing_bytes > 0 && it.nodes.contains(&node));
         return Err(Error::Failed(format!(
-            "saving failed on node {node}: {}; no older checkpoint can be spared, or not enough of them: see \
-             `farline checkpoint list`",
-            first.reason
+            "{}; no older checkpoint can be spared, or not enough of them: see `farline checkpoint list`",
+            describe(shortfalls, stays_short)
         )));
     };
     let mut holders = BTreeMap::<StateId, Vec<SocketAddr>>::new();
@@ -108,7 +106,7 @@ pub(crate) fn make(
         let nodes = listing.of(state).map(|(member, _)| member.address).filter(|it| nodes.contains(it));
         let orders = nodes.map(|node| (node, Job::Retire { state, present: present.state }));
         let results = jobs::try_jobs(client, "making room", orders, observe)?;
-        if !results.finished.is_empty() && !removed.contains(&state.to_string()) {
+        if !results.finished.is_empty() {
             removed.push(state.to_string());
         }
         if results.finished.is_empty() || !results.failed.is_empty() {
@@ -116,6 +114,13 @@ pub(crate) fn make(
         }
     }
     Ok(())
+}
+
+/// Names one node that has lacked room, and if it can, one that `matters`.
+pub(crate) fn describe(shortfalls: &Shortfalls, matters: impl Fn(SocketAddr) -> bool) -> String {
+    let (node, shortfall) =
+        shortfalls.iter().min_by_key(|(node, _)| !matters(**node)).expect("one has lacked room");
+    format!("saving failed on node {node}: {}", shortfall.reason)
 }
 
 /// Gives up checkpoints on paper, until no disk is short or none is left that may go.

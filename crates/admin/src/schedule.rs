@@ -11,12 +11,17 @@ use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, Job, JobResult, NO_TABLES, RESTORING, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
+use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
+use std::time::Duration;
 
 /// How many checkpoints are kept for their dropped tables, at most. Every checkpoint lists all the others.
 const KEPT_FOR_TABLES_MAX: usize = 32;
+/// A node keeps a hold for [`STANDSTILL_MAX`] at least.
+const RENEWAL_INTERVAL: Duration = STANDSTILL_MAX.checked_div(4).unwrap();
 
 /// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save.
 pub fn take_scheduled_checkpoint(cluster: &str) -> Result<(), String> {
@@ -34,11 +39,20 @@ pub(crate) fn holding<T>(
     observe: &mut dyn FnMut(Progress),
     work: impl FnOnce(&mut Client, &mut dyn FnMut(Progress)) -> Result<T>,
 ) -> Result<T> {
-    // For a fresh map, which says whom to ask.
-    client.tables()?;
-    let (id, map) = (JobId(draw_random()), client.description().map.clone());
-    let nodes = Vec::from_iter(map.active().map(|member| map.members[member.index()].address));
+    let (id, cluster) = (JobId(draw_random()), client.cluster().to_string());
+    let nodes = active_nodes(client)?;
     let requests = |job: Job| nodes.iter().map(move |&node| (node, Request::Job(id, Some(job.clone()))));
+    let (renewing, is_over) = mpsc::channel::<()>();
+    std::thread::Builder::new().name("hold".into()).spawn(move || {
+        while is_over.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let Ok(mut client) = Client::connect(&cluster) else { continue };
+            if let (Ok(nodes), Err(TryRecvError::Empty)) = (active_nodes(&mut client), is_over.try_recv()) {
+                client.ask_each(
+                    nodes.into_iter().map(|node| (node, Request::Job(id, Some(Job::HoldSchedule)))),
+                );
+            }
+        }
+    })?;
     let is_running = |response: &_| matches!(response, Ok(Response::Job(job::Progress::Running { .. })));
     let result = loop {
         let responses = client.ask_each_within(SILENCE_LIMIT, requests(Job::HoldSchedule));
@@ -50,8 +64,16 @@ pub(crate) fn holding<T>(
         observe(Progress { stage: "waiting", done_bytes: 0, total_bytes: 0 });
         std::thread::sleep(PROBE_INTERVAL);
     };
+    drop(renewing);
     jobs::tell(client, requests(Job::ReleaseSchedule));
     result
+}
+
+fn active_nodes(client: &mut Client) -> Result<Vec<SocketAddr>> {
+    // For a fresh map.
+    client.tables()?;
+    let map = &client.description().map;
+    Ok(map.active().map(|member| map.members[member.index()].address).collect())
 }
 
 /// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them on as many

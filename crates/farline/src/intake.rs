@@ -101,6 +101,9 @@ impl Client {
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
         let sets = Sets { selection: selection.cloned(), ..self.check_sets([(token.tag, records)])? };
+        if at.is_some() {
+            self.learn_of_restores(&sets.places)?;
+        }
         self.start_reads(token.serial, at, &sets, 0..1);
         self.spare_sets = sets;
         Ok(())

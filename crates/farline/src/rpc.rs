@@ -5,7 +5,7 @@
 pub use crate::random::draw as draw_random;
 
 use crate::{Client, Error, Options, Result, Table};
-use farline_config::ConfigStore;
+use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -49,6 +49,9 @@ pub trait Rpc {
 
     /// The same, for a client that may not have heard yet. It then has only the nodes' addresses.
     fn description_or_addresses(&self) -> Result<&ClientMetadata, &[SocketAddr]>;
+
+    /// The name by which this client has connected.
+    fn cluster(&self) -> &ClusterName;
 
     /// Where the cluster's map is kept.
     fn config_store(&self) -> ConfigStore;
@@ -115,6 +118,10 @@ impl Rpc for Client {
 
     fn description_or_addresses(&self) -> Result<&ClientMetadata, &[SocketAddr]> {
         self.connection.description.as_ref().ok_or(&self.connection.first_addresses)
+    }
+
+    fn cluster(&self) -> &ClusterName {
+        &self.connection.name
     }
 
     fn config_store(&self) -> ConfigStore {

@@ -3,6 +3,7 @@
 use crate::rpc::Rpc;
 use crate::{Client, Error, RecordId, Records, Result, Table};
 use farline_protocol::model::metadata::Pin;
+use farline_protocol::model::table::Place;
 use farline_protocol::wire::message::{Command, Request, Response};
 
 /// One committed state, which any client of the cluster can read for as long as the nodes keep it.
@@ -45,6 +46,15 @@ impl Client {
         let token = self.awaited_token();
         self.start_read(token, Some(snapshot), records)?;
         self.await_read(token)
+    }
+
+    /// Comes before a read at a snapshot, which is too old for a table whose restore has ended since.
+    pub(crate) fn learn_of_restores(&mut self, places: &[Place]) -> Result<()> {
+        let runs = places.chunk_by(|one, next| one.table() == next.table());
+        if runs.filter_map(|run| self.description().table(run[0].table())).any(|it| it.may_be_unfinished()) {
+            self.tables()?;
+        }
+        Ok(())
     }
 
     fn keep(&mut self, keep: Pin) -> Result<Snapshot> {

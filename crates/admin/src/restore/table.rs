@@ -78,7 +78,7 @@ fn carry_out(
     let id = table.shape().table;
     load(client, std::mem::take(&mut sources.parts), &[passing], observe)
         .inspect_err(|_| _ = client.drop_table(&table))?;
-    let renamed = client.command(if is_taken { Command::Replace } else { Command::Rename }(id, name.into()));
+    let renamed = client.command(Command::Install { table: id, name: name.into(), replaces: is_taken });
     // If it may have its real name, it may be in use.
     let tables =
         renamed.inspect_err(|error| _ = (!error.may_have_happened()).then(|| client.drop_table(&table)))?;

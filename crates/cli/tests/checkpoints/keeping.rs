@@ -93,6 +93,30 @@ fn as_many_are_kept_as_were_asked_for_also_across_a_restore() {
     assert_disks_have(&lab, &[&take(&lab, " --keep 1")]);
 }
 
+#[test]
+fn one_that_is_confirmed_while_the_next_sets_out_is_kept_too() {
+    let lab = Lab::new(3);
+    // Its leftovers give the next command something to do between its look at the disks and its save.
+    interrupt("confirming", |observe| lab.client().checkpoint(observe));
+    let mut between = None;
+    let last = lab.client().checkpoint(|progress| {
+        if progress.stage == "making room" {
+            between.get_or_insert_with(|| take(&lab, ""));
+        }
+    });
+    assert_disks_have(&lab, &[&between.unwrap(), &last.unwrap().name]);
+}
+
+#[test]
+fn one_that_has_lost_a_shard_does_not_count_among_those_that_are_kept() {
+    let lab = Lab::new(3);
+    let (good, gutted) = (take(&lab, ""), take(&lab, ""));
+    (0..3).for_each(|node| fs::write(lab.file(node, &gutted, "manifest"), "").unwrap());
+    let third = take(&lab, "");
+    assert_disks_have(&lab, &[&good, &gutted, &third]);
+    assert_disks_have(&lab, &[&third, &take(&lab, "")]);
+}
+
 fn the_oldest_goes_first(lab: &Lab) {
     let (mut older, mut newer) = (take(lab, ""), take(lab, ""));
     for _ in 0..3 {

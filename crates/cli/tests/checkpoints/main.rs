@@ -19,6 +19,7 @@ mod overlapping;
 mod quota;
 mod ranking;
 mod replicas;
+mod restored_snapshots;
 mod restoring;
 mod saving;
 mod scheduled;

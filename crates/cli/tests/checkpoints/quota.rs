@@ -9,14 +9,40 @@ use farline_admin::Admin;
 use crate::common::{Sandbox, fail, succeed};
 use crate::lab::Lab;
 
+/// Three nodes, with this library preloaded.
+fn lab_with(source: &str) -> Lab {
+    let lab = Lab { sandbox: Sandbox::new() };
+    let [folder, quota, shim] = ["", "quota", "shim.so"].map(|name| lab.sandbox.path(name));
+    fs::write(lab.sandbox.path("shim.c"), source).unwrap();
+    let (paths, compile) =
+        ([format!("-DQUOTA={quota:?}"), format!("-DFOLDER={folder:?}")], "-shared -fPIC -o shim.so shim.c");
+    succeed(Command::new("cc").args(paths).args(compile.split(' ')).current_dir(folder));
+    succeed(lab.farline("up --nodes 3").env("LD_PRELOAD", shim));
+    lab
+}
+
+#[test]
+fn a_disk_that_goes_on_refusing_does_not_cost_one_checkpoint_after_another() {
+    let lab = lab_with(include_str!("refusing_disk.c"));
+    let table =
+        lab.client().create_table("pages", &Schema::new().plain("filling", Type::Bytes(1024)), 6 << 10);
+    lab.client().load(&table.unwrap(), 0, &vec![1; 6 << 20]).unwrap();
+    let take = |keep: usize| lab.client().checkpoint_keeping(keep.try_into().unwrap(), |_| {}).unwrap();
+    lab.with_every_member(|| [1, 9, 9, 9].map(take), |all| all.iter().all(|it| it.copies == 3));
+    // The second looks like a quota, until the first removal turns out to have made no room.
+    for (manner, left) in [("late", 4), ("thin", 3)] {
+        File::create(lab.sandbox.path(manner)).unwrap();
+        let error = lab.client().checkpoint_keeping(9.try_into().unwrap(), |_| {}).unwrap_err();
+        assert!(error.to_string().contains("its disk has no room"), "{error}");
+        (0..3).for_each(|node| assert!(lab.folders(node).len() >= left, "{manner}: {:?}", lab.folders(node)));
+        fs::remove_file(lab.sandbox.path(manner)).unwrap();
+    }
+}
+
 #[test]
 fn under_a_quota_an_older_checkpoint_goes_only_if_that_makes_room() {
-    let lab = Lab { sandbox: Sandbox::new() };
-    let (quota, shim) = (lab.sandbox.path("quota"), lab.sandbox.path("quota.so"));
-    fs::write(lab.sandbox.path("quota.c"), include_str!("quota.c")).unwrap();
-    let compile = ["-shared", "-fPIC", &format!("-DQUOTA={quota:?}"), "-o", "quota.so", "quota.c"];
-    succeed(Command::new("cc").args(compile).current_dir(lab.sandbox.path("")));
-    succeed(lab.farline("up --nodes 3").env("LD_PRELOAD", shim));
+    let lab = lab_with(include_str!("quota.c"));
+    let quota = lab.sandbox.path("quota");
     let allow = |mib: u64| File::create(&quota).unwrap().set_len(mib << 20).unwrap();
     let schema = Schema::new().plain("filling", Type::Bytes(1024));
     let table = lab.client().create_table("pages", &schema, 12 << 10).unwrap();

@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::net::TcpListener;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use farline::{Schema, Type};
+use farline_admin::RestoreTable;
+use farline_protocol::timing::STANDSTILL_MAX;
 use serde_json::Value;
 
 use crate::common::{Sandbox, fail, json, succeed, wait_until};
@@ -80,6 +82,31 @@ fn one_with_fewer_copies_of_a_dropped_table_does_not_displace_one_with_more() {
     succeed(&mut lab.farline("table drop wide"));
     (0..3).for_each(|_| drop(scheduled(&lab)));
     assert!(is_everywhere(&full));
+}
+
+#[test]
+fn an_empty_mark_on_one_disk_does_not_make_a_scheduled_one_pass_for_one_that_was_asked_for() {
+    let lab = Lab::new(3);
+    let (asked_for, damaged) = (take(&lab, ""), scheduled(&lab));
+    File::create(lab.file(0, &damaged, "confirmed")).unwrap();
+    let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
+    let next = take(&lab, "");
+    assert_eq!(listed(&lab), [asked_for, second, third, next]);
+}
+
+#[test]
+fn a_long_restore_holds_the_schedule_back_to_its_end() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("up --nodes 3 --checkpoint-every 1s"));
+    succeed(&mut lab.farline("table create labels --records 1 label:u64"));
+    wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
+    let wanted = RestoreTable { table: "labels".into(), force: true, ..RestoreTable::default() };
+    // The hold of a command that has gone lapses after a minute, and three further checkpoints would replace the source.
+    let mut delay = Some(STANDSTILL_MAX + Duration::from_secs(8));
+    let restored = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
+        delay.take_if(|_| progress.stage == "creating").into_iter().for_each(std::thread::sleep);
+    });
+    restored.unwrap();
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! good. The latest few are kept, unless their room is needed. The exception is a folder that was marked too late to count,
 //! or not at all. Only the other nodes' folders show whether it is needed, so the next checkpoint's client decides.
 
-use super::format::{CONFIRMED, MANIFEST, Manifest, RECORDS, WITHHELD};
+use super::format::{CONFIRMED, DRAFT, MANIFEST, Manifest, RECORDS, WITHHELD};
 use super::mark::Mark;
 use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
@@ -112,10 +112,14 @@ impl DataDirectory {
         let (_lock, folder) = (self.lock(), self.folder(state));
         Manifest::read(&folder)?;
         ensure!(!has(&folder, WITHHELD), "another checkpoint has begun, and needs the room of this one");
+        // A crash must leave no empty mark. One that is there already is written in place, which needs no room.
+        let (name, draft) =
+            (folder.join(CONFIRMED), folder.join(if is_confirmed(&folder) { CONFIRMED } else { DRAFT }));
         private()
             .create(true)
-            .open(folder.join(CONFIRMED))
+            .open(&draft)
             .and_then(|mut file| file.write_all(mark.encode().as_bytes()).and_then(|()| file.sync_all()))
+            .and_then(|()| fs::rename(&draft, name))
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))?;
         let mut newest = self.newest();
@@ -147,11 +151,10 @@ impl DataDirectory {
         kept.truncate(keep.saturating_sub(1));
         kept.extend(spared);
         self.remove(|other, folder| {
-            let its = Mark::read(folder);
             // A checkpoint that went on without this folder's mark is short of a copy.
-            let its_copies = if is_confirmed(folder) { its.copies } else { COPIES - 1 };
+            let its_copies = if is_confirmed(folder) { Mark::read(folder).copies } else { COPIES - 1 };
             state.has_come_of(other, &origins)
-                && its.is_scheduled == is_scheduled
+                && (confirmed.contains(&other) || !(is_scheduled || is_confirmed(folder)))
                 && its_copies <= copies
                 && !kept.contains(&other)
         })
@@ -188,7 +191,7 @@ impl DataDirectory {
     }
 }
 
-pub fn bytes_of(folder: &Path) -> u64 {
+fn bytes_of(folder: &Path) -> u64 {
     [RECORDS, MANIFEST].iter().flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
 }
 

@@ -21,6 +21,8 @@ use std::path::Path;
 pub const RECORDS: &str = "records";
 pub const MANIFEST: &str = "manifest";
 pub const CONFIRMED: &str = "confirmed";
+/// The mark has this name until it is whole.
+pub const DRAFT: &str = "confirming";
 pub const WITHHELD: &str = "withheld";
 
 pub const ID_BYTES: usize = 8;

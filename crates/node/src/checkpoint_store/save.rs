@@ -88,19 +88,23 @@ impl Writer<'_> {
     }
 
     fn append(&mut self, block: &[u8]) -> io::Result<()> {
-        if self.data.free_bytes().is_some_and(|free| free < block.len() as i64) {
+        let written = if self.data.free_bytes().is_some_and(|free| free < block.len() as i64) {
             let reason = "No space left on device, but for a reserve that checkpoints leave to others";
-            return Err(io::Error::new(ErrorKind::StorageFull, reason));
+            Err(io::Error::new(ErrorKind::StorageFull, reason))
+        } else {
+            self.records().write_all(block)
+        };
+        if written.is_err() || self.counted_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX {
+            self.sync()?;
         }
-        self.records().write_all(block)?;
-        if self.counted_bytes - self.synced_bytes >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+        written
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.records().sync_data()?;
         // From the start, since a page that straddles the range would be kept.
         fadvise(self.records(), 0, None, Advice::DontNeed)?;
-        self.synced_bytes = self.counted_bytes;
+        self.synced_bytes = self.records().metadata()?.len();
         Ok(())
     }
 
@@ -117,15 +121,15 @@ impl Writer<'_> {
         let Some((error, is_unforeseen)) = self.lack else { return Ok(Ok(bytes)) };
         // A folder without one is known to be unfinished.
         let _ = std::fs::remove_file(folder.join(MANIFEST));
-        let (written_bytes, mib) = (folders::bytes_of(&folder), bytes.div_ceil(1 << 20));
+        let mib = bytes.div_ceil(1 << 20);
         Ok(Err(Shortfall {
             reason: format!(
                 "its disk has no room: cannot save {}: it takes {mib} MiB: {error:#}",
                 folder.display()
             ),
-            unwritten_bytes: bytes.saturating_sub(written_bytes),
+            accepted_bytes: self.synced_bytes,
+            unwritten_bytes: bytes.saturating_sub(self.synced_bytes),
             free_bytes: self.data.free_bytes().filter(|_| !is_unforeseen),
-            has_written: written_bytes > 0,
         }))
     }
 }

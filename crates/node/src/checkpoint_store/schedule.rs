@@ -62,7 +62,7 @@ impl Timetable {
     }
 
     fn begin_if_due(&mut self, interval: Duration, is_sequencer: bool, now: Instant) -> bool {
-        // A command that was killed never lets go. One that outlasts its hold is found at work on the nodes.
+        // A command that was killed never lets go. One that runs renews its hold.
         self.holds.retain(|_, &mut held| now - held < interval.max(STANDSTILL_MAX));
         let halvings =
             self.attempts.checked_sub(1).map_or(0, |repeats| RETRY_HALVINGS.saturating_sub(repeats));

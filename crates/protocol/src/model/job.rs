@@ -141,7 +141,7 @@ pub struct Retention {
     /// How many of the latest stay, with the new one.
     pub keep: usize,
     /// The confirmed checkpoints of its kind on all nodes, the newest first. A node's own folders do not tell, since it
-    /// may have missed one.
+    /// may have missed one, or have a damaged mark. No other marked folder goes.
     pub confirmed: Vec<StateId>,
     /// Those that stay in any case.
     pub spared: Vec<StateId>,
@@ -158,13 +158,13 @@ pub struct DiskId(pub u64);
 pub struct Shortfall {
     /// In an operator's words.
     pub reason: String,
-    /// What could only be counted.
+    /// What is known to have been stored. Some disks accept any write, and refuse only the sync.
+    pub accepted_bytes: u64,
+    /// The rest.
     pub unwritten_bytes: u64,
     /// What checkpoints could still take of the disk then, which is below zero if others have used the reserve. It is
     /// `None` if the system refused though the disk had room, as it does under a quota.
     pub free_bytes: Option<i64>,
-    /// Whether any of it was accepted.
-    pub has_written: bool,
 }
 
 /// How a node stands with its checkpoints.

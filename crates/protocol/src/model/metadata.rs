@@ -114,6 +114,8 @@ pub enum Event {
     Grow(TableId, u64),
     /// A table takes another name.
     Rename(TableId, String),
+    /// The same, for a table that has been restored beside the others.
+    Installed(TableId, String),
 }
 
 /// How far a cut takes one writer.
@@ -349,6 +351,12 @@ impl Metadata {
         self.cut = cut.number;
     }
 
+    /// Ends the restore of one table.
+    fn install(&mut self, table: TableId, name: &str) {
+        let (since, entry) = (self.cut.next(), self.entry_mut(table));
+        (entry.spec.name, entry.since) = (name.into(), since);
+    }
+
     fn entry_mut(&mut self, table: TableId) -> &mut TableEntry {
         Arc::make_mut(self.tables.get_mut(&table).expect("only a table that exists is changed"))
     }
@@ -394,11 +402,7 @@ impl Metadata {
             }
             Event::Restored(state, names) => {
                 self.last_restore.iter_mut().for_each(|restore| restore.is_finished = true);
-                for (table, name) in names {
-                    let (since, entry) = (self.cut.next(), self.entry_mut(*table));
-                    entry.spec.name.clone_from(name);
-                    entry.since = since;
-                }
+                names.iter().for_each(|(table, name)| self.install(*table, name));
                 self.restored_from = Some(*state);
                 self.table_changes += 1;
             }
@@ -410,6 +414,10 @@ impl Metadata {
             }
             Event::Rename(table, name) => {
                 self.entry_mut(*table).spec.name.clone_from(name);
+                self.table_changes += 1;
+            }
+            Event::Installed(table, name) => {
+                self.install(*table, name);
                 self.table_changes += 1;
             }
             Event::Pin(pin) => {

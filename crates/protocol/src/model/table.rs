@@ -45,6 +45,13 @@ pub struct TableEntry {
     pub since: CutNumber,
 }
 
+impl TableEntry {
+    /// Whether it may be part of a restore, whose end would move [`since`](Self::since).
+    pub fn may_be_unfinished(&self) -> bool {
+        self.spec.name.starts_with("unfinished-")
+    }
+}
+
 /// All that it takes to find a table's records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {

@@ -211,7 +211,9 @@ impl Metadata {
                 let fits = |entry: &Arc<TableEntry>| entry.shape.grown_to(record_count).is_sound();
                 !exists.contains_key(&table) && self.tables.get(&table).is_some_and(fits)
             }
-            Event::Rename(table, _) => !exists.contains_key(&table) && self.tables.contains_key(&table),
+            Event::Rename(table, _) | Event::Installed(table, _) => {
+                !exists.contains_key(&table) && self.tables.contains_key(&table)
+            }
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)

@@ -264,8 +264,15 @@ pub enum Command {
     Grow(TableId, u64),
     /// Give a table another name, if it exists.
     Rename(TableId, String),
-    /// The same, but drop any table that has the name, in the same cut.
-    Replace(TableId, String),
+    /// The same, for a table whose restore is over. It is no part of any earlier state.
+    Install {
+        /// The table.
+        table: TableId,
+        /// Its real name.
+        name: String,
+        /// Whether to drop any table that has the name, in the same cut.
+        replaces: bool,
+    },
 }
 
 impl Command {

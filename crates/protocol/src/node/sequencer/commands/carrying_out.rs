@@ -69,7 +69,7 @@ impl Commands {
             Command::Create(_)
             | Command::Grow(..)
             | Command::Rename(..)
-            | Command::Replace(..)
+            | Command::Install { .. }
             | Command::Drop(_)
             | Command::Restore(_)
             | Command::Restored(..)
@@ -81,7 +81,7 @@ impl Commands {
             Command::Create(_)
             | Command::Grow(..)
             | Command::Rename(..)
-            | Command::Replace(..)
+            | Command::Install { .. }
             | Command::Join { .. }
                 if !role.takes_updates =>
             {
@@ -146,14 +146,14 @@ impl Commands {
                     draft.record(Event::Rename(table, name.clone()));
                 }
             }
-            Command::Replace(table, ref name) => {
-                if let Some(old) =
-                    tables::admit_replacement(draft.metadata, table, name).map_err(Response::Rejected)?
+            Command::Install { table, ref name, replaces } => {
+                if let Some(old) = tables::admit_replacement(draft.metadata, table, name, replaces)
+                    .map_err(Response::Rejected)?
                 {
-                    if !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old) {
+                    if replaces && !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old) {
                         return Ok(None);
                     }
-                    draft.record(Event::Rename(table, name.clone()));
+                    draft.record(Event::Installed(table, name.clone()));
                 }
             }
             Command::Drop(table) if draft.metadata.tables.contains_key(&table) => {
