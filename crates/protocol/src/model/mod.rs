@@ -3,6 +3,7 @@
 pub mod activity;
 pub mod bounded;
 pub mod departed;
+mod float;
 pub mod form;
 pub mod forms;
 pub mod ids;

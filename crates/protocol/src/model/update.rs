@@ -3,6 +3,7 @@
 //! Working on words keeps the commit path free of schemas. A number is one step. A run of bytes is
 //! a step for each word that it overlaps.
 
+use crate::model::float::Width;
 use crate::model::slot;
 use crate::model::table::Place;
 use serde::{Deserialize, Serialize};
@@ -110,7 +111,7 @@ impl Collation {
         match self {
             Collation::Unsigned => Some(one.cmp(&other)),
             Collation::Signed => Some(span.signed(one).cmp(&span.signed(other))),
-            Collation::Float => span.float(one).partial_cmp(&span.float(other)),
+            Collation::Float => span.float().compare(one, other),
             Collation::Bytes => Some(one.swap_bytes().cmp(&other.swap_bytes())),
         }
     }
@@ -204,8 +205,8 @@ impl Span {
         (value << unused) as i64 >> unused
     }
 
-    fn float(self, value: u64) -> f64 {
-        if self.bytes() == 4 { f32::from_bits(value as u32).into() } else { f64::from_bits(value) }
+    fn float(self) -> Width {
+        if self.bytes() == 4 { Width::Single } else { Width::Double }
     }
 }
 
@@ -244,12 +245,7 @@ impl Change {
         match self {
             Change::Set => operand,
             Change::AddInteger => old.wrapping_add(operand),
-            Change::AddFloat => {
-                let sum = span.float(old) + span.float(operand);
-                // Processors differ in which NaN they produce, and replicas must not.
-                let sum = if sum.is_nan() { f64::NAN } else { sum };
-                if span.bytes() == 4 { (sum as f32).to_bits().into() } else { sum.to_bits() }
-            }
+            Change::AddFloat => span.float().add(old, operand),
             extreme => extreme.choose(span, span.narrowed(old), span.narrowed(operand)),
         }
     }
@@ -261,9 +257,11 @@ impl Change {
         let order = match self {
             Change::MinUnsigned | Change::MaxUnsigned => operand.cmp(&old),
             Change::MinSigned | Change::MaxSigned => span.signed(operand).cmp(&span.signed(old)),
-            _ if span.float(operand).is_nan() => return old,
-            _ if span.float(old).is_nan() => return operand,
-            _ => span.float(operand).total_cmp(&span.float(old)),
+            _ => match span.float().compare(operand, old) {
+                None => return if span.float().is_nan(operand) { old } else { operand },
+                // Only the two zeros are equal with different bits.
+                Some(order) => order.then(span.signed(operand).cmp(&span.signed(old))),
+            },
         };
         if order.is_lt() == is_min { operand } else { old }
     }

@@ -9,8 +9,8 @@ use std::process::Command;
 /// Every crate that is linked with the protocol. Before adding one, make sure that it cannot open a socket.
 /// Only `farline-verbs` may use `libc` and `memmap2`, to map memory.
 const LINKED: &str = "base64 bitflags cobs farline-protocol farline-verbs fastrand foldhash itoa libc log memchr \
-    memmap2 once_cell pin-project-lite postcard serde serde_bytes serde_core serde_json smallvec thiserror \
-    tracing tracing-core twox-hash zerocopy zmij";
+    memmap2 once_cell pin-project-lite postcard rustc_apfloat serde serde_bytes serde_core serde_json smallvec \
+    thiserror tracing tracing-core twox-hash zerocopy zmij";
 
 fn sources_of(name: &str) -> Sources {
     sources::read(&std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"))
