@@ -6,7 +6,7 @@ use crate::{
     Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
@@ -23,6 +23,8 @@ pub struct Transaction<'a> {
     /// Each record read so far, as one of the records of a read.
     fetched: HashMap<RecordId, (Records, usize)>,
     update: Update,
+    /// The fields on which it has a condition, by their offsets.
+    required: HashSet<(RecordId, u16)>,
     changes: bool,
     /// How many of the update's steps have been sorted into `changed`.
     sorted_steps: usize,
@@ -63,6 +65,7 @@ impl Client {
                 snapshot,
                 fetched: HashMap::new(),
                 update: Update::new(),
+                required: HashSet::new(),
                 changes: false,
                 sorted_steps: 0,
                 changed: HashMap::new(),
@@ -130,9 +133,11 @@ impl Transaction<'_> {
         }
         let record = RecordId(field.shape.place(id));
         self.fetch([record])?;
-        let (records, index) = &self.fetched[&record];
-        // Compared as bytes, so that a float that is not a number equals itself.
-        self.update.require(id, field.raw(), Comparison::Equal, records.get(*index, field.raw()));
+        if self.required.insert((record, field.offset)) {
+            let (records, index) = &self.fetched[&record];
+            // Compared as bytes, so that a float that is not a number equals itself.
+            self.update.require(id, field.raw(), Comparison::Equal, records.get(*index, field.raw()));
+        }
         self.get_unchecked(id, field)
     }
 

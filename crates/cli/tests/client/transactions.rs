@@ -138,3 +138,19 @@ fn a_transaction_neither_reads_nor_commits_once_its_deadline_has_passed() {
     }
     assert_eq!(connect(&cluster).read(&table, &[0]).unwrap().get(0, limit), 0);
 }
+
+#[test]
+fn a_field_that_is_read_many_times_is_one_condition() {
+    let cluster = cluster(Disorder::Mild);
+    let (mut client, mut other, mut tries) = (connect(&cluster), connect(&cluster), 0);
+    let (table, [limit, _]) = open(&cluster);
+    let done = client.transact(|transaction| {
+        let sum = (0..140_000).map(|_| transaction.get(0, limit)).sum::<farline::Result<i64>>()?;
+        other.update(Update::new().set(0, limit, 1).clone())?;
+        tries += 1;
+        transaction.set(1, limit, sum);
+        Ok(())
+    });
+    done.unwrap();
+    assert_eq!((tries, client.read(&table, &[1]).unwrap().get(0, limit)), (2, 140_000));
+}
