@@ -5,11 +5,11 @@ use crate::room;
 use crate::scan::{Scanned, scan};
 use crate::schedule;
 use crate::uncounted::{self, Listing};
-use farline::rpc::Rpc;
+use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
-use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::{Job, NO_TABLES, Retention};
+use farline_protocol::model::ids::{JobId, NodeId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_TABLES, RESTORING, Retention};
 use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::Request;
 use serde::Serialize;
@@ -84,6 +84,23 @@ impl fmt::Display for Difference {
 }
 
 pub(crate) fn checkpoint(
+    client: &mut Client,
+    kind: Kind,
+    keep: NonZeroUsize,
+    observe: impl FnMut(Progress),
+) -> Result<Checkpoint> {
+    take(client, kind, keep, observe).inspect_err(|error| {
+        let (reason, map) = (error.to_string(), &client.description().map);
+        // The nodes' status tells of it, unless there was nothing to save, or another checkpoint is saving it.
+        if ![NO_TABLES, RESTORING, ALREADY_SCANNING].iter().any(|it| reason.contains(it)) {
+            let sequencer = map.members[map.sequencer().index()].address;
+            let note = Request::Job(JobId(draw_random()), Some(Job::NoteFailure(reason)));
+            jobs::tell(client, std::iter::once((sequencer, note)));
+        }
+    })
+}
+
+fn take(
     client: &mut Client,
     kind: Kind,
     keep: NonZeroUsize,

@@ -10,7 +10,7 @@ use crate::model::forms::Forms;
 use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
-use crate::model::job::{Digest, Folder, Job, JobResult, Progress, Room};
+use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
 use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
@@ -147,7 +147,6 @@ fn shapes() -> String {
     trace::<Result<JobResult, String>>(tracer, "Result");
     trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
-    trace::<Room>(tracer, "Room");
     trace::<StopStep>(tracer, "StopStep");
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");

@@ -85,3 +85,13 @@ fn a_small_one_stays_if_a_large_one_must_go_in_any_case() {
         assert_eq!(holders(lab, &small), [0, 1, 2]);
     });
 }
+
+#[test]
+fn none_goes_from_a_shared_disk_whose_reserve_others_have_used() {
+    with_room_for(2.5, true, |lab| {
+        let (older, newer) = (lab.full_checkpoint(), take(lab, ""));
+        crowd(lab, 0, &newer, 25);
+        fail(&mut lab.farline("checkpoint"), "no older checkpoint can be spared");
+        assert_eq!(holders(lab, &older), [0, 1, 2]);
+    });
+}

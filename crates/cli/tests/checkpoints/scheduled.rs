@@ -110,6 +110,19 @@ fn a_long_restore_holds_the_schedule_back_to_its_end() {
 }
 
 #[test]
+fn the_status_tells_of_a_checkpoint_that_failed_before_any_save() {
+    let lab = Lab::new(3);
+    take(&lab, "");
+    let link = lab.disk(1).join("checkpoint-1-000000000000000a-1-1");
+    std::os::unix::fs::symlink("nowhere", &link).unwrap();
+    fail(&mut lab.farline("checkpoint"), "leads nowhere");
+    assert!(checkpoint_status(&lab)["failure"].as_str().is_some_and(|it| it.contains("leads nowhere")));
+    std::fs::remove_file(link).unwrap();
+    take(&lab, "");
+    assert_eq!(checkpoint_status(&lab)["failure"], Value::Null);
+}
+
+#[test]
 fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be_restored() {
     let lab = Lab::new(3);
     let (old, before) = (scheduled(&lab), lab.contents());

@@ -176,6 +176,7 @@ impl CheckpointStore {
                     Job::Discard(state) | Job::Retire { state, .. } => {
                         required(data)?.discard_even_if_confirmed(state)?
                     }
+                    Job::NoteFailure(reason) => schedule.timetable().failure = Some(reason),
                     Job::Withhold(state) => required(data)?.withhold(state)?,
                     Job::List { others, described } => {
                         return folders::list(data.as_deref(), others, described, saving, present);

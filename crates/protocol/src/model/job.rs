@@ -287,6 +287,8 @@ pub enum Job {
     HoldSchedule,
     /// End the hold that has the same id.
     ReleaseSchedule,
+    /// Report that a checkpoint has failed for this reason, until one is marked.
+    NoteFailure(String),
 }
 
 impl Job {
