@@ -58,7 +58,8 @@ def all_steps(only: str) -> list[Step]:
     plain = (f" cargo build --locked --quiet --package {name}" for name in ("farline-cli", "farline-c"))
     build_plain = Step("build-plain", PLAIN + ";".join(plain))
     build_known = Step("build-known", f"{RELEASED} checks/known/run --build always", [BUILD, BUILD_RELEASE])
-    first = [*quick_steps(only), readme, BUILD_RELEASE, BUILD_PYTHON, build_plain, build_known]
+    build_files = Step("build-files", f"{VENVS} checks/files/run --install")
+    first = [*quick_steps(only), readme, BUILD_RELEASE, BUILD_PYTHON, build_plain, build_known, build_files]
     # What the builds have left to write would hold up the tests that sync a file.
     flush = Step("flush", f"sync --file-system {shlex.quote(str(TARGET))}", after=first)
     alone = "scripts/on-cores 4"
@@ -67,6 +68,7 @@ def all_steps(only: str) -> list[Step]:
         flush,
         Step("timed", nextest("timed", only), [BUILD, flush]),
         Step("python", f"{VENVS} {alone} scripts/check-python --installed", [BUILD_PYTHON, flush]),
+        Step("files", f"{VENVS} {RELEASED} {alone} checks/files/run", [BUILD_RELEASE, build_files, flush]),
         Step("c", f"{PLAIN} {alone} bindings/c/tests/run", [build_plain, flush]),
         Step("slurm", f"{PLAIN} {alone} deploy/slurm/test", [build_plain, flush]),
         Step("known", f"{RELEASED} checks/known/run always", [build_known, BUILD_PYTHON, flush]),

@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use csv_core::{ReadFieldResult, Reader, ReaderBuilder, Terminator};
 
+use crate::Line;
+
 /// What stands between fields.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 #[allow(missing_docs, reason = "they would clutter --help")]
@@ -129,6 +131,24 @@ impl Splitter {
             self.parse(&doubled).map_err(|_| fault)?;
         }
         Ok(&self.row)
+    }
+
+    /// The rows of some consecutive lines, each with its first line. A row goes on for as long as a quote is open.
+    pub fn rows<'a>(&mut self, lines: &[Line<'a>]) -> Vec<(Line<'a>, Result<Row, BadQuote>)> {
+        let (mut rows, mut text) = (Vec::new(), Vec::new());
+        for &line in lines {
+            if let Some((_, row @ Err(BadQuote::Open))) = rows.last_mut() {
+                text.push(b'\n');
+                text.extend_from_slice(line.text);
+                if line.text.contains(&b'"') {
+                    *row = self.split(&text).cloned();
+                }
+            } else {
+                line.text.clone_into(&mut text);
+                rows.push((line, self.split(&text).cloned()));
+            }
+        }
+        rows
     }
 
     /// Gives the same fields as the parser, and sooner (journal/graph-files.md), but gives up at a quote.

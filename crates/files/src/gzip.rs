@@ -49,7 +49,7 @@ impl<R: BufRead> Read for Members<R> {
                 self.is_empty &= length == 0;
                 return Ok(length);
             }
-            let is_last = member.get_mut().fill_buf()?.is_empty();
+            let is_last = is_at_end(member.get_mut())?;
             let extra = member.header().and_then(|header| header.extra());
             if is_last && !self.is_empty && extra.is_some_and(|extra| extra.starts_with(BGZIP_FIELD)) {
                 return Err(io::Error::new(ErrorKind::UnexpectedEof, "it lacks the end marker of bgzip"));
@@ -59,4 +59,19 @@ impl<R: BufRead> Read for Members<R> {
         }
         Ok(0)
     }
+}
+
+/// Tapes and `dd` fill a file's last block with zeros, which `gzip` passes over too.
+fn is_at_end(input: &mut impl BufRead) -> io::Result<bool> {
+    if input.fill_buf()?.first().is_some_and(|&byte| byte != 0) {
+        return Ok(false);
+    }
+    while let bytes @ [_, ..] = input.fill_buf()? {
+        if bytes.iter().any(|&byte| byte != 0) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "it has zeros where a member should begin"));
+        }
+        let length = bytes.len();
+        input.consume(length);
+    }
+    Ok(true)
 }

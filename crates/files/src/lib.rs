@@ -3,17 +3,21 @@
 //! | file | role |
 //! | --- | --- |
 //! | `parts` | from a folder, such as Spark writes, to its files |
+//! | `order` | what the names of those files prove of their order |
+//! | `bookkeeping` | what the folder's other entries say of them |
 //! | `gzip`, `lines` | from a file's bytes to numbered lines |
 //! | `fields` | from a line to its fields |
-//! | `numbers` | the ways in which programs spell a number |
+//! | `numbers` | the ways in which programs spell a number, and whether it is exactly an integer |
 //! | `npy` | the header of a NumPy file |
-//! | `row_names` | the column that pandas and R put before the others |
+//! | `row_names` | the column that pandas and R put before the others, and the index in Parquet's metadata |
 
+mod bookkeeping;
 mod fields;
 mod gzip;
 mod lines;
 mod npy;
 mod numbers;
+mod order;
 mod parts;
 mod row_names;
 
@@ -21,9 +25,10 @@ pub use fields::{BadQuote, Row, Separator, Splitter};
 pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
 pub use npy::{MAGIC as NPY_MAGIC, read_header as read_npy_header};
-pub use numbers::{DecimalMark, is_number, parse_word, whole_number};
-pub use parts::parts;
-pub use row_names::is_title_of_row_names;
+pub use numbers::{DecimalMark, Inexact, Number, exact_integer, is_number, parse_word, whole_number};
+pub use order::{Gap, Order};
+pub use parts::{parts, parts_in_order};
+pub use row_names::{IndexLevel, IndexRange, is_title_of_row_names, pandas_index};
 
 /// The beginning of some text, for a message.
 pub fn quote(text: &[u8]) -> String {

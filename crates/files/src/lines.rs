@@ -1,6 +1,6 @@
 //! A file's lines, one at a time, with the place of each for messages. It may be gzipped, and in UTF-16 if it says so.
 
-use std::io::{BufRead, Read};
+use std::io::{BufRead, Cursor, Read};
 use std::ops::Range;
 use std::path::Path;
 
@@ -14,6 +14,8 @@ pub const LINE_BYTES_MAX: usize = 1 << 20;
 /// How much is read at a time, and so how far [`Lines::ahead`] sees at least.
 const PIECE_BYTES: usize = 1 << 18;
 const AHEAD_LINES_MAX: usize = 1000;
+const TAR_HEADER_BYTES: u64 = 512;
+const TAR_MARK: Range<usize> = 257..265;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A line, without its ending.
@@ -53,13 +55,15 @@ impl<'a> Lines<'a> {
     pub fn new(mut input: impl BufRead + 'a, path: &'a Path) -> Result<Self> {
         let context = || format!("cannot read {}", path.display());
         let start = input.fill_buf().with_context(context)?;
-        refuse_binary(start).with_context(context)?;
         ensure!(
             !(start.is_empty() && gzip::is_named_so(path)),
             "{}: the file is cut short, since even an empty one has some bytes when it is gzipped",
             path.display()
         );
-        let input = gzip::unpacked(input).with_context(context)?;
+        let (mut input, mut start) = (gzip::unpacked(input).with_context(context)?, Vec::new());
+        input.by_ref().take(TAR_HEADER_BYTES).read_to_end(&mut start).with_context(|| damaged(path))?;
+        refuse_binary(&start).with_context(context)?;
+        let input = Cursor::new(start).chain(input);
         let input = Box::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).build(input));
         Ok(Self {
             input,
@@ -117,8 +121,7 @@ impl<'a> Lines<'a> {
         let dropped = self.buffer.drain(..self.line.start).len();
         (self.line, self.next) = (0..self.line.len(), self.next - dropped);
         let length = (&mut self.input).take(PIECE_BYTES as u64).read_to_end(&mut self.buffer);
-        let damaged = || format!("{}: the file is cut short or damaged", self.path.display());
-        self.has_ended = length.with_context(damaged)? < PIECE_BYTES;
+        self.has_ended = length.with_context(|| damaged(self.path))? < PIECE_BYTES;
         Ok(())
     }
 
@@ -189,6 +192,10 @@ impl<'a> Lines<'a> {
     }
 }
 
+fn damaged(path: &Path) -> String {
+    format!("{}: the file is cut short or damaged", path.display())
+}
+
 /// Judges a file by its first bytes.
 fn refuse_binary(start: &[u8]) -> Result<()> {
     let packing = match start {
@@ -200,6 +207,9 @@ fn refuse_binary(start: &[u8]) -> Result<()> {
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', ..] => "bzip2",
         [0xfd, b'7', b'z', b'X', b'Z', ..] => "xz",
         [0x28, 0xb5, 0x2f, 0xfd, ..] => "zstd",
+        _ if matches!(start.get(TAR_MARK), Some(b"ustar\x0000" | b"ustar  \0")) => {
+            bail!("it is a tar archive; unpack it first")
+        }
         _ => return Ok(()),
     };
     bail!("it is packed with {packing}, and only gzip is read; unpack it first")

@@ -1,16 +1,14 @@
-//! Numbers as programs spell them: with a decimal comma, or whole ones as floats.
+//! Numbers as programs spell them, with a decimal point or a decimal comma, and which of them are surely integers.
 
 use std::borrow::Cow;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 
-use crate::quote;
+use crate::{Separator, quote};
 
 /// From this many digits on, a spreadsheet rounds a whole number and shows it with an exponent.
 const ROUNDED_DIGITS: usize = 12;
-/// No integer of 64 bits has more.
-const DIGITS_MAX: usize = 20;
 
 /// `None` if the bytes are no such value.
 #[inline]
@@ -23,38 +21,82 @@ pub fn is_number(word: &[u8]) -> bool {
     word.iter().any(u8::is_ascii_digit) && parse_word::<f64>(&with_point(word)).is_some()
 }
 
-/// What a file puts before a fraction.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// What a file puts before a fraction, as far as its numbers show.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum DecimalMark {
     /// As in `0.5`.
     #[default]
     Point,
     /// As in `0,5`.
     Comma,
+    /// No number shows it, and nothing speaks against a point.
+    Presumed,
+    /// No number shows it, and whole ones have no zeros added. So `1.125` has a fraction, but `1.200` may have none.
+    Unpadded,
+    /// No number shows it, and the file has semicolons, as it would where a point sets off thousands.
+    Unknown,
 }
 
 impl DecimalMark {
     /// From some of a file's numbers.
-    pub fn of<'a>(mut numbers: impl Iterator<Item = &'a [u8]>) -> Self {
-        match numbers.any(|word| word.contains(&b',') && is_number(word) && !may_mark_thousands(word, b',')) {
-            true => Self::Comma,
-            false => Self::Point,
+    pub fn of<'a>(numbers: impl Iterator<Item = &'a [u8]>) -> Self {
+        Self::among(numbers, Separator::Space)
+    }
+
+    /// From some numbers of a column, in a file that has this separator.
+    pub fn among<'a>(numbers: impl Iterator<Item = &'a [u8]>, separator: Separator) -> Self {
+        let (mut has_point, mut has_bare, mut has_bare_thousands) = (false, false, false);
+        for word in numbers.filter(|word| is_number(word)) {
+            let is_decimal = |mark| word.contains(&mark) && !may_mark_thousands(word, mark);
+            if is_decimal(b',') {
+                return Self::Comma;
+            }
+            let is_bare = unsigned(word).iter().all(u8::is_ascii_digit);
+            has_point |= is_decimal(b'.');
+            has_bare |= is_bare;
+            has_bare_thousands |= is_bare && unsigned(word).len() > 3;
+        }
+        match separator {
+            _ if has_point => Self::Point,
+            _ if has_bare_thousands => Self::Presumed,
+            Separator::Semicolon => Self::Unknown,
+            Separator::Tab | Separator::Comma | Separator::Pipe if has_bare => Self::Unpadded,
+            _ => Self::Presumed,
         }
     }
 
-    /// Spells a number with a decimal point. The other mark is refused where it could set off thousands.
+    /// What is known once a `later` part of the same input has been seen too.
+    pub fn and(self, later: Self) -> Self {
+        match (self, later) {
+            (Self::Point | Self::Comma, _) => self,
+            (Self::Presumed, _) | (_, Self::Point | Self::Comma) => later,
+            _ => self,
+        }
+    }
+
+    /// Spells a number with a decimal point. A mark that could set off thousands is refused.
     #[inline]
     pub fn standardize(self, word: &[u8]) -> Result<Cow<'_, [u8]>> {
-        if self == Self::Point && !word.contains(&b',') {
-            return Ok(Cow::Borrowed(word));
-        }
+        let has_comma = word.contains(&b',');
+        let is_point_in_doubt = match self {
+            Self::Point | Self::Presumed => false,
+            Self::Unpadded => word.ends_with(b"0"),
+            Self::Comma | Self::Unknown => true,
+        };
+        let is_in_doubt = (is_point_in_doubt && may_mark_thousands(word, b'.'))
+            || (has_comma && self != Self::Comma && may_mark_thousands(word, b','));
         ensure!(
-            !may_mark_thousands(word, if self == Self::Point { b',' } else { b'.' }),
-            "{} may have a fraction or a mark between thousands; write numbers with a decimal point, and no other mark",
+            !is_in_doubt,
+            "{} may have a fraction or a mark between thousands; write thousands with no mark, and fractions with \
+             more or fewer than three decimals",
             quote(word)
         );
-        Ok(if is_number(word) { Cow::Owned(with_point(word)) } else { Cow::Borrowed(word) })
+        Ok(if has_comma && is_number(word) { Cow::Owned(with_point(word)) } else { Cow::Borrowed(word) })
     }
+}
+
+fn unsigned(word: &[u8]) -> &[u8] {
+    if let [b'-' | b'+', rest @ ..] = word { rest } else { word }
 }
 
 fn with_point(word: &[u8]) -> Vec<u8> {
@@ -62,7 +104,7 @@ fn with_point(word: &[u8]) -> Vec<u8> {
 }
 
 fn may_mark_thousands(word: &[u8], mark: u8) -> bool {
-    let word = word.strip_prefix(b"-").unwrap_or(word);
+    let word = unsigned(word);
     let digits = |run: &[u8]| run.iter().take_while(|byte| byte.is_ascii_digit()).count();
     let (before, after) = word.split_at(digits(word));
     matches!(before, [b'1'..=b'9'] | [b'1'..=b'9', _] | [b'1'..=b'9', _, _])
@@ -71,25 +113,79 @@ fn may_mark_thousands(word: &[u8], mark: u8) -> bool {
         })
 }
 
-/// The plain digits of a whole number that is spelled as a float: `12.0` by pandas, `1e+05` by R, `1.20e+01` by NumPy.
-/// `None` for any other word, for `1.000`, which may be a thousand, and for `1.23457E+15`, which may have been rounded.
-pub fn whole_number(word: &[u8]) -> Option<String> {
-    let text = str::from_utf8(word).ok().filter(|_| !may_mark_thousands(word, b'.'))?;
-    let (sign, text) = text.strip_prefix('-').map_or(("", text), |rest| ("-", rest));
-    let (significand, exponent) = match text.split_once(['e', 'E']) {
-        Some((significand, exponent)) => (significand, exponent.parse::<u8>().ok()?.into()),
-        None => (text.contains('.').then_some(text)?, 0),
+/// A value that should be an integer, as a file has it.
+#[derive(Clone, Copy, Debug)]
+pub enum Number<'a> {
+    /// From a column of 32-bit floats.
+    Single(f32),
+    /// From a column of 64-bit floats.
+    Double(f64),
+    /// Plain digits, or a float: `12.0` by pandas, `1e+05` by R, `1.20e+01` by NumPy, `1.2E7` by Spark.
+    Text(&'a [u8]),
+}
+
+/// Why a value is not surely an integer. It reads on from that value in a message.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Inexact {
+    /// A word, nothing at all, NaN or an infinity.
+    #[error("is not a number")]
+    NoNumber,
+    /// As in `1.5`.
+    #[error("has a fraction")]
+    Fraction,
+    /// As in `1.000`.
+    #[error("may have a fraction or a mark between thousands")]
+    Thousands,
+    /// Several integers would have become this float, or would have been written so.
+    #[error("may have been rounded; save such numbers as integers, with all their digits")]
+    Rounded,
+}
+
+/// The one integer that `number` can stand for. Every reader of ids and of integers asks this.
+#[inline]
+pub fn exact_integer(number: Number) -> Result<i128, Inexact> {
+    let (float, mantissa_digits) = match number {
+        Number::Single(float) => (float.into(), f32::MANTISSA_DIGITS),
+        Number::Double(float) => (float, f64::MANTISSA_DIGITS),
+        Number::Text(word) => match parse_word(word) {
+            Some(integer) => return Ok(integer),
+            None => (whole_float(word)?, f64::MANTISSA_DIGITS),
+        },
     };
+    match float {
+        _ if !float.is_finite() => Err(Inexact::NoNumber),
+        _ if float.fract() != 0.0 => Err(Inexact::Fraction),
+        _ if float.abs() >= (1u64 << mantissa_digits) as f64 => Err(Inexact::Rounded),
+        _ => Ok((float as i64).into()),
+    }
+}
+
+/// The float that `word` spells, if that has no fraction and has lost no digits in being written.
+fn whole_float(word: &[u8]) -> Result<f64, Inexact> {
+    let float = parse_word::<f64>(word).filter(|float| float.is_finite()).ok_or(Inexact::NoNumber)?;
+    if may_mark_thousands(word, b'.') {
+        return Err(Inexact::Thousands);
+    }
+    let text = str::from_utf8(unsigned(word)).map_err(|_| Inexact::NoNumber)?;
+    let (significand, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (whole, fraction) = significand.split_once('.').unwrap_or((significand, ""));
-    let (moved, rest) = fraction.split_at_checked(fraction.len().min(exponent))?;
-    let digits = format!("{whole}{moved:0<exponent$}");
-    let plain = digits.trim_start_matches('0');
-    let digits_max = if moved.len() == exponent { DIGITS_MAX } else { ROUNDED_DIGITS - 1 };
-    let is_whole = !whole.is_empty()
-        && digits.bytes().all(|byte| byte.is_ascii_digit())
-        && rest.bytes().all(|byte| byte == b'0')
-        && plain.len() <= digits_max;
-    is_whole.then(|| if plain.is_empty() { "0".to_owned() } else { format!("{sign}{plain}") })
+    let shift = i64::from(exponent.parse::<i32>().map_err(|_| Inexact::NoNumber)?);
+    if let Ok(decimals) = usize::try_from(fraction.len() as i64 - shift) {
+        let is_whole = whole.bytes().chain(fraction.bytes()).rev().take(decimals).all(|digit| digit == b'0');
+        return if is_whole { Ok(float) } else { Err(Inexact::Fraction) };
+    }
+    // The last digits are left out. `%g`, `%e` and spreadsheets do that whatever they are, and these only if they are zeros.
+    let digits = format!("{:.0}", float.abs()).len();
+    let is_from_r = text.contains('e') && text.len() <= digits && !fraction.ends_with('0');
+    let is_from_java = text.contains('E') && !exponent.starts_with('+');
+    let is_round = float == 0.0 || fraction.is_empty() || is_from_r || is_from_java;
+    if is_round && digits < ROUNDED_DIGITS { Ok(float) } else { Err(Inexact::Rounded) }
+}
+
+/// The plain digits of an exact integer that is spelled as a float.
+pub fn whole_number(word: &[u8]) -> Option<String> {
+    let is_float = word.iter().any(|byte| b".eE".contains(byte));
+    exact_integer(Number::Text(word)).ok().filter(|_| is_float).map(|integer| integer.to_string())
 }
 
 #[cfg(test)]
@@ -98,20 +194,54 @@ mod tests {
 
     #[test]
     fn only_a_float_that_is_surely_whole_becomes_an_integer() {
-        let whole = |word: &str| whole_number(word.as_bytes());
-        for (word, plain) in [
-            ("12.0", "12"),
-            ("-0.0", "0"),
-            ("1e+05", "100000"),
-            ("-1.200000000000000000e+01", "-12"),
-            ("18446744073709551615.0", "18446744073709551615"),
+        let exact = |word: &str| exact_integer(Number::Text(word.as_bytes()));
+        for (word, integer) in [
+            ("18446744073709551615", u64::MAX.into()),
+            ("12.0", 12),
+            ("-0.0", 0),
+            ("1e+05", 100_000),
+            ("1.5e+07", 15_000_000),
+            ("1.234567E7", 12_345_670),
+            ("1.234567e+06", 1_234_567),
+            ("-1.200000000000000000e+01", -12),
+            ("9007199254740991.0", (1 << 53) - 1),
         ] {
-            assert_eq!(whole(word).unwrap(), plain);
+            assert_eq!(exact(word), Ok(integer), "{word}");
         }
-        for word in
-            ["12", "1.5", "1.25e1", "1e-1", "1.000", "1.23457E+15", "e5", ".", "1.é", "1.éée1", "0x1.0"]
-        {
-            assert_eq!(whole(word), None, "{word}");
+        for (words, why) in [
+            ("1.5 1.25e1 1e-1 1.00000000000000000001 1e-999", Inexact::Fraction),
+            ("1.000 -12.000", Inexact::Thousands),
+            ("e5 . 1.é 1.éée1 0x1.0 nan inf 1e999 ", Inexact::NoNumber),
+            ("1.23457E+15 1E+11 1.23E+08 1.2346e+05 1.23457e+06 1.20e+09", Inexact::Rounded),
+            ("9007199254740992.0 1.2345678901234563e+18 1.234567890123456256e+18", Inexact::Rounded),
+        ] {
+            words.split(' ').for_each(|word| assert_eq!(exact(word), Err(why), "{word}"));
+        }
+        let floats = [Number::Single(16_777_215.0), Number::Single(16_777_216.0), Number::Double(0.5)];
+        assert_eq!(
+            floats.map(exact_integer),
+            [Ok(16_777_215), Err(Inexact::Rounded), Err(Inexact::Fraction)]
+        );
+    }
+
+    #[test]
+    fn a_point_is_in_doubt_where_a_spreadsheet_may_have_put_it_between_thousands() {
+        for (separator, column, is_read) in [
+            (Separator::Semicolon, "900 1.234", false),
+            (Separator::Semicolon, "0.5 1.200", true),
+            (Separator::Semicolon, "2500 1.200", true),
+            (Separator::Tab, "900 1.200", false),
+            (Separator::Tab, "900 1.125", true),
+            (Separator::Comma, "9.000 1.200", true),
+            (Separator::Space, "900 1.200", true),
+        ] {
+            let words = || column.split(' ').map(str::as_bytes);
+            let mark = DecimalMark::among(words(), separator);
+            assert_eq!(
+                words().all(|word| mark.standardize(word).is_ok()),
+                is_read,
+                "{column} with {separator}"
+            );
         }
     }
 

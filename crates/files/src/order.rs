@@ -1,0 +1,196 @@
+//! What the names of a folder's parts prove of their order. They prove it only if they count the parts: words and random
+//! names can be sorted too, but not as the rows were.
+
+use std::ffi::OsString;
+use std::ops::Range;
+
+/// How Spark marks its parts. It writes none for a partition that has no rows.
+const SPARK_MARK: &str = "-c000";
+const YEARS: Range<u128> = 1900..2200;
+
+/// What the names of some parts prove.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// They count the parts.
+    Counted {
+        /// The first place where the count skips.
+        gap: Option<Gap>,
+    },
+    /// They do not.
+    Unknown,
+}
+
+/// A place where a part may have been lost.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Gap {
+    /// The names on either side.
+    pub between: [String; 2],
+    /// Whether whole folders have such gaps too, as they do between dates.
+    pub is_usual: bool,
+}
+
+/// The numbers in a name, by which it is sorted.
+type Key = Vec<u128>;
+
+impl Order {
+    /// Sorts `names` by what counts them, or else byte by byte.
+    pub(crate) fn sort(names: &mut Vec<OsString>) -> Order {
+        names.sort();
+        if names.len() < 2 {
+            return Order::Counted { gap: None };
+        }
+        let bytes = Vec::from_iter(names.iter().map(|name| name.as_encoded_bytes()));
+        let is_only_numbers = bytes.iter().all(|name| words(name).eq(words(bytes[0])));
+        let Some(keys) = (if is_only_numbers { by_numbers(&bytes) } else { by_counter(&bytes) }) else {
+            return Order::Unknown;
+        };
+        let mut sorted = Vec::from_iter(keys.into_iter().zip(names.drain(..)));
+        sorted.sort();
+        let keys: Vec<Key>;
+        (keys, *names) = sorted.into_iter().unzip();
+        Order::Counted { gap: gap(&keys, names) }
+    }
+}
+
+fn runs(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    name.chunk_by(|one, other| one.is_ascii_digit() == other.is_ascii_digit())
+}
+
+/// A name with its numbers blanked out.
+fn words(name: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    runs(name).map(|run| (!run[0].is_ascii_digit()).then_some(run))
+}
+
+fn numbers(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    runs(name).filter(|run| run[0].is_ascii_digit())
+}
+
+/// For names that differ only in decimal numbers. The first number counts most, which is in doubt only if a later one
+/// goes back. It may do so in a date that begins with its year, or to begin counting again.
+fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
+    let key = |name: &&[u8]| numbers(name).map(crate::parse_word).collect();
+    let keys: Vec<Key> = names.iter().map(key).collect::<Option<_>>()?;
+    let year = (0..keys[0].len()).find(|&place| keys.iter().all(|key| YEARS.contains(&key[place])));
+    let follows = |before: &Key, after: &Key| {
+        let Some(first) = (0..before.len()).find(|&place| before[place] != after[place]) else {
+            return false;
+        };
+        let mut fallen = (first..before.len()).filter(|&place| after[place] < before[place]);
+        fallen.all(|place| year.map_or(after[place] <= 1, |year| year <= first))
+    };
+    let mut sorted = Vec::from_iter(&keys);
+    sorted.sort();
+    sorted.windows(2).all(|pair| follows(pair[0], pair[1])).then_some(keys)
+}
+
+/// For names that begin to differ in a count: in decimal, in hexadecimal as from Polars, or in letters as from `split`.
+/// Words and random names read as such too, so it must have zeros before it, or run from its start with no gap.
+fn by_counter(names: &[&[u8]]) -> Option<Vec<Key>> {
+    let (first, last) = (names[0], names[names.len() - 1]);
+    let shared = first.iter().zip(last).take_while(|(one, other)| one == other).count();
+    let start = shared - first[..shared].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    let counters =
+        names.iter().filter_map(|name| name[start..].split(|it| !it.is_ascii_alphanumeric()).next());
+    let counters = Vec::from_iter(counters);
+    let have_one_width = counters.iter().all(|counter| counter.len() == counters[0].len());
+    let are_padded = have_one_width && counters.iter().all(|counter| counter.starts_with(b"00"));
+    let alphabets: [&[u8]; 3] = [b"0123456789", b"0123456789abcdef", b"abcdefghijklmnopqrstuvwxyz"];
+    alphabets[..if have_one_width { 3 } else { 1 }].iter().find_map(|alphabet| {
+        let counts: Vec<u128> =
+            counters.iter().map(|counter| count(counter, alphabet)).collect::<Option<_>>()?;
+        let mut sorted = counts.clone();
+        sorted.sort_unstable();
+        let is_step = |pair: &[u128]| pair[1] - pair[0] == 1 || (are_padded && pair[1] > pair[0]);
+        let is_count = (are_padded || sorted[0] <= 1) && sorted.windows(2).all(is_step);
+        is_count.then(|| counts.into_iter().map(|count| vec![count]).collect())
+    })
+}
+
+fn count(counter: &[u8], alphabet: &[u8]) -> Option<u128> {
+    let count = counter.iter().try_fold(0u128, |count, byte| {
+        let digit = alphabet.iter().position(|digit| digit.eq_ignore_ascii_case(byte))?;
+        count.checked_mul(alphabet.len() as u128)?.checked_add(digit as u128)
+    });
+    count.filter(|_| !counter.is_empty())
+}
+
+/// Parts are counted in ones, or in even steps if each is named after its first row.
+fn gap(keys: &[Key], names: &[OsString]) -> Option<Gap> {
+    let change = |pair: &[Key]| {
+        pair[0].iter().zip(&pair[1]).find(|(from, to)| from != to).map(|(&from, &to)| (from, to - from))
+    };
+    let (starts, steps): (Vec<_>, Vec<_>) = keys.windows(2).filter_map(change).unzip();
+    let unit = steps.iter().copied().min().filter(|&least| least >= 10).unwrap_or(1);
+    let at =
+        steps.iter().position(|&step| step != unit).filter(|_| steps.iter().all(|step| step % unit == 0))?;
+    let between = [at, at + 1].map(|at| names[at].to_string_lossy().into_owned());
+    let is_dated = keys[0].iter().any(|number| YEARS.contains(number));
+    Some(Gap { is_usual: starts[0] > 1 || is_dated || between[0].contains(SPARK_MARK), between })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If the order is known, it must be the one given.
+    fn order(names: &str) -> Order {
+        let given = Vec::from_iter(names.split(' ').map(OsString::from));
+        let mut sorted = Vec::from_iter(given.iter().rev().cloned());
+        let order = Order::sort(&mut sorted);
+        assert!(order == Order::Unknown || sorted == given, "{sorted:?}");
+        order
+    }
+
+    #[test]
+    fn names_that_count_the_parts_give_their_order() {
+        for names in [
+            "only.csv",
+            "part.9.csv part.10.csv part.11.csv",
+            "00000009.csv 0000000a.csv 0000000b.csv",
+            "0000000f.csv 00000010.csv",
+            "xaa xab xac",
+            "a.csv b.csv",
+            "1-jan.csv 2-feb.csv 3-mar.csv",
+            "part-00000-f3a1-c000 part-00001-07bc-c000",
+            "part-0-c000 part-0-c001 part-1-c000",
+            "rows-0-99 rows-100-199 rows-200-250",
+            "2023-12-31 2024-01-01",
+        ] {
+            assert_eq!(order(names), Order::Counted { gap: None }, "{names}");
+        }
+    }
+
+    #[test]
+    fn other_names_do_not() {
+        for names in [
+            "jan.csv feb.csv mar.csv",
+            "dec.csv feb.csv",
+            "train.csv test.csv",
+            "t.csv t2.csv",
+            "3fa9-0.parquet 4b07-0.parquet",
+            "part-00000-a1f-c000 part-00000-b2e-c000",
+            "part-1 part-01",
+            "12-2023 01-2024",
+            "31-01-2024 01-02-2024",
+            "part-0-1700000005 part-0-1700000009 part-1-1700000005",
+            "part-i part-ii part-iii part-iv",
+        ] {
+            assert_eq!(order(names), Order::Unknown, "{names}");
+        }
+    }
+
+    #[test]
+    fn a_count_that_skips_shows_where() {
+        for (names, after, is_usual) in [
+            ("part-0 part-1 part-3", "part-1", false),
+            ("part-0 part-2", "part-0", false),
+            ("rows-0 rows-100 rows-300", "rows-100", false),
+            ("00000000 00000001 0000000b", "00000001", false),
+            ("part-00000-c000 part-00007-c000", "part-00000-c000", true),
+            ("2024-01-01 2024-01-04", "2024-01-01", true),
+        ] {
+            let Order::Counted { gap: Some(gap) } = order(names) else { panic!("{names}") };
+            assert_eq!((&*gap.between[0], gap.is_usual), (after, is_usual));
+        }
+    }
+}
