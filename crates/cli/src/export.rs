@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::{Error, Export, Fields, Options};
+use farline::{Error, Export, Fields, Options, Schema};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
@@ -61,7 +61,10 @@ pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()
 fn write(export: Export, fields: &Fields, surviving: bool, format: Format, file: File) -> Result<u64> {
     // With records left out, a row's number is no longer its id, so the id gets a column.
     let (export, schema) = if surviving {
-        (export.surviving(), fields.schema().with_id())
+        // Its name is that of no field of the table, so that a load cannot take it for one that was left out.
+        let all = fields.table().schema().with_id();
+        let columns = all.fields().take(1).chain(fields.schema().fields()).map(|(field, _)| field.clone());
+        (export.surviving(), columns.fold(Schema::new(), Schema::with))
     } else {
         (export, fields.schema().clone())
     };

@@ -16,7 +16,7 @@ use farline_workers::{eprintln, interruption, println};
 use twox_hash::XxHash3_128;
 
 use crate::arguments::TableFile;
-use crate::files::{Doubts, Format, Wanted};
+use crate::files::{Doubts, Format, Ids, Wanted};
 use crate::load_target::Target;
 use crate::loaders::{self, Loaders};
 use crate::progress;
@@ -58,38 +58,39 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
         clients.push(connect()?);
     }
     let (name, limit, chosen) = (table.name(), table.record_count(), fields.of(&table)?);
-    let usual = || chosen.schema().with_id().fields().next().filter(|_| by_id).map(|(id, _)| id.name.clone());
-    let target =
-        Target::new(chosen.clone(), fields.are_given(), id_column.or_else(usual), first_id.unwrap_or(0))?;
+    let ids = id_column.map(Ids::Column).or(by_id.then_some(Ids::Exported));
+    let target = Target::new(chosen, fields.are_given(), ids.unwrap_or(Ids::From(first_id.unwrap_or(0))));
+    let has_ids = target.wanted.has_ids();
+    // How many rows fit, if they have no ids.
+    let room = limit.checked_sub(first_id.unwrap_or(0));
+    let refuse_excess = |rows: u64| match first_id {
+        _ if has_ids || Some(rows) <= room => Ok(()),
+        Some(first) => bail!("its rows do not fit from id {first} on: table {name:?} has {limit} records"),
+        None => bail!("it has {rows} rows or more, and table {name:?} has {limit} records"),
+    };
     let bar = progress::records("checking", limit);
 
     let mut hashes = VecDeque::new();
     let mut check = || {
-        let mut doubts = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
+        let doubts = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
             hashes.push_back(XxHash3_128::oneshot(&piece));
             let ids = target.rows(bar.position(), &piece).map(|(id, _)| id);
             bar.inc(ids.len() as u64);
-            if let Some(id) = ids.clone().take_while(|_| target.wanted.has_ids).find(|&id| id >= limit) {
+            refuse_excess(bar.position())?;
+            if let Some(id) = ids.clone().take_while(|_| has_ids).find(|&id| id >= limit) {
                 bail!("it has a row for id {id}, and table {name:?} has {limit} records");
             }
             clients[0].check_not_lost(&table, ids).map_err(|lost| anyhow!("{lost}; load into a new table"))
         })?;
         let rows = bar.position();
-        // An empty line moves no row that has an id.
-        doubts.empty_line.take_if(|_| target.wanted.has_ids);
-        if target.wanted.has_ids || first_id.unwrap_or(0).saturating_add(rows) < limit {
-            doubts.refuse()?;
+        refuse_excess(rows)?;
+        if has_ids || Some(rows) < room {
+            doubts.refuse(has_ids)?;
         }
-        match first_id {
-            None => ensure!(
-                rows == limit || target.wanted.has_ids,
-                "it has {rows} rows, and table {name:?} has {limit} records; --first-id loads a part"
-            ),
-            Some(first) => ensure!(
-                first.checked_add(rows).is_some_and(|end| end <= limit),
-                "its {rows} rows do not fit from id {first} on: table {name:?} has {limit} records"
-            ),
-        }
+        ensure!(
+            rows == limit || has_ids || first_id.is_some(),
+            "it has {rows} rows, and table {name:?} has {limit} records; --first-id loads a part"
+        );
         if let Some(place) = doubts.unended_line {
             bar.suspend(|| eprintln!("warning: {place} has no ending, so its last value may be cut short"));
         }

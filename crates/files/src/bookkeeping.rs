@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,14 +21,30 @@ pub fn refuse_logs(folder: &Path, others: &[OsString]) -> Result<()> {
         );
         let says_nothing = matches!(&*name, "__MACOSX" | "__pycache__" | "_logs")
             || (name.starts_with('.') && name != ".hoodie");
-        ensure!(
-            says_nothing,
-            "{} holds a folder {name}, which may be a log that says which of its files still count; read the table with \
-             the program that wrote it, and save it as plain files",
-            folder.display()
-        );
+        ensure!(says_nothing, may_be_a_log(&folder.join(&*name)));
     }
-    Ok(())
+    // The log of a table that is partitioned is above the folders of its partitions, such as `day=1`.
+    let folder = folder.canonicalize()?;
+    let is_partition = |it: &Path| it.file_name().is_some_and(|name| name.as_encoded_bytes().contains(&b'='));
+    let table = folder.ancestors().find(|it| !is_partition(it)).unwrap_or(&folder);
+    let mut logs = Vec::from(["_delta_log", ".hoodie", "_spark_metadata"].map(|name| table.join(name)));
+    logs.extend(
+        Some(table.with_file_name("metadata")).filter(|it| table.ends_with("data") && is_from_iceberg(it)),
+    );
+    logs.iter().find(|log| log.is_dir()).map_or(Ok(()), |log| bail!(may_be_a_log(log)))
+}
+
+fn may_be_a_log(path: &Path) -> String {
+    format!(
+        "the folder {} may be a log that says which parts still count; read the table with the program that wrote it, \
+         and save it as plain files",
+        path.display()
+    )
+}
+
+fn is_from_iceberg(metadata: &Path) -> bool {
+    let mut entries = metadata.read_dir().into_iter().flatten().flatten();
+    entries.any(|entry| entry.file_name().as_encoded_bytes().ends_with(b".metadata.json"))
 }
 
 /// One job's entry in a folder from Databricks.
@@ -62,11 +78,11 @@ pub fn check_lists(folder: &Path, others: &[OsString], parts: &[OsString]) -> Re
                 "{} has no commit beside it, so the job that writes the folder has not finished",
                 path.display()
             );
-        } else if other.starts_with("_committed_") {
+        } else if other.starts_with("_committed_") && begins_with(&path, b"{").with_context(unreadable)? {
             let Commit { added, removed } = read_commit(&path).with_context(unreadable)?;
             live.extend(added.into_iter().map(|part| (part, other)));
             dead.extend(removed.into_iter().map(|part| (part, other)));
-        } else if other == "_metadata" {
+        } else if other == "_metadata" && begins_with(&path, b"PAR1").with_context(unreadable)? {
             let listed = read_summary(&path).with_context(unreadable)?;
             // It names the file of each row group, so a part with no rows may be left out.
             let unlisted =
@@ -86,6 +102,10 @@ pub fn check_lists(folder: &Path, others: &[OsString], parts: &[OsString]) -> Re
         bail!("{folder} lacks the part {part}, which its {list} names; if that is meant, remove {list}");
     }
     Ok(())
+}
+
+fn begins_with(path: &Path, mark: &[u8]) -> Result<bool> {
+    Ok(BufReader::new(File::open(path)?).fill_buf()?.starts_with(mark))
 }
 
 fn read_commit(path: &Path) -> Result<Commit> {

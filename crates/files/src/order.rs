@@ -23,8 +23,8 @@ pub enum Order {
 /// A place where a part may have been lost.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Gap {
-    /// The names on either side.
-    pub between: [String; 2],
+    /// For a message, such as "between part-0 and part-2".
+    pub place: String,
     /// Whether whole folders have such gaps too, as they do between dates.
     pub is_usual: bool,
 }
@@ -37,7 +37,7 @@ impl Order {
     pub(crate) fn sort(names: &mut Vec<OsString>) -> Order {
         names.sort();
         if names.len() < 2 {
-            return Order::Counted { gap: None };
+            return Order::Counted { gap: shortfall(names) };
         }
         let bytes = Vec::from_iter(names.iter().map(|name| name.as_encoded_bytes()));
         let is_only_numbers = bytes.iter().all(|name| words(name).eq(words(bytes[0])));
@@ -48,7 +48,7 @@ impl Order {
         sorted.sort();
         let keys: Vec<Key>;
         (keys, *names) = sorted.into_iter().unzip();
-        Order::Counted { gap: gap(&keys, names) }
+        Order::Counted { gap: shortfall(names).or_else(|| gap(&keys, names)) }
     }
 }
 
@@ -123,9 +123,19 @@ fn gap(keys: &[Key], names: &[OsString]) -> Option<Gap> {
     let unit = steps.iter().copied().min().filter(|&least| least >= 10).unwrap_or(1);
     let at =
         steps.iter().position(|&step| step != unit).filter(|_| steps.iter().all(|step| step % unit == 0))?;
-    let between = [at, at + 1].map(|at| names[at].to_string_lossy().into_owned());
+    let [one, other] = [at, at + 1].map(|at| names[at].to_string_lossy().into_owned());
     let is_dated = keys[0].iter().any(|number| YEARS.contains(number));
-    Some(Gap { is_usual: starts[0] > 1 || is_dated || between[0].contains(SPARK_MARK), between })
+    let is_usual = starts[0] > 1 || is_dated || one.contains(SPARK_MARK);
+    Some(Gap { place: format!("between {one} and {other}"), is_usual })
+}
+
+/// For names that say how many parts there are, as `part-00000-of-00003` does.
+fn shortfall(names: &[OsString]) -> Option<Gap> {
+    let name = names.first()?.to_str()?;
+    let total: usize = crate::parse_word(runs(name.rsplit_once("-of-")?.1.as_bytes()).next()?)?;
+    let is_counted = name.rsplit_once("-of-")?.0.ends_with(|last: char| last.is_ascii_digit());
+    let place = format!("beside {name}, since the folder has {} of {total}", names.len());
+    (is_counted && names.len() < total).then_some(Gap { place, is_usual: false })
 }
 
 #[cfg(test)]
@@ -184,13 +194,14 @@ mod tests {
         for (names, after, is_usual) in [
             ("part-0 part-1 part-3", "part-1", false),
             ("part-0 part-2", "part-0", false),
+            ("0-of-3 1-of-3", "0-of-3", false),
             ("rows-0 rows-100 rows-300", "rows-100", false),
             ("00000000 00000001 0000000b", "00000001", false),
             ("part-00000-c000 part-00007-c000", "part-00000-c000", true),
             ("2024-01-01 2024-01-04", "2024-01-01", true),
         ] {
             let Order::Counted { gap: Some(gap) } = order(names) else { panic!("{names}") };
-            assert_eq!((&*gap.between[0], gap.is_usual), (after, is_usual));
+            assert_eq!((gap.place.split([' ', ',']).nth(1), gap.is_usual), (Some(after), is_usual));
         }
     }
 }

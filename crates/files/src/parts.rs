@@ -82,7 +82,11 @@ mod tests {
     #[test]
     fn what_a_folder_says_of_its_parts_must_hold() {
         for (others, reason) in [
-            (&[(".ipynb_checkpoints/x", ""), ("__MACOSX/x", ""), ("._SUCCESS.crc", "")][..], None),
+            (
+                &[(".ipynb_checkpoints/x", ""), ("__MACOSX/x", ""), ("._SUCCESS.crc", ""), ("_metadata", "")]
+                    [..],
+                None,
+            ),
             (
                 &[
                     ("_started_7", ""),

@@ -4,57 +4,8 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use farline::{FieldSpec, Schema, Type};
-use farline_files::is_title_of_row_names;
 
 use crate::value;
-
-/// What is to be read from a file.
-#[derive(Clone)]
-pub struct Wanted {
-    pub schema: Schema,
-    /// Whether the file may have other columns too.
-    pub is_a_choice: bool,
-    /// Whether one of its columns gives the ids, so that the order of the rows means nothing.
-    pub has_ids: bool,
-    /// Whether a column `id` may be meant to give them, since the table has no such field.
-    pub may_name_ids: bool,
-}
-
-/// What a file's column is.
-pub enum Role {
-    Field(Column),
-    RowNames,
-    Unused,
-}
-
-impl Role {
-    /// One for each title. Each field must have a column.
-    pub fn all(wanted: &Wanted, titles: &[String]) -> Result<Vec<Role>> {
-        let (schema, mut unused, mut roles) = (&wanted.schema, Column::all(&wanted.schema), Vec::new());
-        for title in titles {
-            roles.push(match Column::find(schema, title) {
-                Some(name) => match unused.iter().position(|column| column.name == name) {
-                    Some(index) => Role::Field(unused.remove(index)),
-                    None => bail!("it has two columns {name:?}"),
-                },
-                None if is_title_of_row_names(title.as_bytes()) => Role::of_row_names(wanted),
-                // Its rows may be in any order, and would go to the wrong records.
-                None if wanted.is_a_choice && title.trim().eq_ignore_ascii_case("id") && wanted.may_name_ids => Role::of_row_names(wanted),
-                None if wanted.is_a_choice => Role::Unused,
-                None => {
-                    let fields = Vec::from_iter(schema.fields().map(|(field, _)| field.name.as_str())).join(", ");
-                    bail!("it has a column {title:?}, and the table has only {fields}; see --fields and --id-column");
-                }
-            });
-        }
-        ensure!(unused.is_empty(), "it has no column {:?}", unused[0].name);
-        Ok(roles)
-    }
-
-    pub fn of_row_names(wanted: &Wanted) -> Role {
-        if wanted.has_ids { Role::Unused } else { Role::RowNames }
-    }
-}
 
 /// The field that a column stands for.
 pub struct Column {
@@ -66,10 +17,15 @@ pub struct Column {
 
 impl Column {
     pub fn all(schema: &Schema) -> Vec<Column> {
+        Column::all_from(schema, 0)
+    }
+
+    /// The same for rows that have the fields from `start` on.
+    pub fn all_from(schema: &Schema, start: usize) -> Vec<Column> {
         let column = |(FieldSpec { name, kind, .. }, offset): (&FieldSpec, usize)| Column {
             name: name.clone(),
             kind: *kind,
-            range: offset..offset + kind.bytes(),
+            range: start + offset..start + offset + kind.bytes(),
         };
         schema.fields().map(column).collect()
     }

@@ -9,54 +9,93 @@ use farline::Schema;
 use farline_files::{Line, Lines, Splitter};
 
 use super::csv_dialect::Dialect;
-use super::row_names::RowNames;
+use super::placing::Placing;
 use super::{Column, Doubts, PIECE_BYTES, Sink, Wanted};
 use crate::value;
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
-pub fn read(file: File, path: &Path, wanted: &Wanted, sink: Sink) -> Result<Doubts> {
-    let mut lines = Lines::new(BufReader::with_capacity(1 << 16, file), path)?;
-    let mut dialect = Dialect::decide(&mut lines, wanted)?;
-    let (mut splitter, mut names) = (Splitter::new(dialect.separator), RowNames::default());
-    let (mut piece, record_bytes) = (Vec::new(), wanted.schema.record_bytes());
-    let (mut doubts, mut blank_line) = (Doubts::default(), None);
-    while lines.advance()? {
-        if lines.line().text.trim_ascii().is_empty() {
-            blank_line.get_or_insert(lines.line().number);
-            continue;
-        }
-        let start = piece.len();
-        lines.parse_row(|line| {
-            let row = splitter.split(line.text)?;
-            // Such a line may be padding, or a record whose values are all missing.
-            if let Some(number) = blank_line.take().or((row.filled_width() == 0).then_some(line.number)) {
-                doubts.empty_line.get_or_insert_with(|| Line { number, ..line }.place());
+/// Reads the parts of one input, and holds each to what the earlier ones have shown.
+#[derive(Default)]
+pub struct Reader {
+    /// That of the last part that had rows.
+    dialect: Option<Dialect>,
+    has_a_header: bool,
+    doubts: Doubts,
+}
+
+impl Reader {
+    pub fn read(
+        &mut self,
+        file: File,
+        path: &Path,
+        wanted: &Wanted,
+        placing: &mut Placing,
+        sink: Sink,
+    ) -> Result<()> {
+        let mut lines = Lines::new(BufReader::with_capacity(1 << 16, file), path)?;
+        let doubts = &mut self.doubts;
+        let Some(mut dialect) = Dialect::decide(&mut lines, wanted, self.dialect.as_ref())? else {
+            // Spark writes such a part for a partition that has no rows.
+            doubts.empty_line.get_or_insert_with(|| path.display().to_string());
+            return Ok(());
+        };
+        self.has_a_header = true;
+        let mut splitter = Splitter::new(dialect.separator);
+        let (mut piece, row_bytes) = (Vec::new(), wanted.row_bytes());
+        let (mut rows_in_section, mut blank_line, mut has_rows) = (0, None, false);
+        while lines.advance()? {
+            if lines.line().text.trim_ascii().is_empty() {
+                blank_line.get_or_insert(lines.line().number);
+                continue;
             }
-            if row.filled_width() == 0 {
-                return Ok(());
-            }
-            piece.resize(start + record_bytes, 0);
-            match dialect.parse(row, &mut piece[start..]) {
-                Ok(name) => names.take(name),
-                // Files that were joined repeat their header.
-                Err(error) => {
-                    piece.truncate(start);
-                    names = RowNames::default();
-                    ensure!(dialect.take_header(row, wanted), error);
-                    Ok(())
+            let start = piece.len();
+            lines.parse_row(|line| {
+                let row = splitter.split(line.text)?;
+                // Such a line may be padding, or a record whose values are all missing.
+                if let Some(number) = blank_line.take().or((row.filled_width() == 0).then_some(line.number)) {
+                    doubts.empty_line.get_or_insert_with(|| Line { number, ..line }.place());
                 }
+                if row.filled_width() == 0 {
+                    return Ok(());
+                }
+                piece.resize(start + row_bytes, 0);
+                if let Err(error) = dialect.parse(row, &mut piece[start..]) {
+                    // Files that were joined repeat their header.
+                    piece.truncate(start);
+                    ensure!(dialect.take_header(row, wanted), error);
+                    return placing.end_section(std::mem::take(&mut rows_in_section));
+                }
+                dialect.refuse_empty_fields(line.text)?;
+                if rows_in_section == 0 {
+                    placing.begin_section(&dialect.roles.markers)?;
+                }
+                dialect.markers(row, |number, cell| {
+                    placing.take(number, rows_in_section, cell, &mut piece[start..])
+                })?;
+                rows_in_section += 1;
+                Ok(())
+            })?;
+            has_rows |= piece.len() > start;
+            if !lines.has_ending() && piece.len() > start {
+                doubts.unended_line.get_or_insert_with(|| lines.place());
             }
-        })?;
-        if !lines.has_ending() && piece.len() > start {
-            doubts.unended_line = Some(lines.place());
+            if piece.len() >= PIECE_BYTES {
+                sink(&piece)?;
+                piece.clear();
+            }
         }
-        if piece.len() >= PIECE_BYTES {
-            sink(&piece)?;
-            piece.clear();
+        placing.end_section(rows_in_section)?;
+        if has_rows {
+            self.dialect = Some(dialect);
         }
+        sink(&piece)
     }
-    sink(&piece).map(|()| doubts)
+
+    pub fn finish(self) -> Result<Doubts> {
+        ensure!(self.has_a_header, "it is empty");
+        Ok(self.doubts)
+    }
 }
 
 pub struct Writer {

@@ -2,9 +2,13 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::{Schema, Type};
-use farline_files::{BadQuote, DecimalMark, Line, Lines, Row, Separator, Splitter, parse_word, whole_number};
+use farline_files::{
+    BadQuote, DecimalMark, Inexact, Line, Lines, Number, Row, Separator, Splitter, exact_integer, parse_word,
+};
 
-use super::{Column, Role, Wanted};
+use super::index::Cell;
+use super::roles::{Claim, Roles, Title};
+use super::{Column, Ids, Wanted, is_signed, narrow};
 use crate::value;
 
 /// A spreadsheet may have a title above its table.
@@ -12,17 +16,23 @@ const TITLE_LINES_MAX: usize = 20;
 
 pub struct Dialect {
     pub separator: Separator,
-    roles: Vec<Role>,
+    pub roles: Roles,
     /// Whether the rows begin with names that the header leaves out, as R's `write.table` has it.
     is_header_short: bool,
-    decimal_mark: DecimalMark,
+    /// Whether the header may begin with an empty title, between single spaces.
+    may_have_empty_fields: bool,
+    /// One for each field, and one for all markers.
+    field_marks: Vec<DecimalMark>,
+    marker_mark: DecimalMark,
 }
 
 impl Dialect {
-    /// Leaves `lines` at the header.
-    pub fn decide(lines: &mut Lines, wanted: &Wanted) -> Result<Self> {
+    /// For a part that follows one with the `earlier` dialect. It leaves `lines` at the header, or finds only blanks.
+    pub fn decide(lines: &mut Lines, wanted: &Wanted, earlier: Option<&Self>) -> Result<Option<Self>> {
         while lines.line().text.trim_ascii().is_empty() {
-            ensure!(lines.advance()?, "it is empty");
+            if !lines.advance()? {
+                return Ok(None);
+            }
         }
         // A field's name may hold a line break.
         lines.parse_row(|line| match Splitter::new(Separator::Comma).split(line.text) {
@@ -30,10 +40,13 @@ impl Dialect {
             _ => Ok(()),
         })?;
         let ahead = lines.ahead()?;
-        let (at, dialect) = Self::find_header(&ahead, wanted)?;
+        let (at, mut dialect) = Self::find_header(&ahead, wanted, earlier)?;
+        if let Some(earlier) = earlier {
+            dialect.follow(earlier).with_context(|| ahead[at].place())?;
+        }
         let mut splitter = Splitter::new(dialect.separator);
         for line in &ahead[..at] {
-            let is_record = |row| dialect.parse(row, &mut vec![0; wanted.schema.record_bytes()]).is_ok();
+            let is_record = |row| dialect.parse(row, &mut vec![0; wanted.row_bytes()]).is_ok();
             ensure!(
                 !splitter.split(line.text).is_ok_and(is_record),
                 "{}: a row comes before the header",
@@ -42,24 +55,44 @@ impl Dialect {
         }
         let number = ahead[at].number;
         while lines.line().number < number && lines.advance()? {}
-        Ok(dialect)
+        Ok(Some(dialect))
+    }
+
+    fn follow(&mut self, earlier: &Self) -> Result<()> {
+        ensure!(
+            self.separator == earlier.separator || self.roles.width == 1 || earlier.roles.width == 1,
+            "it has {} between its fields, and earlier parts have {}; write all parts in the same way",
+            self.separator,
+            earlier.separator
+        );
+        self.field_marks
+            .iter_mut()
+            .zip(&earlier.field_marks)
+            .for_each(|(mark, earlier)| *mark = earlier.and(*mark));
+        self.marker_mark = earlier.marker_mark.and(self.marker_mark);
+        Ok(())
     }
 
     /// The first line that names every field. If there is none, the one that names most is explained.
-    fn find_header(lines: &[Line], wanted @ Wanted { schema, .. }: &Wanted) -> Result<(usize, Self)> {
+    fn find_header(lines: &[Line], wanted: &Wanted, earlier: Option<&Self>) -> Result<(usize, Self)> {
+        let schema = &wanted.table;
         let mut closest = (0, anyhow!("{}: expected a header with the fields' names", lines[0].place()));
         for (at, line) in lines.iter().enumerate().take(TITLE_LINES_MAX) {
             let mut found = Vec::new();
             for separator in Separator::ALL {
                 let mut splitter = Splitter::new(separator);
+                let expects_names = match earlier {
+                    Some(earlier) => earlier.is_header_short && earlier.separator == separator,
+                    None => wanted.ids == Ids::Column(String::new()),
+                };
                 // NumPy writes its header as a comment.
                 for text in [Some(line.text), line.text.strip_prefix(b"# ")].into_iter().flatten() {
                     let Ok(header) = splitter.split(text) else { continue };
                     let titles =
                         titles_with_blanks(text, separator, schema).unwrap_or_else(|| titles(header));
                     let known = titles.iter().filter(|title| Column::find(schema, title).is_some()).count();
-                    match Role::all(wanted, &titles) {
-                        Ok(roles) => found.push(Self::new(wanted, separator, roles, &lines[at + 1..])),
+                    match Self::new(wanted, separator, text, titles, &lines[at + 1..], expects_names) {
+                        Ok(dialect) => found.push(dialect),
                         Err(error) if known > closest.0 => closest = (known, error),
                         Err(_) => {}
                     }
@@ -68,53 +101,97 @@ impl Dialect {
             // A header of one name fits every separator, and then only row names show which it is.
             // Where columns are left out, the blanks around another separator may fit too.
             let is_parted = |it: &Self| {
-                it.roles.len() > 1 + usize::from(it.is_header_short) && it.separator != Separator::Space
+                it.roles.width > 1 + usize::from(it.is_header_short) && it.separator != Separator::Space
             };
-            if let Some(dialect) = found
-                .into_iter()
-                .max_by_key(|it| (is_parted(it), it.is_header_short, it.separator == Separator::Semicolon))
-            {
+            let is_as_before = |it: &Self| {
+                it.roles.width > 1 && earlier.is_some_and(|earlier| earlier.separator == it.separator)
+            };
+            if let Some(dialect) = found.into_iter().max_by_key(|it| {
+                (is_parted(it), it.is_header_short, is_as_before(it), it.separator == Separator::Semicolon)
+            }) {
                 return Ok((at, dialect));
             }
         }
         Err(closest.1)
     }
 
-    fn new(wanted: &Wanted, separator: Separator, mut roles: Vec<Role>, lines: &[Line]) -> Self {
-        let mut splitter = Splitter::new(separator);
-        let mut rows =
-            Vec::from_iter(lines.iter().filter_map(|line| splitter.split(line.text).ok().cloned()));
-        rows.retain(|row| row.filled_width() > 0);
+    /// For a `header` with these `titles`, above these `lines`. `expects_names` if the rows are known to have names.
+    fn new(
+        wanted: &Wanted,
+        separator: Separator,
+        header: &[u8],
+        titles: Vec<String>,
+        lines: &[Line],
+        expects_names: bool,
+    ) -> Result<Self> {
+        // Most candidates for the header fail here, before their rows are split.
+        let with_names = roles(wanted, &titles, true);
+        let without = match (roles(wanted, &titles, false), &with_names) {
+            (Err(error), Err(_)) => return Err(error),
+            (without, _) => without,
+        };
+        let rows = Splitter::new(separator).rows(lines).into_iter().filter_map(|(_, row)| row.ok());
+        let rows = Vec::from_iter(rows.filter(|row| row.filled_width() > 0));
         // With no quotes, `1,5` and `1 500` may each be one number.
-        let is_float = |role: &Role| matches!(role, Role::Field(Column { kind: Type::F32 | Type::F64, .. }));
+        let has_float = wanted.chosen.fields().any(|(field, _)| matches!(field.kind, Type::F32 | Type::F64));
         let has_point = rows.iter().flat_map(Row::filled).any(|field| field.contains(&b'.'));
-        let may_split_numbers = (roles.len() == 1 && separator != Separator::Tab)
-            || (separator == Separator::Comma && roles.iter().any(is_float) && !has_point);
+        let may_split_numbers = (titles.len() == 1 && separator != Separator::Tab)
+            || (separator == Separator::Comma && has_float && !has_point);
         let is_counted = |row: &Row| matches!(row.get(0), b"0" | b"1") && !may_split_numbers;
         let is_header_short = rows.first().is_some_and(|row| {
-            row.filled_width() == roles.len() + 1 && (row.is_quoted(0) || is_counted(row))
+            row.filled_width() == titles.len() + 1 && (expects_names || row.is_quoted(0) || is_counted(row))
         });
-        if is_header_short {
-            roles.insert(0, Role::of_row_names(wanted));
-        }
-        let values = |row| Row::filled(row).zip(&roles).filter(|(_, role)| matches!(role, Role::Field(_)));
-        let decimal_mark = DecimalMark::of(rows.iter().flat_map(values).map(|(value, _)| value));
-        Self { separator, roles, is_header_short, decimal_mark }
+        let roles = if is_header_short { with_names? } else { without? };
+        let (field_marks, marker_mark) = decimal_marks(&rows, &roles, separator);
+        let may_have_empty_fields = separator == Separator::Space
+            && !is_header_short
+            && header.starts_with(b" ")
+            && spaces(header) == roles.width;
+        Ok(Self { separator, roles, is_header_short, may_have_empty_fields, field_marks, marker_mark })
     }
 
     /// Follows a later header, if `row` is one.
     pub fn take_header(&mut self, row: &Row, wanted: &Wanted) -> bool {
-        let mut titles = titles(row);
-        if self.is_header_short {
-            titles.insert(0, String::new());
-        }
-        Role::all(wanted, &titles).map(|roles| self.roles = roles).is_ok()
+        roles(wanted, &titles(row), self.is_header_short).map(|roles| self.roles = roles).is_ok()
     }
 
-    /// Fills a record, and returns the row's name if it has one that is an integer.
+    /// Between single spaces, pandas leaves the index's title and a missing value empty. If a row has both, its fields
+    /// are as many as the titles, and stand under the wrong ones.
     #[inline]
-    pub fn parse(&self, row: &Row, record: &mut [u8]) -> Result<Option<i64>> {
-        let width = self.roles.len();
+    pub fn refuse_empty_fields(&self, line: &[u8]) -> Result<()> {
+        ensure!(
+            !self.may_have_empty_fields || line.starts_with(b" ") || spaces(line) != self.roles.width,
+            "the row may have an index and an empty field between single spaces; write the file with commas or tabs"
+        );
+        Ok(())
+    }
+
+    /// Hands `take` the row's value for each marker, with that marker's number.
+    #[inline]
+    pub fn markers(&self, row: &Row, mut take: impl FnMut(usize, Cell) -> Result<()>) -> Result<()> {
+        for (number, marker) in self.roles.markers.iter().enumerate() {
+            match self.marker_mark.standardize(row.get(marker.position).trim_ascii()) {
+                Ok(word) => take(
+                    number,
+                    match exact_integer(Number::Text(&word)) {
+                        Ok(integer) => Cell::Integer(integer),
+                        // Other numbers have shown that the mark is a decimal one.
+                        Err(Inexact::Thousands) => {
+                            parse_word(&word).map_or(Cell::Other, |it| Cell::Number(Number::Double(it)))
+                        }
+                        Err(_) => Cell::text(&word),
+                    },
+                ),
+                Err(doubt) => take(number, Cell::Doubtful(&doubt.to_string())),
+            }?;
+        }
+        Ok(())
+    }
+
+    /// Fills the fields of a record.
+    #[inline]
+    pub fn parse(&self, row: &Row, record: &mut [u8]) -> Result<()> {
+        let width = self.roles.width;
         ensure!(
             row.width() >= width && row.filled_width() <= width,
             "the row has {} fields between {}, and the header has {width}{}",
@@ -126,29 +203,57 @@ impl Dialect {
                 ""
             }
         );
-        let mut row_name = None;
-        for (index, role) in self.roles.iter().enumerate() {
-            match role {
-                Role::Field(Column { name, kind, range }) => self
-                    .parse_value(*kind, row.get(index).trim_ascii(), &mut record[range.clone()])
-                    .with_context(|| format!("column {name:?}"))?,
-                Role::RowNames => row_name = row_name.or(parse_word(row.get(index))),
-                Role::Unused => {}
-            }
+        for ((position, Column { name, kind, range }), mark) in
+            self.roles.fields.iter().zip(&self.field_marks)
+        {
+            parse_value(*kind, *mark, row.get(*position).trim_ascii(), &mut record[range.clone()])
+                .with_context(|| format!("column {name:?}"))?;
         }
-        Ok(row_name)
+        Ok(())
     }
+}
 
-    #[inline]
-    fn parse_value(&self, kind: Type, word: &[u8], cell: &mut [u8]) -> Result<()> {
-        let word = self.decimal_mark.standardize(word)?;
-        let text = str::from_utf8(&word).context("it is not text")?;
-        value::parse(kind, text, cell).or_else(|error| {
-            ensure!(!matches!(text, "" | "NA"), "the value is missing, and a record has no way to say so");
-            let is_integer = !matches!(kind, Type::F32 | Type::F64 | Type::Bytes(_));
-            value::parse(kind, &whole_number(&word).filter(|_| is_integer).ok_or(error)?, cell)
-        })
+#[inline]
+fn parse_value(kind: Type, mark: DecimalMark, word: &[u8], cell: &mut [u8]) -> Result<()> {
+    // No integer is taken from `1.000`, whatever its mark is.
+    let is_integer = is_signed(kind).is_some();
+    let word =
+        if is_integer && mark != DecimalMark::Comma { DecimalMark::Point } else { mark }.standardize(word)?;
+    let text = str::from_utf8(&word).context("it is not text")?;
+    value::parse(kind, text, cell).or_else(|error| {
+        ensure!(!matches!(text, "" | "NA"), "the value is missing, and a record has no way to say so");
+        match exact_integer(Number::Text(&word)) {
+            Ok(integer) if is_integer => narrow(integer, kind, cell).or(Err(error)),
+            Err(why @ (Inexact::Rounded | Inexact::Thousands)) if is_integer => bail!("{error}: it {why}"),
+            _ => Err(error),
+        }
+    })
+}
+
+/// A fraction in any field shows the mark for all. Otherwise each column is judged by itself.
+fn decimal_marks(rows: &[Row], roles: &Roles, separator: Separator) -> (Vec<DecimalMark>, DecimalMark) {
+    // A lone column fits every separator.
+    let separator = if roles.width == 1 { Separator::Tab } else { separator };
+    let column = |position| rows.iter().map(move |row| row.get(position).trim_ascii());
+    let own = roles.fields.iter().map(|&(position, _)| DecimalMark::among(column(position), separator));
+    let own = Vec::from_iter(own);
+    match [DecimalMark::Comma, DecimalMark::Point].into_iter().find(|mark| own.contains(mark)) {
+        Some(shown) => (vec![shown; own.len()], shown),
+        None => {
+            let markers = roles.markers.iter().filter(|marker| marker.claim != Claim::Perhaps);
+            // Ids seldom have fractions, so a point in one is in as much doubt as it can be.
+            (own, DecimalMark::among(markers.flat_map(|it| column(it.position)), Separator::Semicolon))
+        }
     }
+}
+
+fn roles(wanted: &Wanted, titles: &[String], is_header_short: bool) -> Result<Roles> {
+    let titles = is_header_short.then(String::new).into_iter().chain(titles.iter().cloned());
+    Roles::of(wanted, &Vec::from_iter(titles.map(Title::from)))
+}
+
+fn spaces(line: &[u8]) -> usize {
+    line.iter().filter(|&&byte| byte == b' ').count()
 }
 
 fn titles(header: &Row) -> Vec<String> {

@@ -3,9 +3,12 @@
 mod columns;
 mod csv;
 mod csv_dialect;
+mod index;
 mod npy;
 mod parquet;
-mod row_names;
+mod parquet_cells;
+mod placing;
+mod roles;
 
 use std::fs::File;
 use std::path::Path;
@@ -13,9 +16,12 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use farline::Schema;
+use farline_files::{Gap, Order};
 
-pub use columns::{Column, Wanted, is_signed, widen};
-use columns::{Role, narrow};
+pub use columns::Column;
+use columns::{is_signed, narrow, widen};
+use placing::Placing;
+pub use roles::{Ids, Wanted};
 
 /// About how much a reader hands over at a time.
 const PIECE_BYTES: usize = 8 << 20;
@@ -36,14 +42,18 @@ pub type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 #[derive(Default)]
 pub struct Doubts {
     /// It was skipped.
-    pub empty_line: Option<String>,
+    empty_line: Option<String>,
     pub unended_line: Option<String>,
+    gap: Option<Gap>,
 }
 
 impl Doubts {
-    /// For a file whose rows fall short of the table.
-    pub fn refuse(&self) -> Result<()> {
-        if let Some(place) = &self.empty_line {
+    /// For a file whose rows fall short of the table, or have ids. Nothing that is missing moves a row that has one.
+    pub fn refuse(&self, has_ids: bool) -> Result<()> {
+        if let Some(Gap { place, .. }) = self.gap.as_ref().filter(|gap| !(has_ids && gap.is_usual)) {
+            bail!("a part may be missing {place}; if none is, load each part by itself");
+        }
+        if let Some(place) = self.empty_line.as_ref().filter(|_| !has_ids) {
             bail!("{place} is empty, and may stand for a record or not; remove it, or give it values");
         }
         if let Some(place) = &self.unended_line {
@@ -82,26 +92,23 @@ impl Format {
 
     /// Hands all the rows of a file, or of a folder of parts, to `sink`, in order.
     pub fn read(self, path: &Path, wanted: &Wanted, sink: Sink) -> Result<Doubts> {
-        let mut doubts = Doubts::default();
-        for part in farline_files::parts(path)? {
-            let found = match self.read_part(&part, wanted, sink) {
-                Err(error) if part != path => return Err(error.context(part.display().to_string())),
-                found => found?,
-            };
-            doubts.empty_line = doubts.empty_line.or(found.empty_line);
-            doubts.unended_line = doubts.unended_line.or(found.unended_line);
+        let (parts, order) = farline_files::parts_in_order(path)?;
+        let (mut placing, mut text) = (Placing::new(wanted, &order), csv::Reader::default());
+        for part in parts {
+            placing.begin_part(&part);
+            let read = open(&part).and_then(|file| match self {
+                Format::Npy => npy::read(file, wanted, &mut placing, sink),
+                Format::Csv => text.read(file, &part, wanted, &mut placing, sink),
+                Format::Parquet => parquet::read(file, wanted, &mut placing, sink),
+            });
+            read.map_err(
+                |error| if part == path { error } else { error.context(part.display().to_string()) },
+            )?;
         }
-        Ok(doubts)
-    }
-
-    fn read_part(self, path: &Path, wanted: &Wanted, sink: Sink) -> Result<Doubts> {
-        ensure!(path.metadata()?.is_file(), "it is not an ordinary file, so it cannot be read twice");
-        let file = File::open(path)?;
-        match self {
-            Format::Npy => npy::read(file, wanted, sink).map(|()| Doubts::default()),
-            Format::Csv => csv::read(file, path, wanted, sink),
-            Format::Parquet => parquet::read(file, wanted, sink).map(|()| Doubts::default()),
-        }
+        placing.finish()?;
+        let doubts = if let Format::Csv = self { text.finish()? } else { Doubts::default() };
+        let gap = if let Order::Counted { gap } = order { gap } else { None };
+        Ok(Doubts { gap: gap.or_else(|| placing.gap().filter(|_| path.is_dir())), ..doubts })
     }
 
     pub fn writer(self, file: File, schema: &Schema, rows: u64) -> Result<Box<dyn Writer>> {
@@ -111,4 +118,9 @@ impl Format {
             Format::Parquet => Box::new(parquet::Writer::new(file, schema)?),
         })
     }
+}
+
+fn open(path: &Path) -> Result<File> {
+    ensure!(path.metadata()?.is_file(), "it is not an ordinary file, so it cannot be read twice");
+    Ok(File::open(path)?)
 }

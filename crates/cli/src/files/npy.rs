@@ -7,20 +7,24 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
-use farline_files::{NPY_MAGIC as MAGIC, read_npy_header as read_header};
+use farline_files::{NPY_MAGIC as MAGIC, Number, read_npy_header as read_header};
 use npyz::{DType, Endianness, Field, TypeChar};
 
-use super::row_names::RowNames;
-use super::{Column, PIECE_BYTES, Role, Sink, Wanted, is_signed, narrow, widen};
+use super::index::Cell;
+use super::roles::{Marker, Roles, Title};
+use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, is_signed, narrow, widen};
 
-pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
+pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
     let mut reader = farline_files::unpacked(BufReader::new(file))?;
     let header = read_header(&mut reader).context("it has no whole .npy header")?;
     let &[rows] = header.shape() else {
         bail!("its shape is {:?}, and not one row for each record", header.shape())
     };
-    let mut layout = Layout::of(header.dtype(), wanted)?;
-    let (row_bytes, record_bytes) = (layout.row_bytes, wanted.schema.record_bytes());
+    let layout = Layout::of(header.dtype(), wanted)?;
+    if rows > 0 {
+        placing.begin_section(&layout.markers)?;
+    }
+    let (row_bytes, record_bytes) = (layout.row_bytes, wanted.row_bytes());
     let damaged = |found_bytes: u64| {
         format!(
             "it is truncated or damaged: its header promises {rows} rows of {row_bytes} bytes, \
@@ -35,7 +39,7 @@ pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
         input.clear();
         found_bytes += reader.by_ref().take((count * row_bytes) as u64).read_to_end(&mut input)? as u64;
         ensure!(input.len() == count * row_bytes, damaged(found_bytes));
-        if layout.copied == [(0, 0..row_bytes)] && row_bytes == record_bytes {
+        if layout.copied == [(0, 0..row_bytes)] && row_bytes == record_bytes && layout.markers.is_empty() {
             sink(&input)?;
             continue;
         }
@@ -43,13 +47,13 @@ pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
         for ((row, record), number) in
             input.chunks(row_bytes).zip(piece.chunks_mut(record_bytes)).zip(first..)
         {
-            layout.fill(record, row).with_context(|| format!("row {number}"))?;
+            layout.fill(record, row, number, placing).with_context(|| format!("row {number}"))?;
         }
         sink(&piece)?;
     }
     let excess_bytes = io::copy(&mut reader, &mut io::sink())?;
     ensure!(excess_bytes == 0, damaged(found_bytes + excess_bytes));
-    Ok(())
+    placing.end_section(rows)
 }
 
 /// What a row has at each offset.
@@ -60,12 +64,14 @@ struct Layout {
     copied: Vec<(usize, Range<usize>)>,
     /// Integers of another type than their fields.
     converted: Vec<(usize, Type, Column)>,
-    row_names: Vec<(usize, Type, RowNames)>,
+    markers: Vec<Marker>,
+    /// One for each of those.
+    marked: Vec<(Range<usize>, DType)>,
 }
 
 impl Layout {
     fn of(dtype: DType, wanted: &Wanted) -> Result<Layout> {
-        let fields = match (dtype, &Column::all(&wanted.schema)[..]) {
+        let fields = match (dtype, &Column::all(&wanted.chosen)[..]) {
             (DType::Record(fields), _) => fields,
             (dtype, [only]) => vec![Field { name: only.name.clone(), dtype }],
             (dtype, all) => {
@@ -79,19 +85,17 @@ impl Layout {
             let end = field.dtype.num_bytes().and_then(|bytes| layout.row_bytes.checked_add(bytes));
             layout.row_bytes = end.with_context(|| format!("column {:?} has no fixed size", field.name))?;
         }
-        let roles = Role::all(wanted, &Vec::from_iter(named.iter().map(|(field, _)| field.name.clone())))?;
-        for (role, (Field { dtype, .. }, offset)) in roles.into_iter().zip(named) {
-            match (role, kind_of(dtype)) {
-                (Role::Field(column), found) => {
-                    layout.add(offset, column.expect(found, &dtype.descr())?, column)
-                }
-                (Role::RowNames, Some(kind)) if is_signed(kind).is_some() => {
-                    layout.row_names.push((offset, kind, RowNames::default()))
-                }
-                _ => {}
-            }
+        let titles = Vec::from_iter(named.iter().map(|(field, _)| Title::from(field.name.clone())));
+        let Roles { fields, markers, .. } = Roles::of(wanted, &titles)?;
+        for (position, column) in fields {
+            let (Field { dtype, .. }, offset) = named[position];
+            layout.add(offset, column.expect(kind_of(dtype), &dtype.descr())?, column);
         }
-        Ok(layout)
+        let marked =
+            markers.iter().map(|marker| named[marker.position]).map(|(Field { dtype, .. }, offset)| {
+                (offset..offset + dtype.num_bytes().expect("every column has a fixed size"), dtype.clone())
+            });
+        Ok(Layout { marked: marked.collect(), markers, ..layout })
     }
 
     fn add(&mut self, offset: usize, found: Type, column: Column) {
@@ -106,7 +110,7 @@ impl Layout {
     }
 
     #[inline]
-    fn fill(&mut self, record: &mut [u8], row: &[u8]) -> Result<()> {
+    fn fill(&self, record: &mut [u8], row: &[u8], row_number: u64, placing: &mut Placing) -> Result<()> {
         let integer = |offset: usize, kind: Type| widen(kind, &row[offset..][..kind.bytes()]);
         for (offset, range) in &self.copied {
             record[range.clone()].copy_from_slice(&row[*offset..][..range.len()]);
@@ -115,9 +119,41 @@ impl Layout {
             narrow(integer(*offset, *found), *kind, &mut record[range.clone()])
                 .with_context(|| format!("column {name:?}"))?;
         }
-        self.row_names
-            .iter_mut()
-            .try_for_each(|(offset, kind, names)| names.take(Some(integer(*offset, *kind) as i64)))
+        for (number, (range, dtype)) in self.marked.iter().enumerate() {
+            placing.take(number, row_number, cell(dtype, &row[range.clone()], &mut String::new()), record)?;
+        }
+        Ok(())
+    }
+}
+
+/// A value of any type. If that is Unicode, it is spelled in `text`.
+#[inline]
+fn cell<'a>(dtype: &DType, bytes: &'a [u8], text: &'a mut String) -> Cell<'a> {
+    let DType::Plain(plain) = dtype else { return Cell::Other };
+    let bits = |bytes: &[u8]| {
+        let append = |bits: u64, &byte: &u8| bits << 8 | u64::from(byte);
+        match plain.endianness() {
+            Endianness::Big => bytes.iter().fold(0, append),
+            _ => bytes.iter().rfold(0, append),
+        }
+    };
+    match (plain.type_char(), bytes.len()) {
+        (TypeChar::Uint, 1..=8) => Cell::Integer(bits(bytes).into()),
+        (TypeChar::Int, length @ 1..=8) => {
+            Cell::Integer(widen(Type::I64, &bits(bytes).to_le_bytes()[..length]))
+        }
+        (TypeChar::Float, 4) => Cell::Number(Number::Single(f32::from_bits(bits(bytes) as u32))),
+        (TypeChar::Float, 8) => Cell::Number(Number::Double(f64::from_bits(bits(bytes)))),
+        (TypeChar::Uint | TypeChar::Int | TypeChar::Float | TypeChar::Complex, _) => Cell::ODD_TYPE,
+        (TypeChar::ByteStr, _) => {
+            Cell::text(&bytes[..bytes.iter().rposition(|&it| it != 0).map_or(0, |last| last + 1)])
+        }
+        (TypeChar::UnicodeStr, _) => {
+            let letter = |code| char::from_u32(bits(code) as u32).unwrap_or(char::REPLACEMENT_CHARACTER);
+            text.extend(bytes.chunks(4).map(letter));
+            Cell::text(text.trim_end_matches('\0').as_bytes())
+        }
+        _ => Cell::Other,
     }
 }
 

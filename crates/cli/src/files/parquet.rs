@@ -7,17 +7,20 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use farline::{Schema, Type};
+use farline_files::{IndexLevel, IndexRange, pandas_index};
 use parquet::basic::{Compression, ConvertedType, LogicalType, Repetition, Type as Physical};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::column::writer::{ColumnWriter, ColumnWriterImpl};
 use parquet::data_type::DataType;
+use parquet::file::metadata::FileMetaData;
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
-use super::row_names::RowNames;
-use super::{Column, PIECE_BYTES, Role, Sink, Wanted, narrow, widen};
+use super::index::Cell;
+use super::roles::{Claim, Origin, Roles, Title};
+use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, narrow, parquet_cells, widen};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -37,7 +40,7 @@ fn encoding(kind: Type) -> (Physical, ConvertedType) {
     }
 }
 
-fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
+pub fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     let converted = match column.converted_type() {
         ConvertedType::INT_32 | ConvertedType::INT_64 => ConvertedType::NONE,
         other => other,
@@ -49,7 +52,7 @@ fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     })
 }
 
-pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
+pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
     let mut input = BufReader::new(file);
     // Parquet is read from its end.
     let file = if farline_files::is_gzip(&mut input)? {
@@ -61,68 +64,124 @@ pub fn read(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
         input.into_inner()
     };
     // The library panics on some damaged pages.
-    catch_unwind(AssertUnwindSafe(|| read_groups(file, wanted, sink))).ok().context("it is damaged")?
+    catch_unwind(AssertUnwindSafe(|| read_groups(file, wanted, placing, sink)))
+        .ok()
+        .context("it is damaged")?
 }
 
-fn read_groups(file: File, wanted: &Wanted, sink: Sink) -> Result<()> {
-    let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
-    let found = reader.metadata().file_metadata().schema_descr().columns();
-    let names: Vec<_> = found.iter().map(|column| column.path().string()).collect();
-    let (roles, mut row_names) =
-        (Role::all(wanted, &names)?, Vec::from_iter(names.iter().map(|_| RowNames::default())));
-    for (role, found) in roles.iter().zip(found) {
-        let Role::Field(column) = role else { continue };
-        let meaning = found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
-        column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?;
+/// An index that only the metadata holds is returned too. It counts as a column after the others.
+fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<IndexRange>)> {
+    let found = footer.schema_descr().columns();
+    let (mut titles, mut range) =
+        (Vec::from_iter(found.iter().map(|it| Title::from(it.path().string()))), None);
+    for level in pandas_index(footer)? {
+        match level {
+            // Arrow keeps the metadata of a table whose index has been dropped.
+            IndexLevel::Column(name) => titles
+                .iter_mut()
+                .filter(|title| title.text == name)
+                .for_each(|title| title.origin = Origin::Index),
+            IndexLevel::Range(level) => {
+                let is_taken = titles.iter().any(|title| title.text.eq_ignore_ascii_case(&level.name));
+                titles.push(Title {
+                    text: if is_taken { String::new() } else { level.name.clone() },
+                    origin: Origin::Range,
+                });
+                ensure!(
+                    range.replace(level).is_none(),
+                    "its metadata from pandas has two ranges for an index"
+                );
+            }
+        }
     }
-    let record_bytes = wanted.schema.record_bytes();
-    let (step, mut piece) = (PIECE_BYTES / record_bytes, Vec::new());
+    let mut roles = Roles::of(wanted, &titles)?;
+    for (position, column) in &roles.fields {
+        match found.get(*position) {
+            Some(found) => {
+                let meaning =
+                    found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
+                column.expect(kind_of(found), &format!("{}{meaning}", found.physical_type()))?
+            }
+            None => column.expect(Some(Type::I64), "")?,
+        };
+    }
+    if let Some(range) = range.take_if(|range| !range.has_length(footer.num_rows())) {
+        // It still shows whether the rows were in the order of their index.
+        let marker = roles.markers.pop_if(|marker| marker.origin == Origin::Range);
+        let is_needed = marker.is_some_and(|marker| marker.claim == Claim::Ids || range.step != 1)
+            || roles.fields.iter().any(|(position, _)| *position == found.len());
+        ensure!(
+            !is_needed || footer.num_rows() == 0,
+            "its metadata has an index from {} in steps of {}, but for other rows than it has, so the index of these \
+             is lost; make the index a column before you write the table, as `preserve_index=True` does",
+            range.start,
+            range.step
+        );
+    }
+    Ok((roles, range))
+}
+
+fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
+    let reader = SerializedFileReader::new(file).context("it is truncated, or is not Parquet")?;
+    let footer = reader.metadata().file_metadata();
+    let (found, (Roles { fields, markers, .. }, range)) =
+        (footer.schema_descr().columns(), describe(footer, wanted)?);
+    let in_range = |row: usize| range.as_ref().map(|range| range.at(row as i64)).context("it is damaged");
+    let row_bytes = wanted.row_bytes();
+    let (step, mut piece, mut rows_before) = (PIECE_BYTES / row_bytes, Vec::new(), 0);
     for number in 0..reader.num_row_groups() {
         let group = reader.get_row_group(number)?;
         let rows = usize::try_from(group.metadata().num_rows())?;
-        let mut sources =
-            (0..roles.len()).map(|index| group.get_column_reader(index)).collect::<Result<Vec<_>, _>>()?;
+        // The range has no source.
+        let positions =
+            fields.iter().map(|(position, _)| *position).chain(markers.iter().map(|it| it.position));
+        let sources = positions.map(|at| (at < found.len()).then(|| group.get_column_reader(at)).transpose());
+        let mut sources = sources.collect::<Result<Vec<_>, _>>()?;
+        let (field_sources, marker_sources) = sources.split_at_mut(fields.len());
         for first in (0..rows).step_by(step) {
-            piece.resize(step.min(rows - first) * record_bytes, 0);
-            for ((source, role), (row_names, found)) in
-                sources.iter_mut().zip(&roles).zip(row_names.iter_mut().zip(found))
-            {
-                let Role::Field(Column { name, kind, range }) = role else {
-                    if matches!(role, Role::RowNames) {
-                        check_index(source, piece.len() / record_bytes, row_names)?;
-                    }
-                    continue;
-                };
-                let kinds = (kind_of(found).expect("its type has been checked"), *kind);
-                let cells = piece.chunks_mut(record_bytes).map(|record| &mut record[range.clone()]);
+            let count = step.min(rows - first);
+            piece.resize(count * row_bytes, 0);
+            for (source, (position, Column { name, kind, range })) in field_sources.iter_mut().zip(&fields) {
+                let cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
+                let kinds =
+                    (found.get(*position).and_then(|found| kind_of(found)).unwrap_or(Type::I64), *kind);
                 match source {
-                    ColumnReader::Int32ColumnReader(source) => fill(source, kinds, first, cells),
-                    ColumnReader::Int64ColumnReader(source) => fill(source, kinds, first, cells),
-                    ColumnReader::FloatColumnReader(source) => fill(source, kinds, first, cells),
-                    ColumnReader::DoubleColumnReader(source) => fill(source, kinds, first, cells),
-                    ColumnReader::FixedLenByteArrayColumnReader(source) => fill(source, kinds, first, cells),
-                    _ => bail!("column {name:?} is not of the type that the footer gives"),
+                    Some(ColumnReader::Int32ColumnReader(source)) => fill(source, kinds, first, cells),
+                    Some(ColumnReader::Int64ColumnReader(source)) => fill(source, kinds, first, cells),
+                    Some(ColumnReader::FloatColumnReader(source)) => fill(source, kinds, first, cells),
+                    Some(ColumnReader::DoubleColumnReader(source)) => fill(source, kinds, first, cells),
+                    Some(ColumnReader::FixedLenByteArrayColumnReader(source)) => {
+                        fill(source, kinds, first, cells)
+                    }
+                    Some(_) => bail!("column {name:?} is not of the type that the footer gives"),
+                    None => (rows_before..)
+                        .zip(cells)
+                        .try_for_each(|(row, cell)| narrow(in_range(row)?, *kind, cell)),
                 }
                 .with_context(|| format!("row group {number}, column {name:?}"))?;
             }
+            if rows_before == 0 {
+                placing.begin_section(&markers)?;
+            }
+            for (number, (source, marker)) in marker_sources.iter_mut().zip(&markers).enumerate() {
+                let mut take = |at: usize, cell: Cell| {
+                    let row = rows_before + at;
+                    placing
+                        .take(number, row as u64, cell, &mut piece[at * row_bytes..])
+                        .with_context(|| format!("row {row}"))
+                };
+                match source {
+                    Some(source) => parquet_cells::read(source, &found[marker.position], count, &mut take)?,
+                    None => {
+                        (0..count).try_for_each(|at| take(at, Cell::Integer(in_range(rows_before + at)?)))?
+                    }
+                }
+            }
+            rows_before += count;
             sink(&piece)?;
         }
     }
-    Ok(())
-}
-
-fn check_index(source: &mut ColumnReader, rows: usize, row_names: &mut RowNames) -> Result<()> {
-    let (mut narrow, mut wide) = (Vec::new(), Vec::new());
-    match source {
-        ColumnReader::Int32ColumnReader(source) => {
-            _ = source.read_records(rows, Some(&mut Vec::new()), None, &mut narrow)?
-        }
-        ColumnReader::Int64ColumnReader(source) => {
-            _ = source.read_records(rows, Some(&mut Vec::new()), None, &mut wide)?
-        }
-        _ => {}
-    }
-    narrow.into_iter().map(i64::from).chain(wide).try_for_each(|name| row_names.take(Some(name)))
+    placing.end_section(rows_before as u64)
 }
 
 fn fill<'a, T: DataType>(

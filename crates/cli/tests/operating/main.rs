@@ -11,6 +11,7 @@ mod guide;
 mod lab;
 mod metrics;
 mod parts_of_files;
+mod placing;
 mod records;
 mod rewritten;
 mod stalls;

@@ -1,0 +1,206 @@
+//! Follows one column that says which record a row is, through all the parts of an input.
+
+use std::fmt;
+
+use anyhow::{Result, bail, ensure};
+use farline_files::{Inexact, Number, exact_integer, quote};
+use twox_hash::XxHash3_128;
+
+use super::roles::{Claim, Marker};
+
+/// One value of such a column, in any format.
+#[derive(Clone, Copy)]
+pub enum Cell<'a> {
+    Integer(i128),
+    Number(Number<'a>),
+    Missing,
+    /// A date, a truth value or the like.
+    Other,
+    /// It may be an integer, but not surely this or that one.
+    Doubtful(&'a str),
+}
+
+impl Cell<'_> {
+    pub const ODD_TYPE: Cell<'static> = Cell::Doubtful("numbers of its type are not read");
+
+    pub fn text(text: &[u8]) -> Cell<'_> {
+        match text.trim_ascii() {
+            b"" | b"NA" | b"NaN" | b"nan" => Cell::Missing,
+            word => Cell::Number(Number::Text(word)),
+        }
+    }
+
+    #[inline]
+    fn integer(self) -> Result<i128, Inexact> {
+        match self {
+            Cell::Integer(integer) => Ok(integer),
+            Cell::Number(number) => exact_integer(number),
+            Cell::Missing | Cell::Other | Cell::Doubtful(_) => Err(Inexact::NoNumber),
+        }
+    }
+
+    fn is_missing(self) -> bool {
+        match self {
+            Cell::Number(Number::Single(float)) => float.is_nan(),
+            Cell::Number(Number::Double(float)) => float.is_nan(),
+            cell => matches!(cell, Cell::Missing),
+        }
+    }
+
+    fn explain(self, why: Inexact) -> String {
+        match self {
+            Cell::Integer(integer) => format!("{integer} {why}"),
+            Cell::Number(Number::Single(float)) => format!("the float {float} {why}"),
+            Cell::Number(Number::Double(float)) => format!("the float {float} {why}"),
+            Cell::Number(Number::Text(text)) => format!("{} {why}", quote(text)),
+            Cell::Missing => "a value is missing".into(),
+            Cell::Other => "a value is not an integer".into(),
+            Cell::Doubtful(doubt) => doubt.into(),
+        }
+    }
+}
+
+pub struct Index {
+    pub marker: Marker,
+    /// The first integer, and the last with its row.
+    first: Option<i128>,
+    last: Option<(i128, u64)>,
+    /// The last section into which it has counted on from an earlier one, by the row with which that begins.
+    pub continued_into: Option<u64>,
+    has_words: bool,
+    has_begun_again: bool,
+    has_jumped: bool,
+    /// Of all its integers.
+    least: i128,
+    count: u64,
+    sum_of_hashes: u128,
+}
+
+impl Index {
+    pub fn new(marker: Marker) -> Index {
+        Index {
+            marker,
+            first: None,
+            last: None,
+            continued_into: None,
+            has_words: false,
+            has_begun_again: false,
+            has_jumped: false,
+            least: i128::MAX,
+            count: 0,
+            sum_of_hashes: 0,
+        }
+    }
+
+    /// Takes the value of a `row` of the input, in the section that begins with the row `section`. If the column gives
+    /// the ids, it returns this row's.
+    #[inline]
+    pub fn take(&mut self, cell: Cell, row: u64, section: u64) -> Result<Option<u64>> {
+        let claim = self.marker.claim;
+        let integer = match cell.integer() {
+            Ok(integer) => integer,
+            Err(why) => return self.take_other(cell, why).map(|()| None),
+        };
+        let first = *self.first.get_or_insert(integer);
+        if let Some((last, last_row)) = self.last.replace((integer, row)) {
+            if last.checked_add((row - last_row).into()) == Some(integer) {
+                self.continued_into = if last_row < section { Some(section) } else { self.continued_into };
+            } else if row == section && integer == first && matches!(first, 0 | 1) && claim != Claim::CalledId
+            {
+                self.has_begun_again = true;
+            } else {
+                self.has_jumped = true;
+                let may_jump = matches!(claim, Claim::Ids | Claim::Perhaps);
+                ensure!(may_jump, "{self} goes from {last} to {integer}, {}", self.dilemma());
+            }
+        }
+        match claim {
+            Claim::Ids => match integer.try_into() {
+                Ok(id) => return Ok(Some(id)),
+                Err(_) => bail!("{self} has {integer}, which is no record's id"),
+            },
+            Claim::Perhaps => {
+                (self.least, self.count) = (self.least.min(integer), self.count + 1);
+                self.sum_of_hashes = self.sum_of_hashes.wrapping_add(hash(integer));
+            }
+            Claim::CalledId | Claim::Index => {}
+        }
+        Ok(None)
+    }
+
+    /// An index of words, dates or fractions cannot be meant to give the ids.
+    fn take_other(&mut self, cell: Cell, why: Inexact) -> Result<()> {
+        let may_be_integer =
+            matches!(why, Inexact::Rounded | Inexact::Thousands) || matches!(cell, Cell::Doubtful(_));
+        match self.marker.claim {
+            Claim::Ids => bail!("{self} gives the ids, and {}", cell.explain(why)),
+            Claim::Perhaps => {}
+            Claim::Index if cell.is_missing() => {}
+            Claim::Index if self.has_words || !may_be_integer => {
+                self.has_words |= why == Inexact::NoNumber;
+                self.last = None;
+            }
+            Claim::Index | Claim::CalledId => bail!(
+                "{self} may be meant to give the records' ids, but {}; if the rows are in the order of the records, write \
+                 them without it",
+                cell.explain(why)
+            ),
+        }
+        Ok(())
+    }
+
+    /// Refuses what only all the `rows` show. Without ids, the first of them is the record `first_id`.
+    pub fn finish(&self, rows: u64, first_id: u64) -> Result<()> {
+        ensure!(
+            self.marker.claim != Claim::Ids
+                || !self.marker.title.is_empty()
+                || self.has_jumped
+                || !self.has_begun_again,
+            "the index counts the rows of each part afresh, so it cannot give the records' ids; leave out --id-column"
+        );
+        let may_be_ids =
+            self.has_jumped && self.count == rows && [0, 1, first_id.into()].contains(&self.least);
+        let expected = || (self.least..self.least + i128::from(rows)).map(hash).fold(0, u128::wrapping_add);
+        ensure!(
+            !may_be_ids || self.sum_of_hashes != expected(),
+            "{self} numbers the rows in another order than theirs, {}",
+            self.dilemma()
+        );
+        Ok(())
+    }
+
+    /// Where it begins, if that is neither where a count does nor at the record `first_id`, which R counts from one.
+    pub fn late_start(&self, first_id: u64) -> Option<i128> {
+        let is_late =
+            |first: &i128| [0, first_id.into()].iter().all(|start| !(*start..=start + 1).contains(first));
+        self.first
+            .filter(|first| matches!(self.marker.claim, Claim::Index | Claim::CalledId) && is_late(first))
+    }
+
+    fn dilemma(&self) -> String {
+        format!(
+            "so either it or the order of the rows may give the records' ids; give --id-column '{}', or put the rows in \
+             the order of the records and write them without it",
+            self.marker.title
+        )
+    }
+}
+
+impl fmt::Display for Index {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.marker.fmt(formatter)
+    }
+}
+
+impl fmt::Display for Marker {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match &*self.title {
+            "" => write!(formatter, "the index"),
+            title => write!(formatter, "the column {title:?}"),
+        }
+    }
+}
+
+fn hash(integer: i128) -> u128 {
+    XxHash3_128::oneshot(&integer.to_le_bytes())
+}
