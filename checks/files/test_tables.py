@@ -57,10 +57,10 @@ def with_ids(draw, frame, types):
     return frame[draw.chance.sample(list(frame), 3)]
 
 
-def text_options(draw):
+def text_options(draw, frame):
     separator = draw.one_of(",", ",", "\t", ";", "|")
     mark = draw.one_of(".", ",") if separator == ";" else "."
-    if separator == ";":
+    if separator == ";" and (frame.weight * 8 % 2 == 1).any():
         draw.causes.add(THOUSANDS)
     return separator, mark
 
@@ -81,7 +81,7 @@ def by_pandas(draw, frame):
         frame = frame.astype({"label": float})
     if draw.options and draw.one_of(True, False):
         frame = frame.assign(note='a "b",\nc')
-    (separator, mark), index = text_options(draw), draw.one_of(True, True, not may_drop)
+    (separator, mark), index = text_options(draw, frame), draw.one_of(True, True, not may_drop)
     ending = draw.one_of("csv", "csv", "csv.gz")
     return frame, ending, lambda part, path: part.to_csv(path, sep=separator, decimal=mark, index=index)
 
@@ -99,7 +99,7 @@ def by_polars(draw, frame):
     frame = with_ids(draw, frame, ["int64", "uint32", "float64", "str"])
     if draw.one_of(True, False):
         return frame, "parquet", lambda part, path: pl.from_pandas(part).lazy().sink_parquet(path)
-    separator, mark = text_options(draw)
+    separator, mark = text_options(draw, frame)
     options = {"separator": separator, "decimal_comma": mark == ","}
     return frame, "csv", lambda part, path: pl.from_pandas(part).lazy().sink_csv(path, **options)
 

@@ -10,12 +10,12 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use farline::{Error, Export, Fields, Options, Schema};
+use farline::{Error, Export, Fields, Options, Schema, Type};
 use farline_workers::output::Destination;
 use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
-use crate::files::{Format, STANDARD_OUTPUT};
+use crate::files::{Column, Format, STANDARD_OUTPUT};
 use crate::progress;
 use crate::selection::{FieldNames, parse_ids};
 
@@ -62,9 +62,12 @@ fn write(export: Export, fields: &Fields, surviving: bool, format: Format, file:
     // With records left out, a row's number is no longer its id, so the id gets a column.
     let (export, schema) = if surviving {
         // Its name is that of no field of the table, so that a load cannot take it for one that was left out.
-        let all = fields.table().schema().with_id();
-        let columns = all.fields().take(1).chain(fields.schema().fields()).map(|(field, _)| field.clone());
-        (export.surviving(), columns.fold(Schema::new(), Schema::with))
+        let mut title = "id".to_owned();
+        while Column::find(fields.table().schema(), &title).is_some() {
+            title.insert(0, '_');
+        }
+        let others = fields.schema().fields().map(|(field, _)| field.clone());
+        (export.surviving(), others.fold(Schema::new().plain(title, Type::U64), Schema::with))
     } else {
         (export, fields.schema().clone())
     };
