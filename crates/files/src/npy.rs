@@ -9,8 +9,8 @@ pub const MAGIC: &[u8] = b"\x93NUMPY";
 
 /// That is room for thousands of fields with long names.
 const HEADER_BYTES_MAX: u32 = 2 << 20;
-/// The library's time doubles with each level of brackets. These allow fields within fields within fields.
-const DEPTH_MAX: u32 = 8;
+/// That is what so long a header takes if its fields are flat, which puts them within three brackets.
+const EFFORT_MAX: u64 = (HEADER_BYTES_MAX as u64) << 3;
 
 /// The first two versions are in Latin-1, which the library takes for UTF-8. So it is given them as the third.
 pub fn read_header(reader: &mut impl Read) -> io::Result<NpyHeader> {
@@ -29,10 +29,8 @@ pub fn read_header(reader: &mut impl Read) -> io::Result<NpyHeader> {
     if reader.take(length.into()).read_to_end(&mut text)? < length as usize {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    if depth(&text) > DEPTH_MAX {
-        return Err(io::Error::other(
-            "its fields are nested more than three deep; save them as flat columns",
-        ));
+    if effort(&text) > EFFORT_MAX {
+        return Err(io::Error::other("its fields are nested too deeply; save them as flat columns"));
     }
     if version < 3 {
         text = String::from_iter(text.into_iter().map(char::from)).into_bytes();
@@ -41,9 +39,9 @@ pub fn read_header(reader: &mut impl Read) -> io::Result<NpyHeader> {
     NpyHeader::from_reader(&[MAGIC, &[3, 0], &length.to_le_bytes(), &text].concat()[..])
 }
 
-/// How many brackets a Python literal has open at most, outside its strings.
-fn depth(literal: &[u8]) -> u32 {
-    let (mut open, mut most, mut quote, mut bytes) = (0u32, 0, None, literal.iter());
+/// The library's work on a Python literal, in which each open bracket doubles that on a byte.
+fn effort(literal: &[u8]) -> u64 {
+    let (mut open, mut sum, mut quote, mut bytes) = (0u32, 0u64, None, literal.iter());
     while let Some(&byte) = bytes.next() {
         match (quote, byte) {
             (Some(_), b'\\') => _ = bytes.next(),
@@ -53,7 +51,7 @@ fn depth(literal: &[u8]) -> u32 {
             (None, b')' | b']' | b'}') => open = open.saturating_sub(1),
             _ => {}
         }
-        most = most.max(open);
+        sum = sum.saturating_add(2u64.saturating_pow(open));
     }
-    most
+    sum
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::{Separator, quote};
 
@@ -45,24 +45,9 @@ impl DecimalMark {
 
     /// From some numbers of a column, in a file that has this separator.
     pub fn among<'a>(numbers: impl Iterator<Item = &'a [u8]>, separator: Separator) -> Self {
-        let (mut has_point, mut has_bare, mut has_bare_thousands) = (false, false, false);
-        for word in numbers.filter(|word| is_number(word)) {
-            let is_decimal = |mark| word.contains(&mark) && !may_mark_thousands(word, mark);
-            if is_decimal(b',') {
-                return Self::Comma;
-            }
-            let is_bare = unsigned(word).iter().all(u8::is_ascii_digit);
-            has_point |= is_decimal(b'.');
-            has_bare |= is_bare;
-            has_bare_thousands |= is_bare && unsigned(word).len() > 3;
-        }
-        match separator {
-            _ if has_point => Self::Point,
-            _ if has_bare_thousands => Self::Presumed,
-            Separator::Semicolon => Self::Unknown,
-            Separator::Tab | Separator::Comma | Separator::Pipe if has_bare => Self::Unpadded,
-            _ => Self::Presumed,
-        }
+        let mut evidence = MarkEvidence::default();
+        numbers.for_each(|word| evidence.add(word, String::new));
+        evidence.mark(separator)
     }
 
     /// What is known once a `later` part of the same input has been seen too.
@@ -92,6 +77,54 @@ impl DecimalMark {
             quote(word)
         );
         Ok(if has_comma && is_number(word) { Cow::Owned(with_point(word)) } else { Cow::Borrowed(word) })
+    }
+}
+
+/// What the numbers of a column have shown of its decimal mark so far.
+#[derive(Clone, Default)]
+pub struct MarkEvidence {
+    has_comma: bool,
+    has_point: bool,
+    /// The length of the longest that has no mark.
+    bare_digits: usize,
+    /// The first like `1.125` and the first like `1.200`, each with its place.
+    doubtful: [Option<(Vec<u8>, String)>; 2],
+}
+
+impl MarkEvidence {
+    /// Takes any word, and a way to say where it is.
+    #[inline]
+    pub fn add(&mut self, word: &[u8], place: impl FnOnce() -> String) {
+        let is_decimal = |mark| word.contains(&mark) && !may_mark_thousands(word, mark) && is_number(word);
+        if unsigned(word).iter().all(u8::is_ascii_digit) {
+            self.bare_digits = self.bare_digits.max(unsigned(word).len());
+        } else if may_mark_thousands(word, b'.') {
+            self.doubtful[usize::from(word.ends_with(b"0"))].get_or_insert_with(|| (word.to_vec(), place()));
+        } else {
+            self.has_comma = self.has_comma || is_decimal(b',');
+            self.has_point = self.has_point || is_decimal(b'.');
+        }
+    }
+
+    fn mark(&self, separator: Separator) -> DecimalMark {
+        match separator {
+            _ if self.has_comma => DecimalMark::Comma,
+            _ if self.has_point => DecimalMark::Point,
+            _ if self.bare_digits > 3 => DecimalMark::Presumed,
+            Separator::Semicolon => DecimalMark::Unknown,
+            Separator::Tab | Separator::Comma | Separator::Pipe if self.bare_digits > 0 => {
+                DecimalMark::Unpadded
+            }
+            _ => DecimalMark::Presumed,
+        }
+    }
+
+    /// Refuses a point that was taken for a decimal one before later numbers put it in doubt.
+    pub fn confirm(&self, separator: Separator) -> Result<()> {
+        let confirm = |(word, place): &(Vec<u8>, String)| {
+            self.mark(separator).standardize(word).map(drop).context(place.clone())
+        };
+        self.doubtful.iter().flatten().try_for_each(confirm)
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use farline::Schema;
-use farline_files::{Line, Lines, Splitter};
+use farline_files::{Line, Lines, MarkEvidence, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::placing::Placing;
@@ -21,6 +21,8 @@ pub struct Reader {
     /// That of the last part that had rows.
     dialect: Option<Dialect>,
     has_a_header: bool,
+    /// One for each field.
+    evidence: Vec<MarkEvidence>,
     doubts: Doubts,
 }
 
@@ -41,6 +43,7 @@ impl Reader {
             return Ok(());
         };
         self.has_a_header = true;
+        self.evidence.resize(dialect.roles.fields.len(), MarkEvidence::default());
         let mut splitter = Splitter::new(dialect.separator);
         let (mut piece, row_bytes) = (Vec::new(), wanted.row_bytes());
         let (mut rows_in_section, mut blank_line, mut has_rows) = (0, None, false);
@@ -67,6 +70,7 @@ impl Reader {
                     return placing.end_section(std::mem::take(&mut rows_in_section));
                 }
                 dialect.refuse_empty_fields(line.text)?;
+                dialect.gather(row, line, &mut self.evidence);
                 if rows_in_section == 0 {
                     placing.begin_section(&dialect.roles.markers)?;
                 }
@@ -94,6 +98,7 @@ impl Reader {
 
     pub fn finish(self) -> Result<Doubts> {
         ensure!(self.has_a_header, "it is empty");
+        self.dialect.map_or(Ok(()), |dialect| dialect.confirm(&self.evidence))?;
         Ok(self.doubts)
     }
 }

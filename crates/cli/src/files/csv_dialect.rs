@@ -3,7 +3,8 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::{Schema, Type};
 use farline_files::{
-    BadQuote, DecimalMark, Inexact, Line, Lines, Number, Row, Separator, Splitter, exact_integer, parse_word,
+    BadQuote, DecimalMark, Inexact, Line, Lines, MarkEvidence, Number, Row, Separator, Splitter,
+    exact_integer, parse_word,
 };
 
 use super::index::Cell;
@@ -166,6 +167,26 @@ impl Dialect {
         Ok(())
     }
 
+    /// Adds a row's floats to the `evidence` of their fields.
+    #[inline]
+    pub fn gather(&self, row: &Row, line: Line, evidence: &mut [MarkEvidence]) {
+        for ((position, column), evidence) in self.roles.fields.iter().zip(evidence) {
+            if matches!(column.kind, Type::F32 | Type::F64) && !self.shows_a_point() {
+                evidence.add(row.get(*position).trim_ascii(), || line.place());
+            }
+        }
+    }
+
+    /// The first lines have settled the decimal mark. All the others must bear that out.
+    pub fn confirm(&self, evidence: &[MarkEvidence]) -> Result<()> {
+        let separator = apparent(self.separator, &self.roles);
+        evidence.iter().filter(|_| !self.shows_a_point()).try_for_each(|evidence| evidence.confirm(separator))
+    }
+
+    fn shows_a_point(&self) -> bool {
+        self.field_marks.first() == Some(&DecimalMark::Point)
+    }
+
     /// Hands `take` the row's value for each marker, with that marker's number.
     #[inline]
     pub fn markers(&self, row: &Row, mut take: impl FnMut(usize, Cell) -> Result<()>) -> Result<()> {
@@ -232,8 +253,7 @@ fn parse_value(kind: Type, mark: DecimalMark, word: &[u8], cell: &mut [u8]) -> R
 
 /// A fraction in any field shows the mark for all. Otherwise each column is judged by itself.
 fn decimal_marks(rows: &[Row], roles: &Roles, separator: Separator) -> (Vec<DecimalMark>, DecimalMark) {
-    // A lone column fits every separator.
-    let separator = if roles.width == 1 { Separator::Tab } else { separator };
+    let separator = apparent(separator, roles);
     let column = |position| rows.iter().map(move |row| row.get(position).trim_ascii());
     let own = roles.fields.iter().map(|&(position, _)| DecimalMark::among(column(position), separator));
     let own = Vec::from_iter(own);
@@ -245,6 +265,11 @@ fn decimal_marks(rows: &[Row], roles: &Roles, separator: Separator) -> (Vec<Deci
             (own, DecimalMark::among(markers.flat_map(|it| column(it.position)), Separator::Semicolon))
         }
     }
+}
+
+/// A lone column fits every separator, so it is no sign of a language that writes semicolons.
+fn apparent(separator: Separator, roles: &Roles) -> Separator {
+    if roles.width == 1 { Separator::Tab } else { separator }
 }
 
 fn roles(wanted: &Wanted, titles: &[String], is_header_short: bool) -> Result<Roles> {

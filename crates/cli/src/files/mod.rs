@@ -58,8 +58,8 @@ impl Doubts {
         }
         if let Some(place) = &self.unended_line {
             bail!(
-                "{place} has no ending and not every record has a row, so the file may be truncated; if it is \
-                 whole, end that line"
+                "{place} has no ending and the number of rows does not show that all are there, so the file may be \
+                 truncated; if it is whole, end that line"
             );
         }
         Ok(())

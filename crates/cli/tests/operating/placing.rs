@@ -117,6 +117,13 @@ fn all_parts_are_held_to_one_description() {
     lab.run("table create w --records 2 label:i64 weight:f64");
     lab.folder(&[("0.csv", "label\tweight\n1\t0,5\n"), ("1.csv", "label\tweight\n2\t1.250\n")]);
     fail(&mut lab.command("load w in"), "between thousands");
+    for later in ["0,5", "900"] {
+        lab.folder(&[
+            ("0.csv", "label\tweight\n1\t1.250\n"),
+            ("1.csv", &format!("label\tweight\n2\t{later}\n")),
+        ]);
+        fail(&mut lab.command("load w in"), "0.csv, line 2: \"1.250\" may have");
+    }
     lab.folder(&[("0.csv", "label\tweight\n1\t0,5\n"), ("1.csv", "label\tweight\n2\t1,250\n")]);
     lab.run("load w in");
     assert_eq!(lab.run("get w 1"), "1: label=2 weight=1.25\n");
@@ -238,7 +245,7 @@ fn too_many_rows_are_refused_before_the_rest_is_read() {
 #[test]
 fn a_deeply_nested_header_is_refused_without_being_parsed() {
     let lab = Lab::new();
-    let nested = format!("{}'<i8'{}", "[('a', ".repeat(6), ")]".repeat(6));
+    let nested = format!("{}'<i8'{}", "[('a', ".repeat(10), ")]".repeat(10));
     let text = format!("{{'descr': {nested}, 'fortran_order': False, 'shape': (0,), }}\n");
     let file = [&b"\x93NUMPY\x01\0"[..], &[text.len() as u8, 0], text.as_bytes()].concat();
     fs::write(lab.sandbox.path("t.npy"), file).unwrap();
