@@ -41,7 +41,11 @@ impl Order {
         }
         let bytes = Vec::from_iter(names.iter().map(|name| name.as_encoded_bytes()));
         let is_only_numbers = bytes.iter().all(|name| words(name).eq(words(bytes[0])));
-        let Some(keys) = (if is_only_numbers { by_numbers(&bytes) } else { by_counter(&bytes) }) else {
+        let keys = match is_only_numbers {
+            true => by_numbers(&bytes).or_else(|| by_counter(&bytes, true)),
+            false => by_counter(&bytes, false),
+        };
+        let Some(keys) = keys else {
             return Order::Unknown;
         };
         let mut sorted = Vec::from_iter(keys.into_iter().zip(names.drain(..)));
@@ -66,17 +70,23 @@ fn numbers(name: &[u8]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// For names that differ only in decimal numbers. The first number counts most, which is in doubt only if a later one
-/// goes back. It may do so in a date that begins with its year, or to begin counting again.
+/// goes back. It may do so in a date that begins with its year, or to count from zero again.
 fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
     let key = |name: &&[u8]| numbers(name).map(crate::parse_word).collect();
     let keys: Vec<Key> = names.iter().map(key).collect::<Option<_>>()?;
+    // As in `31012024`.
+    let ends_in_year = |number: u128| number > 10_000 && YEARS.contains(&(number % 10_000));
+    let varies = |place: usize| keys.iter().any(|key| key[place] / 10_000 != keys[0][place] / 10_000);
+    if (0..keys[0].len()).any(|place| varies(place) && keys.iter().all(|key| ends_in_year(key[place]))) {
+        return None;
+    }
     let year = (0..keys[0].len()).find(|&place| keys.iter().all(|key| YEARS.contains(&key[place])));
     let follows = |before: &Key, after: &Key| {
         let Some(first) = (0..before.len()).find(|&place| before[place] != after[place]) else {
             return false;
         };
         let mut fallen = (first..before.len()).filter(|&place| after[place] < before[place]);
-        fallen.all(|place| year.map_or(after[place] <= 1, |year| year <= first))
+        fallen.all(|place| after[place] == 0 || year.is_some_and(|year| year <= first))
     };
     let mut sorted = Vec::from_iter(&keys);
     sorted.sort();
@@ -85,7 +95,7 @@ fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
 
 /// For names that begin to differ in a count: in decimal, in hexadecimal as from Polars, or in letters as from `split`.
 /// Words and random names read as such too, so it must have zeros before it, or run from its start with no gap.
-fn by_counter(names: &[&[u8]]) -> Option<Vec<Key>> {
+fn by_counter(names: &[&[u8]], may_be_dates: bool) -> Option<Vec<Key>> {
     let (first, last) = (names[0], names[names.len() - 1]);
     let shared = first.iter().zip(last).take_while(|(one, other)| one == other).count();
     let start = shared - first[..shared].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
@@ -101,7 +111,7 @@ fn by_counter(names: &[&[u8]]) -> Option<Vec<Key>> {
         let mut sorted = counts.clone();
         sorted.sort_unstable();
         let is_step = |pair: &[u128]| pair[1] - pair[0] == 1 || (are_padded && pair[1] > pair[0]);
-        let is_count = (are_padded || sorted[0] <= 1) && sorted.windows(2).all(is_step);
+        let is_count = (are_padded || (sorted[0] <= 1 && !may_be_dates)) && sorted.windows(2).all(is_step);
         is_count.then(|| counts.into_iter().map(|count| vec![count]).collect())
     })
 }
@@ -162,6 +172,7 @@ mod tests {
             "a.csv b.csv",
             "1-jan.csv 2-feb.csv 3-mar.csv",
             "part-00000-f3a1-c000 part-00001-07bc-c000",
+            "part-00000-tid-7-124 part-00001-tid-7-123",
             "part-0-c000 part-0-c001 part-1-c000",
             "rows-0-99 rows-100-199 rows-200-250",
             "2023-12-31 2024-01-01",
@@ -182,6 +193,9 @@ mod tests {
             "part-1 part-01",
             "12-2023 01-2024",
             "31-01-2024 01-02-2024",
+            "31-01-24 01-02-24",
+            "31012024 01022024",
+            "02-23 01-24",
             "part-0-1700000005 part-0-1700000009 part-1-1700000005",
             "part-i part-ii part-iii part-iv",
         ] {

@@ -68,6 +68,8 @@ pub struct Index {
     /// The last section into which it has counted on from an earlier one, by the row with which that begins.
     pub continued_into: Option<u64>,
     has_words: bool,
+    /// The number in the last word, if that was like `v12`.
+    last_in_word: Option<u64>,
     has_begun_again: bool,
     has_jumped: bool,
     /// Of all its integers.
@@ -84,6 +86,7 @@ impl Index {
             last: None,
             continued_into: None,
             has_words: false,
+            last_in_word: None,
             has_begun_again: false,
             has_jumped: false,
             least: i128::MAX,
@@ -132,7 +135,9 @@ impl Index {
     fn take_other(&mut self, cell: Cell, why: Inexact) -> Result<()> {
         let may_be_integer =
             matches!(why, Inexact::Rounded | Inexact::Thousands) || matches!(cell, Cell::Doubtful(_));
-        match self.marker.claim {
+        let claim = self.marker.claim;
+        match claim {
+            Claim::CalledId if why == Inexact::NoNumber && self.take_name(cell) => self.has_words = true,
             Claim::Ids => bail!("{self} gives the ids, and {}", cell.explain(why)),
             Claim::Perhaps => {}
             Claim::Index if cell.is_missing() => {}
@@ -147,6 +152,19 @@ impl Index {
             ),
         }
         Ok(())
+    }
+
+    /// Whether a column `id` still has only names. Those like `v12` may be ids, so they must count the rows too.
+    fn take_name(&mut self, cell: Cell) -> bool {
+        let Cell::Number(Number::Text(text)) = cell else { return false };
+        let word = str::from_utf8(text).unwrap_or_default();
+        let number = match word.strip_prefix("0x") {
+            Some(digits) => u64::from_str_radix(digits, 16),
+            None => word.trim_matches(|letter: char| !letter.is_ascii_digit()).parse(),
+        };
+        let last = std::mem::replace(&mut self.last_in_word, number.ok());
+        self.first.is_none()
+            && last.zip(self.last_in_word).is_none_or(|(last, this)| last.checked_add(1) == Some(this))
     }
 
     /// Refuses what only all the `rows` show. Without ids, the first of them is the record `first_id`.

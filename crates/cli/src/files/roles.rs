@@ -1,7 +1,7 @@
 //! What each of a file's columns is to a load. That follows from the titles alone, and is the same in every format.
 
 use anyhow::{Result, bail, ensure};
-use farline::Schema;
+use farline::{FieldSpec, Schema, Type};
 use farline_files::is_title_of_row_names;
 
 use super::Column;
@@ -136,6 +136,16 @@ impl Roles {
             if let Some(index) = columns.iter().position(|column| Some(&*column.name) == field) {
                 let name = &columns[index].name;
                 ensure!(positions[index].replace(position).is_none(), "it has two columns {name:?}");
+            }
+            if let Some((field, _)) =
+                wanted.table.fields().find(|(it, _)| gives_ids && Some(&*it.name) == field)
+            {
+                // Its hexadecimal digits could pass for decimal ones.
+                let FieldSpec { name, kind, .. } = field;
+                ensure!(
+                    !matches!(kind, Type::Bytes(_)),
+                    "field {name:?} is {kind}, so it cannot give the ids"
+                );
             }
             let claim = match field {
                 _ if gives_ids => Some(Claim::Ids),

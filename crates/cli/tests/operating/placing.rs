@@ -196,10 +196,14 @@ fn and_however_it_is_spelled() {
         lab.loads(&format!("in --fields label --id-column={title}"));
     }
     lab.folder(&[("t.csv", "id,label\nv2,12\nv0,10\nv3,13\nv1,11\n")]);
-    lab.refuses("in --fields label", "\"v2\" is not a number");
+    lab.refuses("in --fields label", "\"v0\" is not a number");
     lab.folder(&[("t.csv", ",label\n3.0,13\n,11\n0.0,10\n,12\n")]);
     lab.refuses("in", "goes from 3 to 0");
-    for text in [",label\nb,10\n7,11\na,12\n3,13\n", "degree,label\n3,10\n0,11\n3,12\n0,13\n"] {
+    for text in [
+        ",label\nb,10\n7,11\na,12\n3,13\n",
+        "_id,label\n65f3a,10\n1c9e2,11\nann,12\nbob,13\n",
+        "degree,label\n3,10\n0,11\n3,12\n0,13\n",
+    ] {
         lab.folder(&[("t.csv", text)]);
         lab.loads("in --fields label");
     }
