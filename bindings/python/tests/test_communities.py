@@ -69,6 +69,24 @@ def test_a_graph_with_no_edges_has_every_vertex_alone_and_a_bad_one_is_refused()
             farline.communities(graph, **options)
 
 
+def test_a_masked_item_is_refused_and_so_is_an_array_that_may_be_a_matrix(cluster):
+    edges = np.array([(0, 1, 2), (1, 2, 9), (2, 3, 2), (3, 0, 1)])
+    masked = np.ma.masked_equal(edges, 9)
+    for graph, options, reason in [
+        (masked, {}, "masked"),
+        (list(masked), {}, "masked"),
+        (np.ma.masked_equal(edges[:, :2], 3), {}, "masked"),
+        (edges[:, :2], {"weights": masked[:, 2]}, "masked"),
+        (networkx.cycle_graph(4), {"weights": list(masked[:, 2])}, "masked"),
+        (networkx.to_numpy_array(networkx.path_graph(3)), {}, "matrix"),
+        (networkx.to_numpy_array(networkx.path_graph(3, networkx.DiGraph)), {}, "matrix"),
+    ]:
+        with pytest.raises(farline.InvalidError, match=reason):
+            farline.communities(graph, cluster=cluster, **options)
+    for graph in [np.ma.masked_equal(edges, 8), edges[[0, 2, 3]]]:
+        assert len(farline.communities(graph, cluster=cluster, workers=1).labels) == 4
+
+
 def louvain(cluster, path):
     command = [PROGRAM, "louvain", path, "--cluster", cluster, "--workers=3", "--out=/dev/stdout", "--json"]
     return subprocess.run(command, capture_output=True, text=True)

@@ -50,7 +50,7 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "The layout of an edge list")]
 struct LayoutArguments {
-    // These four replace guesses with what the user knows. They are unset because the guesses fit the usual files.
+    // These five replace guesses with what the user knows. They are unset because the guesses fit the usual files.
     // Give them when a file is refused, or a warning says what was assumed. They have no gain to measure
     // (journal/graph-files.md).
     /// Skip the first line that is no comment [default: skip it if it is clearly a header]
@@ -65,6 +65,9 @@ struct LayoutArguments {
     /// Read only these columns, counted from 1, row names included [default: by the header's titles]
     #[arg(long, requires = "graph", value_name = "FROM,TO[,WEIGHT]")]
     columns: Option<Columns>,
+    /// Take every name as it is written, even if it looks like a missing value, a rounded id or a piece of a pair
+    #[arg(long, requires = "graph")]
+    literal_names: bool,
 }
 
 #[derive(clap::Args)]
@@ -110,8 +113,13 @@ impl Arguments {
 pub fn run(method: Method, arguments: Arguments) -> Result<()> {
     let Arguments { graph, out, levels, resolution, seed, workers, json, cluster, layout, generated, parts } =
         arguments;
-    let LayoutArguments { header, no_header, separator, columns } = layout;
-    let layout = Layout { header: (header || no_header).then_some(header), separator, columns };
+    let LayoutArguments { header, no_header, separator, columns, literal_names } = layout;
+    let layout = Layout {
+        header: (header || no_header).then_some(header),
+        separator,
+        columns,
+        has_literal_names: literal_names,
+    };
     let (vertices, edges) =
         (generated.vertices, generated.edges.unwrap_or(15 * u64::from(generated.vertices)));
     let (part, part_count) = (parts.part.unwrap_or(0), parts.parts.map_or(1, NonZeroUsize::get));

@@ -5,18 +5,28 @@ mod collisions;
 mod common;
 #[path = "louvain/connectedness.rs"]
 mod connectedness;
+#[path = "louvain/describing.rs"]
+mod describing;
 #[path = "louvain/endings.rs"]
 mod endings;
+#[path = "louvain/given_input.rs"]
+mod given_input;
 #[path = "louvain/misreadings.rs"]
 mod misreadings;
 #[path = "louvain/publishing.rs"]
 mod publishing;
+#[path = "louvain/released.rs"]
+mod released;
 #[path = "louvain/settings.rs"]
 mod settings;
+#[path = "louvain/sparing.rs"]
+mod sparing;
 #[path = "louvain/stepping.rs"]
 mod stepping;
 #[path = "louvain/surviving.rs"]
 mod surviving;
+#[path = "louvain/vertices.rs"]
+mod vertices;
 #[path = "louvain/writers.rs"]
 mod writers;
 

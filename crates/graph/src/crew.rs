@@ -17,6 +17,13 @@ const LARGE_RUN_WORKERS: usize = 128;
 #[derive(Debug)]
 pub struct Refusal(pub String);
 
+impl Refusal {
+    /// For an error to which every worker comes by itself.
+    pub fn of(error: anyhow::Error) -> anyhow::Error {
+        Self(format!("{error:#}")).into()
+    }
+}
+
 impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(&self.0)

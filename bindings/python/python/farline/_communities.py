@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ._command import PROGRAM
+from ._given import unmasked
 from .errors import FailedError, InvalidError
 
 VERTICES_MAX = 2**32 - 1
@@ -97,7 +98,7 @@ def _edges(graph: Any, weights: str | ArrayLike | None) -> tuple[int, NDArray[An
     if isinstance(weights, str) and own is None and len(ends):
         raise InvalidError(f"the graph's edges have no attribute {weights!r}")
     chosen = own if weights is None or isinstance(weights, str) else None if weights is False else weights
-    values = np.ones(len(ends)) if chosen is None else np.asarray(chosen)
+    values = np.ones(len(ends)) if chosen is None else _plain(chosen, "the weights")
     if values.shape != (len(ends),) or values.dtype.kind not in "biuf":
         raise InvalidError(f"the weights must be {len(ends)} numbers, one for each edge")
     if not (np.isfinite(values) & (values >= 0)).all():
@@ -133,14 +134,26 @@ def _unpack(graph: Any, attribute: str | None) -> tuple[int, NDArray[Any], Array
     return count, np.array(pairs, np.int64).reshape(-1, 2), filled
 
 
+def _plain(given: Any, what: str) -> NDArray[Any]:
+    """NumPy's `asarray` would drop a mask, also that of a row in a list."""
+    has_masks = isinstance(given, list | tuple) and any(isinstance(row, np.ma.MaskedArray) for row in given)
+    return unmasked(np.ma.stack(given) if has_masks else given, what)
+
+
 def _edge_array(graph: Any) -> NDArray[Any]:
     if hasattr(graph, "columns"):
         raise InvalidError("pick a frame's columns, as in frame[['source', 'target', 'weight']].to_numpy()")
-    array: NDArray[Any] = np.asarray(graph)
+    array = _plain(graph, "the edges")
     if array.ndim != 2 or array.shape[1] not in (2, 3) or array.dtype.kind not in "iuf":
         raise InvalidError(
             "expected a graph, a sparse matrix, or numbers with a row (from, to) or (from, to, weight) "
             f"for each edge, but this has the shape {array.shape} and the type {array.dtype}"
+        )
+    may_be_matrix = array.shape == (3, 3) and ((array == array.T).all() or not array.diagonal().any())
+    if may_be_matrix or (isinstance(graph, np.matrix) and len(array) == array.shape[1]):
+        raise InvalidError(
+            "this array may be a graph's matrix, or have a row for each edge; pass a matrix as "
+            "scipy.sparse.coo_array(matrix), or edges as a plain array of two columns, with weights="
         )
     ends = array[:, :2]
     exact = 2 ** (np.finfo(array.dtype).nmant + 1) if array.dtype.kind == "f" else np.inf

@@ -4,8 +4,11 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 
+use farline_graph::Report;
 use farline_workers::output::{self, Destination};
+use rustix::process::Signal;
 
+use super::given_input::part_of;
 use super::{Sandbox, Scene, common, fail, succeed};
 
 /// Runs three parts that have older files. `shim` is C that takes the place of calls in part 1, whose end is returned.
@@ -85,4 +88,22 @@ fn a_worker_that_stalled_puts_no_file_over_that_of_a_later_generation() {
     later.publish().unwrap();
     assert!(stalled.publish().is_err());
     assert_eq!((fs::read_to_string(&path).unwrap(), sandbox.files().len()), ("later".into(), 1));
+}
+
+#[test]
+fn a_part_that_is_started_again_leaves_the_files_of_a_committed_manifest_as_they_are() {
+    let scene = Scene::new();
+    let arguments = |part| part_of(&format!("--vertices 3000 --out out{part}"), part, 2);
+    let (mut killed, mut slow) = (scene.start(&arguments(1)), scene.start_stepped(&arguments(0)));
+    let held = slow.hold_among(2);
+    // The workers finish, and neither parent hears of that.
+    [killed.id(), slow.part.id()].into_iter().for_each(common::stop);
+    drop(held);
+    while !matches!(slow.next_report().unwrap().report, Report::Done(..)) {}
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    let slow = slow.set_free();
+    succeed(scene.start(&arguments(1)));
+    common::signal(slow.id(), Signal::CONT);
+    succeed(slow);
+    assert_eq!(scene.read_by_manifest("out0"), scene.read_by_manifest("out1"));
 }

@@ -292,3 +292,20 @@ fn a_part_of_a_discarded_run_that_wakes_late_leaves_a_new_run_of_that_name_alone
     succeed(fresh.set_free());
     assert_eq!(scene.tables(), [""; 0]);
 }
+
+#[test]
+fn a_worker_that_dies_while_the_cluster_cannot_be_reached_is_replaced_by_one_that_waits() {
+    let scene = Scene::new();
+    let expected = prepare(&scene);
+    let mut run = scene.start_stepped("louvain graph --workers 1 --json --out out");
+    let held = run.lead_to(MOVING);
+    // Connecting then fails at once, where nodes that stand still would make it take a minute.
+    let secret = std::path::Path::new(scene.cluster.name()).join("secret");
+    std::fs::rename(&secret, secret.with_extension("away")).unwrap();
+    send(held.worker, Signal::KILL);
+    let next = run.next_report().expect("the part has given up");
+    std::fs::rename(secret.with_extension("away"), &secret).unwrap();
+    assert!(matches!(&next.report, Report::Line(line) if line.starts_with("trying again: cannot connect")));
+    drop(next);
+    assert_as_good(&expected, modularity(run.set_free()), &scene.read("out"));
+}

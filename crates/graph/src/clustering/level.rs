@@ -120,6 +120,14 @@ impl Level {
         Self::new(crew.create_table(&table_name(role, depth, shape), &schema(), shape.vertices.into())?)
     }
 
+    /// Why the cluster cannot hold a level of so many vertices, if it cannot. One worker asks for all.
+    pub fn lacks_room(crew: &mut Crew, vertices: u32) -> Result<Option<String>> {
+        match crew.group.table(crew.client, "room", &schema(), vertices.max(1).into()) {
+            Err(farline::Error::TooLarge(reason)) => Ok(Some(reason)),
+            table => Ok(crew.client.drop_table(&table?).map(|()| None)?),
+        }
+    }
+
     fn new(table: Table) -> Result<Self> {
         Ok(Self {
             label: table.field("label")?,

@@ -25,7 +25,7 @@ mod forest;
 mod grouping;
 pub mod hierarchy;
 pub mod ladder;
-mod level;
+pub mod level;
 mod moving;
 mod numbering;
 pub mod owners;

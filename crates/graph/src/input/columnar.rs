@@ -4,8 +4,9 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_files::quote;
+use farline_files::{Inexact, Number, exact_integer, quote};
 
+use super::outline::{Outline, Titles};
 use super::rows::Rows;
 use super::{Columns, Layout, header};
 
@@ -35,11 +36,12 @@ pub struct Intake<'a> {
 }
 
 impl<'a> Intake<'a> {
-    /// The file is in this `format`, and has `width` columns. It returns those to read too: the ends, and any weight.
+    /// The file is in this `format`, and has `width` columns, with these `titles` or with none. It returns those to read too: the ends, and any weight.
     pub fn new(
         rows: &'a mut Rows,
         name: &'a Path,
         format: &str,
+        titles: &[String],
         columns: Columns,
         width: usize,
     ) -> Result<(Self, Vec<usize>)> {
@@ -50,6 +52,13 @@ impl<'a> Intake<'a> {
             .description
             .get_or_insert(format!("as {format}, with vertices in columns {from} and {to}"));
         rows.doubts.files.weight_column = columns.weight;
+        let titles = Vec::from_iter(titles.iter().map(String::as_bytes));
+        rows.doubts.files.outlines.add(Outline {
+            place: name.display().to_string(),
+            titles: (!titles.is_empty()).then(|| Titles::of(&titles, columns)),
+            columns,
+            has_weights: Some(columns.weight.is_some()),
+        });
         Ok((
             Self { rows, name, ends: Default::default() },
             columns.ends.into_iter().chain(columns.weight).collect(),
@@ -73,8 +82,8 @@ impl Cell<'_> {
         match self {
             Cell::Signed(id) => name.write_all(itoa::Buffer::new().format(id).as_bytes())?,
             Cell::Unsigned(id) => name.write_all(itoa::Buffer::new().format(id).as_bytes())?,
-            Cell::Single(id) => exact(id.into(), f32::MANTISSA_DIGITS)?.spell(name)?,
-            Cell::Double(id) => exact(id, f64::MANTISSA_DIGITS)?.spell(name)?,
+            Cell::Single(id) => exact(Number::Single(id), id.into())?.spell(name)?,
+            Cell::Double(id) => exact(Number::Double(id), id)?.spell(name)?,
             Cell::Text(text) => {
                 ensure!(!text.is_empty(), "a vertex's name is empty");
                 ensure!(
@@ -102,10 +111,14 @@ impl Cell<'_> {
 }
 
 /// Ids become floats beside a weight or a missing value.
-fn exact(id: f64, digits: u32) -> Result<Cell<'static>> {
-    if id.abs() >= (1u64 << digits) as f64 {
-        bail!("the id {id} is a float, and so large that it may have been rounded; save the ids as integers");
+fn exact(number: Number, id: f64) -> Result<Cell<'static>> {
+    match exact_integer(number) {
+        Ok(id) => Ok(Cell::Signed(id.try_into()?)),
+        Err(Inexact::Rounded) => {
+            bail!(
+                "the id {id} is a float, and so large that it may have been rounded; save the ids as integers"
+            )
+        }
+        Err(_) => bail!("expected a vertex, but found {id}; remove such rows, or give --columns"),
     }
-    ensure!(id.fract() == 0.0, "expected a vertex, but found {id}; remove such rows, or give --columns");
-    Ok(Cell::Signed(id as i64))
 }

@@ -10,7 +10,8 @@ use super::comments::Comments;
 use super::counts::Promise;
 use super::first_row::{self, FirstRow};
 use super::oddities::{self, WideRow};
-use super::survey::Survey;
+use super::outline::Outlines;
+use super::survey::{NameSet, Survey};
 
 /// With more rows than this that have a weight, they are not the joints of files.
 pub const WIDE_ROWS_MAX: u64 = 4096;
@@ -22,6 +23,7 @@ pub struct OfFiles {
     /// How the first edge list was laid out.
     pub description: Option<String>,
     pub weight_column: Option<usize>,
+    pub outlines: Outlines,
     pub first_rows: Vec<FirstRow>,
     /// The place of each header that was recognised, and its words in the columns of the ends.
     pub headers: Vec<(String, [Vec<u8>; 2])>,
@@ -70,6 +72,7 @@ impl Doubts {
         own.notes.extend(files.notes);
         own.description = own.description.take().or(files.description);
         own.weight_column = own.weight_column.or(files.weight_column);
+        own.outlines = std::mem::take(&mut own.outlines).merge(files.outlines);
         own.first_rows.extend(files.first_rows);
         own.headers.extend(files.headers);
         own.comments.extend(files.comments);
@@ -88,18 +91,29 @@ impl Doubts {
         self
     }
 
-    /// Refuses the files, or returns the notes for the user. `is_share` says that other parts have more of the graph.
+    /// The witnesses of the first rows that this part's other rows do not bear out.
+    pub fn unknown_witnesses(&self, survey: &Survey) -> NameSet {
+        let all = self.files.first_rows.iter().map(FirstRow::witnesses);
+        all.filter(|ends| !ends.iter().any(|end| survey.rest.has(end)))
+            .flatten()
+            .map(<[u8]>::to_vec)
+            .collect()
+    }
+
+    /// Refuses the files, or returns the notes for the user. If other parts have more of the graph, `elsewhere` has those
+    /// of the unknown witnesses that are vertices there.
     pub fn settle(
         mut self,
         survey: &Survey,
         path: &Path,
         layout: Layout,
-        is_share: bool,
+        elsewhere: Option<&NameSet>,
     ) -> Result<Vec<String>> {
+        let is_vertex = |name: &[u8]| survey.rest.has(name) || elsewhere.is_some_and(|it| it.contains(name));
         let Self { files, rows } = &mut self;
         for first in &files.first_rows {
-            let is_share = is_share || files.first_rows.len() > 1;
-            first.judge(rows, &survey.rest, is_share).with_context(|| first.place.clone())?;
+            let is_share = elsewhere.is_some() || files.first_rows.len() > 1;
+            first.judge(rows, &survey.rest, is_vertex, is_share).with_context(|| first.place.clone())?;
         }
         for first in &files.first_rows {
             if first.may_be_from_pandas {
@@ -114,8 +128,8 @@ impl Doubts {
         for (place, titles) in &files.headers {
             ensure!(
                 !titles.iter().any(|title| all.has(title)),
-                "{place}: {}",
-                first_row::doubt("looks like a header, but other rows use its words as vertices")
+                "{place}: this line looks like a header, but other rows use its words as vertices; {}",
+                first_row::ADVICE
             );
         }
         for (file, comments) in &files.comments {
@@ -129,7 +143,9 @@ impl Doubts {
         if rows.weighted <= WIDE_ROWS_MAX && rows.widths == Some((2, 3)) {
             oddities::refuse_joined_lines(rows, &all)?;
         }
-        oddities::refuse_lost_ids(&all).with_context(|| path.display().to_string())?;
+        if !layout.has_literal_names {
+            oddities::refuse_lost_ids(&all).with_context(|| path.display().to_string())?;
+        }
         if layout.header != Some(false) {
             oddities::refuse_stray_header(&all).with_context(|| path.display().to_string())?;
         }

@@ -25,14 +25,22 @@ pub struct FirstRow {
     width: usize,
     /// Its fields, if all are integers.
     numbers: Option<Vec<u64>>,
+    /// Whether it could be titles, though its last field is a number.
+    may_end_in_a_title: bool,
+    advice: String,
 }
 
-pub fn doubt(reason: &str) -> String {
-    format!("this line {reason}; skip it with --header, or take it for an edge with --no-header")
-}
+/// What settles a doubt, in an input that has no header so far.
+pub const ADVICE: &str = "skip it with --header, or take it for an edge with --no-header";
 
 impl FirstRow {
-    pub fn new(Edge { ends, weight, row, .. }: Edge, separator: Separator, place: String) -> Self {
+    pub fn new(
+        Edge { ends, weight, row, .. }: Edge,
+        separator: Separator,
+        place: String,
+        advice: String,
+    ) -> Self {
+        let last = row.filled().last().unwrap_or_default();
         Self {
             place,
             ends: ends.map(<[u8]>::to_vec),
@@ -43,6 +51,8 @@ impl FirstRow {
             has_commas: separator == Separator::Comma,
             width: row.width(),
             numbers: row.filled().map(parse_word).collect(),
+            may_end_in_a_title: last == b"0" || (weight.is_some() && last.iter().all(u8::is_ascii_digit)),
+            advice,
         }
     }
 
@@ -50,12 +60,30 @@ impl FirstRow {
         self.ends.each_ref().map(Vec::as_slice)
     }
 
-    /// Refuses it unless it is an edge.
-    pub fn judge(&self, rest: &OfRows, found: &Findings, is_share: bool) -> Result<()> {
-        let has_number = self.weight.is_some() || self.ends().into_iter().any(is_number);
+    /// The ends of which one must be a vertex of another row, or else this one may be a header. It has none if it cannot be.
+    pub fn witnesses(&self) -> Vec<&[u8]> {
+        let words = Vec::from_iter(self.ends().into_iter().filter(|end| !is_number(end)));
+        match words.len() {
+            _ if self.weight.is_some() && !self.may_end_in_a_title => Vec::new(),
+            1 if self.weight.is_some() || !self.may_end_in_a_title => Vec::new(),
+            _ => words,
+        }
+    }
+
+    /// Refuses it unless it is an edge. `is_vertex` knows of its witnesses, in all the shares.
+    pub fn judge(
+        &self,
+        rest: &OfRows,
+        found: &Findings,
+        is_vertex: impl Fn(&[u8]) -> bool,
+        is_share: bool,
+    ) -> Result<()> {
+        let doubt = |reason: &str| format!("this line {reason}; {}", self.advice);
+        let witnesses = self.witnesses();
+        let is_borne_out = witnesses.is_empty() || witnesses.into_iter().any(is_vertex);
         let Some((fewest, most)) = rest.widths else {
             // An export writes its header even in a share that has no rows.
-            ensure!(has_number || !is_share, doubt("is the share's only row, and may be a header"));
+            ensure!(is_borne_out || !is_share, doubt("is the share's only row, and may be a header"));
             return Ok(());
         };
         if let Some(numbers) = &self.numbers {
@@ -72,8 +100,8 @@ impl FirstRow {
             doubt("may be the header that pandas writes for columns with no names")
         );
         ensure!(
-            has_number || self.ends().iter().any(|end| found.has(end)),
-            doubt("may be a header, since neither word is a vertex anywhere else")
+            is_borne_out && (self.ends().into_iter().all(is_number) || found.id_range().is_none()),
+            doubt("may be a header, since none of its words is a vertex anywhere else")
         );
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! Recognises an edge list's header, and finds from its titles which columns hold the ends and the weight.
 
-use anyhow::{Result, bail};
-use farline_files::{Row, is_number, is_title_of_row_names, quote};
+use anyhow::{Result, bail, ensure};
+use farline_files::{Row, Splitter, is_number, is_title_of_row_names, quote};
 
 use super::Columns;
+use super::separator::Reading;
 
 // Titles in lower case and without punctuation. `node1` is as likely a vertex.
 pub const SOURCES: &str = "source src from u sourceid srcid fromid fromnode fromnodeid sourcenode nodea";
@@ -12,6 +13,8 @@ pub const TARGETS: &str =
 const EITHER_END: &str = "id node vertex";
 const WEIGHTS: &str = "weight weights";
 const PERHAPS_WEIGHTS: &str = "w value count score strength";
+/// Those that no column of vertices has.
+const AMOUNTS: &str = "weight weights count score strength";
 const SERIALS: &str = "id edgeid index key row";
 
 fn is_among(title: &[u8], titles: &str) -> bool {
@@ -19,8 +22,33 @@ fn is_among(title: &[u8], titles: &str) -> bool {
     title.is_ascii() && titles.split(' ').any(|known| known.as_bytes().eq_ignore_ascii_case(&letters))
 }
 
+/// Titles that mean the same have the same.
+pub fn plainest(title: &[u8]) -> Vec<u8> {
+    let usual = [SOURCES, TARGETS, WEIGHTS].into_iter().find(|known| is_among(title, known));
+    match usual.and_then(|known| known.split(' ').next()) {
+        Some(first) => first.into(),
+        None if is_untitled(title) => Vec::new(),
+        None => title.to_ascii_lowercase(),
+    }
+}
+
+/// Whether pandas, Arrow or readr gives this title to the second level of an index.
+fn is_second_level(title: &[u8]) -> bool {
+    matches!(title, b"__index_level_1__" | b"Unnamed: 1" | b"...2")
+}
+
+fn is_untitled(title: &[u8]) -> bool {
+    is_title_of_row_names(title) || is_second_level(title)
+}
+
 pub fn is_title_of_an_end(word: &[u8]) -> bool {
     [SOURCES, TARGETS, EITHER_END].iter().any(|titles| is_among(word, titles))
+}
+
+/// Whether a column with this title, beside columns with these, may hold one of the ends.
+pub fn may_be_an_end(title: &[u8], others: &[String]) -> bool {
+    let ends = others.iter().filter(|other| is_title_of_an_end(other.as_bytes()));
+    !is_untitled(title) && !is_among(title, SERIALS) && ends.count() < 2
 }
 
 pub fn has_usual_titles(row: &Row) -> bool {
@@ -34,14 +62,39 @@ pub fn has_numbers_for_titles(row: &Row) -> bool {
         && titles.zip(0..).all(|(title, number): (_, u32)| title == number.to_string().as_bytes())
 }
 
+/// Whether a header is made of numbers that are no titles.
+pub fn are_counts(row: &Row) -> bool {
+    row.filled().all(is_number) && !has_numbers_for_titles(row)
+}
+
 fn holds_numbers(body: &[&Row], column: usize) -> bool {
     let mut cells =
         body.iter().map(|row| row.get(column)).filter(|cell| !matches!(*cell, b"" | b"NA")).peekable();
     cells.peek().is_some() && cells.all(is_number)
 }
 
-/// Whether `first` is surely a header of the rows in `body`.
-pub fn is_header(first: &Row, body: &[&Row]) -> bool {
+/// Where a row is that is surely the header.
+pub fn find(reading: &Reading) -> Option<usize> {
+    let at = reading.below_title();
+    let (first, body) = (&reading.rows[at], reading.body(Some(at)));
+    let is_padded_index = reading.lines[at].1.starts_with(b" ")
+        && has_numbers_for_titles(first)
+        && body.first().is_some_and(|row| row.width() == first.width() + 1);
+    (!reading.has_attributes() && (is_header(first, &body) || is_padded_index)).then_some(at)
+}
+
+/// The titles in the comment above the rows, which is where NumPy writes them.
+pub fn in_comment(comment: &[u8], reading: &Reading) -> Option<Row> {
+    let titles = Splitter::new(reading.separator).split(comment.get(1..)?).ok()?.clone();
+    (has_usual_titles(&titles) && reading.body(None).first()?.width() == titles.width()).then_some(titles)
+}
+
+fn is_header(first: &Row, body: &[&Row]) -> bool {
+    // pandas calls the values of a series 0.
+    if first.filled_width() == 3 && first.get(2) == b"0" {
+        let ends = [first.get(0), first.get(1)];
+        return ends == [b""; 2] || ends.iter().all(|end| end.len() > 1 && is_title_of_an_end(end));
+    }
     let begins_with_row_names = first.get(0).is_empty() && first.filled_width() > 2;
     if has_numbers_for_titles(first) {
         let has_words = |row: &&Row| !is_number(row.get(0)) && !is_number(row.get(1));
@@ -58,34 +111,79 @@ pub fn is_header(first: &Row, body: &[&Row]) -> bool {
 
 /// `titles` has one for each column of `body`.
 pub fn columns(titles: &[&[u8]], body: &[&Row]) -> Result<Columns> {
-    columns_among(titles, |column| holds_numbers(body, column))
+    let is_index = |column: usize| {
+        titles.get(column).is_some_and(|title| title.is_empty())
+            && body.iter().any(|row| !row.get(column).is_empty())
+    };
+    let mut titles = titles.to_vec();
+    if is_index(0) && is_index(1) {
+        titles[1] = b"Unnamed: 1";
+    }
+    columns_among(&titles, |column| holds_numbers(body, column))
+}
+
+/// Whether the titled columns may hold fewer than two of the ends.
+pub fn may_have_vertices_for_row_names(titles: &[&[u8]]) -> bool {
+    let may_be_end = |title: &&[u8]| {
+        !is_untitled(title) && ![WEIGHTS, PERHAPS_WEIGHTS].iter().any(|it| is_among(title, it))
+    };
+    let rest = Vec::from_iter(titles.iter().copied().filter(may_be_end));
+    rest.len() < 2 || is_untitled(titles[1]) || lacks_source(&rest)
+}
+
+/// Whether the first title is the target's, and none is the source's.
+fn lacks_source(titles: &[&[u8]]) -> bool {
+    titles[0].len() > 1
+        && is_among(titles[0], TARGETS)
+        && !titles[1..].iter().any(|title| is_title_of_an_end(title))
 }
 
 pub fn columns_among(titles: &[&[u8]], holds_numbers: impl Fn(usize) -> bool) -> Result<Columns> {
-    let titled = Vec::from_iter((0..titles.len()).filter(|&column| !is_title_of_row_names(titles[column])));
+    let (untitled, titled): (Vec<_>, Vec<_>) =
+        (0..titles.len()).partition(|&column| is_untitled(titles[column]));
+    let has_two_levels = untitled.len() > 1 && titles.iter().any(|title| is_second_level(title));
+    let unclear = || {
+        format!(
+            "the titles do not show which columns hold the two vertices and the weight: {}; give their numbers with \
+             --columns. A matrix is read only in Matrix Market's format",
+            list(titles.iter().copied())
+        )
+    };
     let only = |known: &str| {
         let mut found = titled.iter().copied().filter(|&column| is_among(titles[column], known));
         found.next().filter(|_| found.next().is_none())
     };
     let sure_weight = only(WEIGHTS);
-    let weight = sure_weight.or(only(PERHAPS_WEIGHTS).filter(|_| titled.len() > 2));
+    let of_a_series = only("0").filter(|column| titled.last() == Some(column));
+    // After `u,v` it is the weight, but beside `v` alone `w` may be the other end.
+    let is_an_end =
+        |&column: &usize| is_among(titles[column], "w") && only("v").is_some() && only(SOURCES).is_none();
+    let likely_weight = only(PERHAPS_WEIGHTS).filter(|column| !is_an_end(column)).or(of_a_series);
+    let weight = sure_weight.or(likely_weight.filter(|_| titled.len() > 2 || has_two_levels));
     let rest = Vec::from_iter(titled.iter().copied().filter(|&column| Some(column) != weight));
     let ends = match (only(SOURCES), only(TARGETS), &rest[..]) {
-        (Some(from), Some(to), _) | (_, _, &[from, to]) => [from, to],
+        (Some(from), Some(to), _) => [from, to],
         // The row names are then the vertices.
+        (_, _, []) if has_two_levels && untitled.len() == 2 => [untitled[0], untitled[1]],
+        _ if has_two_levels => bail!(unclear()),
         (_, _, &[to]) if to > 0 && is_title_of_row_names(titles[0]) => [0, to],
+        (_, _, &[from, to]) => {
+            // Under `key,value,cost` the weight is not `value`, and under `target,cost` the source is elsewhere.
+            let is_split = sure_weight.is_none() && weight.is_some_and(|weight| (from..to).contains(&weight));
+            let may_be_weight = lacks_source(&[titles[from], titles[to]])
+                || (!untitled.is_empty() && is_among(titles[to], "value"));
+            ensure!(!(is_split || (may_be_weight && holds_numbers(to))), unclear());
+            [from, to]
+        }
         (_, _, &[from, to, third])
             if weight.is_none()
                 && stem_of_placeholders(&[from, to, third].map(|at| titles[at])).is_some() =>
         {
             return Ok(Columns { ends: [from, to], weight: Some(third) });
         }
-        _ => bail!(
-            "the titles do not show which columns hold the two vertices and the weight: {}; give their numbers with \
-             --columns. A matrix is read only in Matrix Market's format",
-            list(titles.iter().copied())
-        ),
+        _ => bail!(unclear()),
     };
+    ensure!(!ends.iter().any(|&end| is_among(titles[end], AMOUNTS)), unclear());
     let may_be_weight = |column: &usize| {
         !ends.contains(column) && !is_among(titles[*column], SERIALS) && holds_numbers(*column)
     };

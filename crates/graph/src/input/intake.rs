@@ -4,13 +4,17 @@ use anyhow::{Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::description::Description;
 use super::doubts::Doubts;
 use super::edge_list::{self, Batch};
 use super::homes::{Address, Directory, Home};
+use super::outline::Outlines;
 use super::rows::{Rows, Turns};
-use super::survey::Survey;
-use super::{Files, counts, kept, names, oddities};
-use crate::crew::Crew;
+use super::sample::Samples;
+use super::survey::{NameSet, Survey};
+use super::{Layout, Listing, counts, kept, names, oddities};
+use crate::clustering::level::Level;
+use crate::crew::{Crew, Refusal};
 use crate::edges::{Edge, Edges, Graph};
 
 /// Fractional weights are scaled to integers that sum to this, which a float still holds exactly.
@@ -19,8 +23,14 @@ const SCALED_WEIGHT: f64 = (1u64 << 51) as f64;
 /// A part's files, and the ranks that are to read them.
 pub struct Task {
     pub part: usize,
-    pub files: Files,
+    pub listing: Listing,
     pub readers: std::ops::Range<usize>,
+}
+
+impl Task {
+    fn turns(&self, crew: &Crew) -> Turns {
+        Turns { place: crew.rank - self.readers.start, readers: self.readers.len() }
+    }
 }
 
 /// What this worker has of a task.
@@ -38,13 +48,21 @@ pub fn take_in(
     parts: usize,
     rounds: &[Option<Task>],
 ) -> Result<(Graph, Edges, Vec<String>)> {
-    let mut readings = rounds.iter().map(|task| read(crew, task.as_ref())).collect::<Result<Vec<_>>>()?;
+    let description = describe(crew, rounds)?;
+    let mut readings = rounds
+        .iter()
+        .map(|task| read(crew, task.as_ref(), description.as_ref()))
+        .collect::<Result<Vec<_>>>()?;
+    let outlines =
+        readings.iter().map(|it| it.doubts.files.outlines.clone()).fold(Outlines::default(), Outlines::merge);
+    crew.reduce(outlines, Outlines::merge)?.refuse_misfits().map_err(Refusal::of)?;
+    let elsewhere = (parts > 1).then(|| find_witnesses(crew, &readings)).transpose()?;
     let mut own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
     let are_whole_numbers = crew.reduce(own_names.all(names::is_whole_number), |one, other| one && other)?;
     drop(own_names);
     let mut home = Home::new(parts, are_whole_numbers);
     let batches = register(crew, &mut home, &mut readings)?;
-    let notes = judge(crew, &home, readings, parts > 1, are_whole_numbers)?;
+    let notes = judge(crew, &home, readings, elsewhere.as_ref(), are_whole_numbers)?;
 
     let (directory, scale) = (Directory::new(crew, &home)?, agree_on_scale(crew, &batches)?);
     let (first_named, names) = directory.names(crew.rank, home);
@@ -71,17 +89,66 @@ pub fn take_in(
         ..one
     })?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
-    ensure!(graph.degree > 0, crate::crew::Refusal(format!("the graph has no {lack}")));
+    ensure!(graph.degree > 0, Refusal(format!("the graph has no {lack}")));
     kept::keep(crew, graph, first_named, &names)?;
     Ok((graph, edges, notes))
 }
 
-fn read<'a>(crew: &mut Crew, task: Option<&'a Task>) -> Result<Reading<'a>> {
-    let rows = task.map_or(Ok(Rows::default()), |Task { files, readers, .. }| {
-        let turns = Turns { place: crew.rank - readers.start, readers: readers.len() };
-        super::read(files, turns, &|| Ok(crew.group.check()?))
+/// Every worker comes to the same description, from the samples of all the files of all the parts.
+fn describe(crew: &mut Crew, rounds: &[Option<Task>]) -> Result<Option<Description>> {
+    let tasks = || rounds.iter().flatten();
+    let told = |layout: &Layout| (layout.separator, layout.columns, layout.has_literal_names);
+    let layout = tasks().next().map(|task| task.listing.files.layout).unwrap_or_default();
+    let first = crew.reduce(told(&layout), |first, _| first)?;
+    let samples = tasks().try_fold(Samples::default(), |samples, task| {
+        ensure!(
+            told(&task.listing.files.layout) == first,
+            "{}: all the parts need the same --separator, --columns and --literal-names",
+            task.listing.files.name().display()
+        );
+        let more = super::sample(&task.listing, task.turns(crew), &|| Ok(crew.group.check()?))?;
+        Ok(samples.merge(more.of_part(task.part)))
     });
-    let Rows { list, doubts, .. } = crew.agree(rows)?;
+    let samples = crew.agree(samples)?;
+    let best = crew.reduce(samples, Samples::merge)?.best(layout);
+    best.map(|sample| Description::of(&sample, layout).map_err(Refusal::of)).transpose()
+}
+
+/// Those names in the parts' first rows which no other row of their own part has, but one of another part.
+fn find_witnesses(crew: &mut Crew, readings: &[Reading]) -> Result<NameSet> {
+    let union = |mut one: NameSet, mut other: NameSet| {
+        one.append(&mut other);
+        one
+    };
+    let asked =
+        crew.reduce(readings.iter().flat_map(|it| it.doubts.unknown_witnesses(&it.survey)).collect(), union)?;
+    // A reading's last batch has its first rows.
+    let batches =
+        readings.iter().filter(|_| !asked.is_empty()).flat_map(|it| it.batches.iter().rev().skip(1));
+    let found = batches.flat_map(|batch| batch.names.iter()).filter(|name| asked.contains(*name));
+    crew.reduce(found.map(<[u8]>::to_vec).collect(), union)
+}
+
+fn read<'a>(
+    crew: &mut Crew,
+    task: Option<&'a Task>,
+    description: Option<&Description>,
+) -> Result<Reading<'a>> {
+    let rows = task.map_or(Ok(Rows::default()), |task| {
+        super::read(&task.listing, description, task.turns(crew), &|| Ok(crew.group.check()?))
+    });
+    let rows = crew.agree(rows)?;
+    // One short line can ask for more vertices than a worker could name.
+    if let Some((vertices, place)) = crew.reduce(rows.matrix.clone(), Option::max)? {
+        let fits = (crew.rank == 0).then(|| Level::lacks_room(crew, vertices)).transpose()?.flatten();
+        crew.agree(fits.map_or(Ok(()), |reason| {
+            Err(anyhow!(
+                "{place}: each of the {vertices} rows is a vertex, and the cluster has no room for so many; number the \
+                 vertices from 1 with no gaps, or write an edge list ({reason})"
+            ))
+        }))?;
+    }
+    let Rows { list, doubts, .. } = crew.agree(rows.finish())?;
     let doubts = pool(crew, task, doubts)?.fold(Doubts::default(), Doubts::merge);
     let survey = pool(crew, task, Survey::of(&list.batches, &doubts))?.fold(Survey::default(), Survey::merge);
     Ok(Reading { task, batches: list.batches, doubts, survey })
@@ -120,21 +187,21 @@ fn judge(
     crew: &mut Crew,
     home: &Home,
     readings: Vec<Reading>,
-    is_share: bool,
+    elsewhere: Option<&NameSet>,
     are_whole_numbers: bool,
 ) -> Result<Vec<String>> {
     let name_counts =
         crew.group.all_reduce(crew.client, home.counts.as_flattened(), farline_group::Operation::Sum)?;
     let (mut notes, mut lengths) = (Vec::new(), Vec::new());
     let settled = readings.into_iter().try_for_each(|Reading { task, doubts, mut survey, .. }| {
-        let Some(Task { part, files, readers }) = task else { return Ok(()) };
+        let Some(Task { part, listing: Listing { files, .. }, readers }) = task else { return Ok(()) };
         (survey.first_rows.name_count, survey.rest.name_count) =
             (name_counts[2 * part], name_counts[2 * part + 1]);
         if readers.start == crew.rank {
             let first_rows: usize = doubts.files.first_rows.iter().map(|first| first.count).sum();
             lengths.push((doubts.files.promises.clone(), doubts.rows.edges + first_rows as u64));
         }
-        let said = doubts.settle(&survey, &files.name(), files.layout, is_share)?;
+        let said = doubts.settle(&survey, files.name(), files.layout, elsewhere)?;
         notes.extend(said.iter().map(|note| format!("{}: {note}", files.name().display())));
         Ok(())
     });

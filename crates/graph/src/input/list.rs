@@ -1,47 +1,60 @@
-//! Goes through the lines of one edge list, once its dialect is known.
+//! Goes through the lines of one edge list, by the description of the input.
 
-use anyhow::{Result, ensure};
-use farline_files::{Line, Lines, Separator, is_number, quote};
+use anyhow::{Context, Result, ensure};
+use farline_files::{Line, Lines, Row, Separator, Splitter, is_number, quote};
 
 use super::comments::Comments;
 use super::counts::{self, Promise};
-use super::dialect::{Dialect, Opening};
+use super::description::{Description, Fit, Opening};
+use super::dialect::Dialect;
 use super::first_row::FirstRow;
 use super::parser::Parser;
 use super::rows::Rows;
-use super::{Layout, foreign, header, matrix_market, remarks, unended};
-
-/// The comments above a list's first row, with their numbers.
-type Preamble = [(u64, Vec<u8>)];
+use super::sample::Sample;
+use super::{Beginning, Layout, foreign, header, matrix_market, remarks, unended};
 
 struct List<'a> {
     rows: &'a mut Rows,
     parser: Parser,
     comments: Comments,
     previous_comment: Vec<u8>,
-    /// Where this file's promises begin among all.
-    first_promise: usize,
+    promises: Vec<Promise>,
     /// The edges since the last of them.
     edge_count: u64,
 }
 
+/// Reads a text from its first line. An input has no description if none of its lists has a row.
+pub fn read(
+    lines: &mut Lines,
+    description: Option<&Description>,
+    layout: Layout,
+    rows: &mut Rows,
+) -> Result<()> {
+    // With no dialect, a comment may be a row in any.
+    let plain = |separator| Dialect::plain(separator, layout);
+    let mut others = Vec::from_iter(
+        Separator::ALL.map(plain).map(Parser::new).into_iter().filter(|_| description.is_none()),
+    );
+    let mut list = List::new(rows, description.map_or(plain(Separator::Space), |it| it.decision.dialect));
+    let beginning = super::pass_comments(lines, layout, |line| {
+        list.take_comment(line);
+        others.iter_mut().for_each(|parser| list.comments.note(line, parser));
+    })?;
+    match beginning {
+        Beginning::Matrix => return matrix_market::read(lines, rows),
+        Beginning::Nothing => list.close(lines),
+        Beginning::Row => read_rows(list, lines, description.context("it has gained rows")?, layout)?,
+    }
+    Ok(())
+}
+
 /// `lines` is at the first row.
-pub fn read(lines: &mut Lines, preamble: &Preamble, layout: Layout, rows: &mut Rows) -> Result<()> {
-    let mut ahead = lines.ahead()?;
-    ahead.retain(|line| !remarks::is_comment(line.text));
-    let (dialect, opening) =
-        match Dialect::decide(preamble.last().map_or(&[], |(_, text)| text), &ahead, layout) {
-            Ok(decision) => decision,
-            Err(error) => {
-                let foreign =
-                    ahead.iter().find_map(|line| Some((line.number, foreign::refuse_text(line.text).err()?)));
-                let (number, error) = foreign.unwrap_or((ahead[0].number, error));
-                return Err(error.context(lines.place_of(number)));
-            }
-        };
-    let mut list = List::new(rows, dialect);
-    list.take_preamble(lines, preamble);
-    let (repeated, mut held) = list.open(lines, opening, layout)?;
+fn read_rows(mut list: List, lines: &mut Lines, description: &Description, layout: Layout) -> Result<()> {
+    let sample = Sample::take(lines, &list.previous_comment, layout)?;
+    let Fit { dialect, opening, outline } =
+        description.fit(&sample, layout).map_err(|it| sample.explain(it))?;
+    list.parser = Parser::for_rows_like(&sample, dialect);
+    let (repeated, mut held) = list.open(lines, &opening, description, layout)?;
 
     let mut row_numbers = 0..;
     while lines.advance()? {
@@ -52,55 +65,62 @@ pub fn read(lines: &mut Lines, preamble: &Preamble, layout: Layout, rows: &mut R
         } else if repeated.as_deref() == Some(line.text) {
             held.iter_mut().for_each(|first| first.count += 1);
             list.edge_count += u64::from(held.is_some());
+        } else if description.is_repeated_by(line.text) {
+            continue;
         } else if list.rows.turns.has(row_numbers.next().filter(|_| lines.has_ending()).unwrap_or(0)) {
             list.take_row(lines)?;
         } else {
             list.pass_row(lines)?;
         }
     }
-    list.close(lines);
-    rows.doubts.files.first_rows.extend(held);
-    rows.doubts.files.weight_column = dialect.columns.weight;
-    Ok(())
-}
-
-/// Such a file shows no dialect, and its comments may be rows in any.
-pub fn read_only_comments(lines: &Lines, preamble: &Preamble, layout: Layout, rows: &mut Rows) {
-    let mut list = List::new(rows, Dialect::plain(Separator::Space, layout));
-    list.take_preamble(lines, preamble);
-    for separator in Separator::ALL {
-        let mut parser = Parser::new(Dialect::plain(separator, layout));
-        preamble.iter().for_each(|(number, text)| {
-            list.comments.note(Line { path: lines.line().path, number: *number, text }, &mut parser)
-        });
+    if let Opening::Counts(row) = opening {
+        ensure!(
+            counts::in_header(&row)
+                .is_some_and(|count| [count, count.saturating_mul(2)].contains(&list.edge_count)),
+            "{}: this line may be a header or an edge; {}, or remove that",
+            sample.place(),
+            description.advice()
+        );
+    }
+    let files = &mut list.rows.doubts.files;
+    files.first_rows.extend(held);
+    if let Some(outline) = outline {
+        files.weight_column = dialect.columns.weight;
+        files.outlines.add(outline);
     }
     list.close(lines);
+    Ok(())
 }
 
 impl<'a> List<'a> {
     fn new(rows: &'a mut Rows, dialect: Dialect) -> Self {
-        let (first_promise, parser) = (rows.doubts.files.promises.len(), Parser::new(dialect));
         Self {
             rows,
-            parser,
+            parser: Parser::new(dialect),
             comments: Comments::default(),
             previous_comment: Vec::new(),
-            first_promise,
+            promises: Vec::new(),
             edge_count: 0,
         }
     }
 
-    fn take_preamble(&mut self, lines: &Lines, preamble: &Preamble) {
-        preamble.iter().for_each(|(number, text)| {
-            self.take_comment(Line { path: lines.line().path, number: *number, text })
-        });
+    /// Goes to the end of the header, which begins in the line with this number.
+    fn skip_header(&mut self, lines: &mut Lines, number: u64, row: &Row) -> Result<()> {
+        while lines.line().number < number && lines.advance()? {}
+        if row.filled().any(|title| title.contains(&b'\n')) {
+            let mut splitter = Splitter::new(self.parser.dialect.separator);
+            lines.parse_row(|line| Ok(splitter.split(line.text).map(drop)?))?;
+        }
+        self.promise(lines.line(), counts::in_header(row));
+        Ok(())
     }
 
     /// Takes the first row. Returns its text if repeats of it are no edges yet, and the row if it is held back.
     fn open(
         &mut self,
         lines: &mut Lines,
-        opening: Opening,
+        opening: &Opening,
+        description: &Description,
         layout: Layout,
     ) -> Result<(Option<Vec<u8>>, Option<FirstRow>)> {
         let dialect = self.parser.dialect;
@@ -108,12 +128,15 @@ impl<'a> List<'a> {
         match opening {
             Opening::Edge if self.rows.turns.is_first() => self.take_row(lines)?,
             Opening::Edge => self.pass_row(lines)?,
+            Opening::Counts(row) => {
+                self.promise(lines.line(), counts::in_header(row));
+                role = "skipped as a header";
+            }
             Opening::Header { number, row } => {
-                while lines.line().number < number && lines.advance()? {}
+                self.skip_header(lines, *number, row)?;
                 (has_words, role) = (!row.filled().all(is_number), "skipped as a header");
-                self.promise(lines.line(), counts::in_header(&row));
-                let is_beyond_doubt = header::has_usual_titles(&row) && row.filled_width() > 2;
-                if layout.header.is_none() && !is_beyond_doubt && !header::has_numbers_for_titles(&row) {
+                let is_beyond_doubt = header::has_usual_titles(row) && row.filled_width() > 2;
+                if layout.header.is_none() && !is_beyond_doubt && !header::has_numbers_for_titles(row) {
                     let titles = dialect.columns.ends.map(|column| row.get(column).to_vec());
                     self.rows.doubts.files.headers.push((lines.place(), titles));
                 }
@@ -121,7 +144,9 @@ impl<'a> List<'a> {
             Opening::Undecided => {
                 held = lines.parse_row(|line| {
                     let edge = self.parser.parse(line.text).or_else(|error| name_format(line, error))?;
-                    Ok(edge.map(|edge| FirstRow::new(edge, dialect.separator, line.place())))
+                    Ok(edge.map(|edge| {
+                        FirstRow::new(edge, dialect.separator, line.place(), description.advice())
+                    }))
                 })?;
                 has_words = held.as_ref().is_some_and(|first| first.has_only_words);
                 self.edge_count += u64::from(held.is_some());
@@ -172,26 +197,29 @@ impl<'a> List<'a> {
     }
 
     fn take_comment(&mut self, line: Line) {
-        self.comments.note(line, &mut self.parser);
-        self.promise(line, counts::in_comment(line.text, &self.previous_comment));
+        if !line.text.trim_ascii().is_empty() {
+            self.comments.note(line, &mut self.parser);
+            self.promise(line, counts::in_comment(line.text, &self.previous_comment));
+        }
         line.text.clone_into(&mut self.previous_comment);
     }
 
     fn promise(&mut self, line: Line, count: Option<u64>) {
         let Some(count) = count else { return };
         self.settle_promise();
-        self.rows.doubts.files.promises.push(Promise { place: line.place(), count, found: 0 });
+        self.promises.push(Promise { place: line.place(), count, found: 0 });
     }
 
     fn settle_promise(&mut self) {
         let found = std::mem::take(&mut self.edge_count);
-        if let Some(promise) = self.rows.doubts.files.promises[self.first_promise..].last_mut() {
+        if let Some(promise) = self.promises.last_mut() {
             promise.found = found;
         }
     }
 
     fn close(mut self, lines: &Lines) {
         self.settle_promise();
+        self.rows.doubts.files.promises.append(&mut self.promises);
         self.rows.doubts.files.notes.extend(self.comments.first_without_blank.map(|number| {
             let place = lines.place_of(number);
             format!("warning: {place} and any like it are skipped as comments; a name that begins with # or % needs quotes")

@@ -68,9 +68,7 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
         "{size_place}: {entries} entries are promised, but {found} follow; a part's share of a matrix needs a \
          banner and a size line of its own"
     );
-    for row in (0..vertices).filter(|&row| rows.turns.has(row.into())) {
-        rows.list.push_vertex(from.format(row + 1).as_bytes())?;
-    }
+    rows.matrix = rows.matrix.take().max(Some((vertices, size_place)));
     let mirrors = if kind.is_symmetric { "" } else { "; one and its mirror image add up" };
     rows.doubts.files.notes.push(format!(
         "read as Matrix Market, with vertices 1 to {vertices}; each entry is an edge{mirrors}"

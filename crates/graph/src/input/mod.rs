@@ -5,10 +5,12 @@
 //! | file | role |
 //! | --- | --- |
 //! | `intake`, `kept` | the whole stage, and what it leaves in the store |
-//! | `files` | where a part's files are, and their digest |
+//! | `files` | where a part's files are, and that they stay what they were |
+//! | `sample`, `description`, `outline` | one description for all the files of all the parts, to which each is held |
 //! | `dialect` | how a list is laid out, from its first lines |
 //! | `separator`, `header`, `row_names` | the three questions of that |
 //! | `parser`, `remarks` | from a row to an edge, given the dialect |
+//! | `vertices` | what a name may look like |
 //! | `list`, `rows`, `edge_list` | one file's lines, a worker's turns at them, and its edges |
 //! | `doubts`, `survey`, `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
 //! | `names`, `homes` | the vertices' numbers |
@@ -21,6 +23,7 @@ mod aside;
 mod columnar;
 mod comments;
 mod counts;
+mod description;
 mod dialect;
 mod doubts;
 mod edge_list;
@@ -36,30 +39,34 @@ mod matrix_market;
 mod names;
 mod npy;
 mod oddities;
+mod outline;
 mod parquet;
 mod parser;
 mod remarks;
 mod row_names;
 mod rows;
+mod sample;
 mod separator;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod vertices;
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::BufRead;
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use farline_files::Separator;
-use farline_files::{Lines, parse_word, quote};
+use farline_files::{Line, Lines, parse_word, quote};
 use serde::{Deserialize, Serialize};
 
 use crate::Check;
-use aside::ReadAside;
-pub use files::Files;
+use description::Description;
+pub use files::{Files, Listing};
 use rows::{Rows, Turns};
+use sample::{Sample, Samples};
 
 /// What the user has said about an edge list. The rest is found out from the file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -70,10 +77,13 @@ pub struct Layout {
     pub separator: Option<Separator>,
     /// The columns to read. Others are then allowed.
     pub columns: Option<Columns>,
+    /// Whether a name is taken even if it looks like something else. No graph is read as another for that, so a run does not store it.
+    #[serde(skip)]
+    pub has_literal_names: bool,
 }
 
 /// Where an edge's ends and its weight are in a row. As text, `2,3` or `2,3,5`, counted from one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Columns {
     ends: [usize; 2],
     weight: Option<usize>,
@@ -102,62 +112,104 @@ impl FromStr for Columns {
     }
 }
 
-/// Reads this worker's share of a part's files. With a file for each reader, each takes whole ones.
-fn read(files: &Files, turns: Turns, check: Check) -> Result<Rows> {
-    let (layout, mut files, mut rows) = (files.layout, files.each()?, Rows::default());
-    match files.len() >= turns.readers {
-        true => files = files.into_iter().skip(turns.place).step_by(turns.readers).collect(),
-        false => rows.turns = turns,
-    }
-    for (name, path) in files {
-        let mut input = BufReader::with_capacity(1 << 16, ReadAside::start(&path, check)?);
-        let context = || format!("cannot read {}", name.display());
-        let read_columns = match input.fill_buf().with_context(context)? {
-            start if start.starts_with(parquet::MAGIC) => parquet::read,
-            start if start.starts_with(npy::MAGIC) => npy::read,
-            _ => {
-                parse(input, &name, layout, &mut rows)?;
-                continue;
-            }
-        };
-        ensure!(
-            layout.header.is_none() && layout.separator.is_none(),
-            "{} is not text, and takes no --header, --no-header or --separator",
-            name.display()
-        );
-        read_columns(File::open(&path).with_context(context)?, &name, layout, &mut rows, check)
-            .with_context(context)?;
-    }
-    rows.finish()
+type ColumnReader = fn(File, &Path, Layout, &mut Rows, Check) -> Result<()>;
+
+/// What reads a file with typed columns. Text has none.
+fn column_reader(input: &mut impl BufRead, name: &Path) -> Result<Option<ColumnReader>> {
+    Ok(match input.fill_buf().with_context(|| format!("cannot read {}", name.display()))? {
+        start if start.starts_with(parquet::MAGIC) => Some(parquet::read),
+        start if start.starts_with(npy::MAGIC) => Some(npy::read),
+        _ => None,
+    })
 }
 
-fn parse(input: impl BufRead, path: &Path, layout: Layout, rows: &mut Rows) -> Result<()> {
-    let (mut lines, mut comments) = (Lines::new(input, path)?, Vec::new());
+/// Refuses a file that has neither typed columns nor a first line.
+fn glance(input: &mut impl BufRead, name: &Path) -> Result<()> {
+    if column_reader(input, name)?.is_none() {
+        Lines::new(input, name)?.advance()?;
+    }
+    Ok(())
+}
+
+/// Samples this worker's share of a part's files. The workers' shares are in the order of the files.
+fn sample(listing: &Listing, turns: Turns, check: Check) -> Result<Samples> {
+    let (entries, mut samples) = (&listing.entries, Samples::default());
+    for entry in entries.chunks(entries.len().div_ceil(turns.readers)).nth(turns.place).unwrap_or_default() {
+        samples =
+            samples.merge(entry.look(check, |mut input| match column_reader(&mut input, entry.name())? {
+                Some(_) => Ok(Samples::default()),
+                None => sample_text(input, entry.name(), listing.files.layout),
+            })?);
+    }
+    Ok(samples)
+}
+
+fn sample_text(input: impl BufRead, name: &Path, layout: Layout) -> Result<Samples> {
+    let (mut lines, mut comment) = (Lines::new(input, name)?, Vec::new());
+    Ok(match pass_comments(&mut lines, layout, |line| line.text.clone_into(&mut comment))? {
+        Beginning::Row => Samples::of(Sample::take(&mut lines, &comment, layout)?, layout),
+        Beginning::Matrix | Beginning::Nothing => Samples::default(),
+    })
+}
+
+/// Reads this worker's share of a part's files. With a file for each reader, each takes whole ones.
+fn read(listing: &Listing, description: Option<&Description>, turns: Turns, check: Check) -> Result<Rows> {
+    let (layout, mut rows) = (listing.files.layout, Rows::default());
+    let mut entries = Vec::from_iter(&listing.entries);
+    match entries.len() >= turns.readers {
+        true => entries = entries.into_iter().skip(turns.place).step_by(turns.readers).collect(),
+        false => rows.turns = turns,
+    }
+    for entry in entries {
+        let name = entry.name();
+        entry.read(check, |input| {
+            let Some(read_columns) = column_reader(input, name)? else {
+                return list::read(&mut Lines::new(input, name)?, description, layout, &mut rows);
+            };
+            ensure!(
+                layout.header.is_none() && layout.separator.is_none(),
+                "{} is not text, and takes no --header, --no-header or --separator",
+                name.display()
+            );
+            let mut read = || read_columns(File::open(entry.path())?, name, layout, &mut rows, check);
+            read().with_context(|| format!("cannot read {}", name.display()))
+        })?;
+    }
+    listing.confirm_names().map(|()| rows)
+}
+
+/// What comes after the comments at the top of a text.
+enum Beginning {
+    Row,
+    Matrix,
+    Nothing,
+}
+
+/// Goes from before the first line to the first row or to a banner, and hands over the comments on the way.
+fn pass_comments(lines: &mut Lines, layout: Layout, mut take: impl FnMut(Line)) -> Result<Beginning> {
     while lines.advance()? {
         if lines.line().number == 1 {
             foreign::refuse_lgl(&lines.ahead()?).with_context(|| lines.place())?;
         }
         let line = lines.line();
         if matrix_market::is_banner(line.text) {
-            let is_default = matches!(layout, Layout { header: None, separator: None, columns: None });
             ensure!(
-                is_default,
+                matches!(layout, Layout { header: None, separator: None, columns: None, .. }),
                 "{} is a Matrix Market file, which takes no --header, --no-header, --separator or --columns",
-                path.display()
+                line.path.display()
             );
-            return matrix_market::read(&mut lines, rows);
+            return Ok(Beginning::Matrix);
         }
         // With --header, the user has said what to do with the first row.
-        if remarks::is_comment(line.text) || layout.header != Some(true) {
+        if !line.text.is_empty() && (remarks::is_comment(line.text) || layout.header != Some(true)) {
             foreign::refuse_text(line.text).with_context(|| lines.place())?;
         }
         if !remarks::is_comment(line.text) {
-            return list::read(&mut lines, &comments, layout, rows);
+            return Ok(Beginning::Row);
         }
-        comments.push((line.number, line.text.to_vec()));
+        take(line);
     }
-    list::read_only_comments(&lines, &comments, layout, rows);
-    Ok(())
+    Ok(Beginning::Nothing)
 }
 
 #[inline]

@@ -4,7 +4,7 @@
 use std::hash::{Hash, Hasher};
 
 use anyhow::{Context, Result};
-use farline_files::whole_number;
+use farline_files::{Number, exact_integer};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -196,9 +196,13 @@ pub fn is_integer(name: &[u8]) -> bool {
 }
 
 /// With neither a point nor a sign in its exponent, as in `12e3`, it is more likely hexadecimal.
+pub fn is_float(name: &[u8]) -> bool {
+    name.contains(&b'.') || name.iter().skip(1).any(|&byte| byte == b'+')
+}
+
 pub fn float_as_integer(name: &[u8]) -> Option<Name> {
-    let is_float = name.iter().any(|byte| b".+".contains(byte));
-    is_float.then(|| whole_number(name))?.map(|digits| Name::from_slice(digits.as_bytes()))
+    let integer = is_float(name).then(|| exact_integer(Number::Text(name)))?.ok()?;
+    Some(Name::from_slice(itoa::Buffer::new().format(integer).as_bytes()))
 }
 
 #[cfg(test)]

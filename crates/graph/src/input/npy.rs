@@ -34,8 +34,8 @@ pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Che
         header.shape().iter().try_fold(item_bytes as u64, |bytes, &length| bytes.checked_mul(length));
     ensure!(promised == Some(file.metadata()?.len() - start), "it is cut short or damaged");
 
-    let (count, all, columns) = lay_out(&header, item_bytes, layout)?;
-    let (mut intake, chosen) = Intake::new(rows, name, "a NumPy array", columns, all.len())?;
+    let (count, all, titles, columns) = lay_out(&header, item_bytes, layout)?;
+    let (mut intake, chosen) = Intake::new(rows, name, "a NumPy array", &titles, columns, all.len())?;
     let mut pieces = vec![Vec::new(); chosen.len()];
     for first in (0..count).step_by(TURN_ROWS as usize).filter(|&first| turns.has(first)) {
         check()?;
@@ -60,8 +60,12 @@ pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Che
     Ok(())
 }
 
-/// The number of edges, all the columns, and those to read.
-fn lay_out(header: &NpyHeader, item_bytes: usize, layout: Layout) -> Result<(u64, Vec<Column>, Columns)> {
+/// The number of edges, all the columns, any titles of those, and those to read.
+fn lay_out(
+    header: &NpyHeader,
+    item_bytes: usize,
+    layout: Layout,
+) -> Result<(u64, Vec<Column>, Vec<String>, Columns)> {
     let is_told = layout.columns.is_some();
     let (count, width, is_transposed) = match (header.dtype(), header.shape()) {
         (DType::Record(fields), &[count]) => {
@@ -79,7 +83,7 @@ fn lay_out(header: &NpyHeader, item_bytes: usize, layout: Layout) -> Result<(u64
             let holds_numbers =
                 |at: usize| matches!(&all[at].kind, DType::Plain(it) if is_number(it.type_char()));
             let columns = columnar::choose(&titles, holds_numbers, layout)?;
-            return Ok((count, all, columns));
+            return Ok((count, all, titles, columns));
         }
         (_, &[count @ 2, width @ (2 | 3)] | &[count @ 3, width @ 3]) if !is_told => bail!(
             "an array of {count} by {width} may have a row for each edge, or a column, or be a matrix; if it has a row for \
@@ -103,7 +107,7 @@ fn lay_out(header: &NpyHeader, item_bytes: usize, layout: Layout) -> Result<(u64
         false => Column { kind: header.dtype(), offset: at * count * item_bytes as u64, stride: item_bytes },
     };
     let usual = Columns { ends: [0, 1], weight: (width == 3).then_some(2) };
-    Ok((count, (0..width).map(column).collect(), layout.columns.unwrap_or(usual)))
+    Ok((count, (0..width).map(column).collect(), Vec::new(), layout.columns.unwrap_or(usual)))
 }
 
 /// Text is turned into UTF-8 where it lies.

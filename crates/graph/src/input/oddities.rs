@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use anyhow::{Result, bail};
-use farline_files::{is_number, parse_word, quote, whole_number};
+use farline_files::{is_number, parse_word, quote};
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
@@ -11,6 +11,7 @@ use super::doubts::OfRows;
 use super::header::{SOURCES, TARGETS};
 use super::names::{Names, is_integer};
 use super::survey::Findings;
+use super::vertices;
 
 /// A row with a weight, among rows that have none.
 #[derive(Clone, Serialize, Deserialize)]
@@ -73,10 +74,6 @@ pub fn is_word(name: &[u8]) -> bool {
     !name.iter().all(u8::is_ascii_digit) && !is_number(name)
 }
 
-pub fn is_rounded(name: &[u8]) -> bool {
-    matches!(name, [.., b'E', b'+', b'1'..=b'9', _]) && is_number(name) && whole_number(name).is_none()
-}
-
 /// The names that are no numbers, if they are one or two, and fewer than the others.
 fn words_among_numbers(Findings { words, name_count, .. }: &Findings) -> Vec<&[u8]> {
     let are_few = words.len() < 3 && 2 * (words.len() as u64) < *name_count;
@@ -85,22 +82,8 @@ fn words_among_numbers(Findings { words, name_count, .. }: &Findings) -> Vec<&[u
 
 /// Ids that are missing, or that a spreadsheet has rounded, would make one vertex of many.
 pub fn refuse_lost_ids(found: &Findings) -> Result<()> {
-    let is_missing = |name: &&[u8]| {
-        ["NA", "NaN", "null", "None", "<NA>", "\\N"].iter().any(|it| it.as_bytes().eq_ignore_ascii_case(name))
-    };
-    if let Some(name) = words_among_numbers(found).into_iter().find(is_missing) {
-        bail!(
-            "the vertices are numbers, so {} seems to stand for ids that are missing; remove those rows",
-            quote(name)
-        );
-    }
-    if let Some(name) = &found.rounded {
-        bail!(
-            "the id {} seems to have been rounded by a spreadsheet; save the ids with all their digits",
-            quote(name)
-        );
-    }
-    Ok(())
+    words_among_numbers(found).into_iter().try_for_each(vertices::check_word_among_numbers)?;
+    found.rounded.as_deref().map_or(Ok(()), vertices::refuse_rounded)
 }
 
 /// Names are compared as text, which may surprise the owner of a graph of numbers.

@@ -5,15 +5,16 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use farline_files::{IndexLevel, pandas_index};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::Layout;
 use super::columnar::{self, Cell, Intake};
 use super::rows::{Rows, TURN_ROWS};
+use super::{Layout, header};
 use crate::Check;
 
 pub const MAGIC: &[u8] = b"PAR1\x15";
@@ -58,8 +59,17 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
         kind(&all[at]).is_some_and(|kind| kind != Kind::Text)
             || all[at].converted_type() == ConvertedType::DECIMAL
     };
+    for level in pandas_index(reader.metadata().file_metadata())? {
+        let IndexLevel::Range(index) = level else { continue };
+        ensure!(
+            layout.columns.is_some() || !header::may_be_an_end(index.name.as_bytes(), &titles),
+            "its index {:?} may hold vertices, but is no column; save the frame after reset_index(), or if the columns \
+             have both ends, give their numbers with --columns",
+            index.name
+        );
+    }
     let columns = columnar::choose(&titles, holds_numbers, layout)?;
-    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", columns, all.len())?;
+    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, columns, all.len())?;
     let kind_of = |&at: &usize| {
         kind(&all[at])
             .with_context(|| format!("the column {:?} holds neither integers, floats nor text", titles[at]))

@@ -1,14 +1,17 @@
-//! Turns one row of an edge list into an edge. It needs only the list's [`Dialect`], and remembers nothing.
+//! Turns one row of an edge list into an edge, by the list's [`Dialect`]. It remembers nothing of one row for the next.
 
 use anyhow::{Result, anyhow, bail, ensure};
 use farline_files::{Row, Separator, Splitter, is_number, quote};
+use foldhash::HashSet;
 
 use super::dialect::Dialect;
-use super::{header, parse_weight, remarks, separator};
+use super::sample::Sample;
+use super::separator::{self, Reading};
+use super::{header, parse_weight, remarks, vertices};
 
 /// The bytes for which a row needs a closer look, unless they are its separator.
 fn is_suspect(byte: u8) -> bool {
-    matches!(byte, 0..0x20 | b'#' | b'%' | b'{' | b',' | b';')
+    matches!(byte, 0..0x20 | b'#' | b'%' | b',' | b';') || vertices::is_bracket(byte)
 }
 
 pub struct Edge<'a> {
@@ -25,16 +28,36 @@ pub struct Parser {
     splitter: Splitter,
     /// Lists that were joined may have tabs in some rows and spaces in others.
     without_tabs: Option<Splitter>,
+    /// Those between tabs in the first rows.
+    known_names: HashSet<Vec<u8>>,
 }
 
 impl Parser {
+    /// A row with no tab may be one name or a remark, so it is an edge only if it is like the sample's.
+    pub fn for_rows_like(sample: &Sample, dialect: Dialect) -> Self {
+        let mut this = Self::new(dialect);
+        if this.without_tabs.is_some() {
+            let reading = Reading::new(&sample.lines, Separator::Tab);
+            let names = reading.body(None).into_iter().flat_map(|row| [row.get(0), row.get(1)]);
+            this.known_names = names.map(<[u8]>::to_vec).collect();
+        }
+        this
+    }
+
     pub fn new(dialect: Dialect) -> Self {
-        let may_lack_tabs =
-            dialect.separator == Separator::Tab && !dialect.is_separator_given && dialect.width.is_none();
+        let may_lack_tabs = dialect.separator == Separator::Tab
+            && !(dialect.is_separator_given || dialect.has_blanks_in_names)
+            && dialect.width.is_none();
         let without_tabs = may_lack_tabs.then(|| Splitter::new(Separator::Space));
         let suspects =
             std::array::from_fn(|byte| is_suspect(byte as u8) && byte as u8 != dialect.separator.byte());
-        Self { dialect, suspects, splitter: Splitter::new(dialect.separator), without_tabs }
+        Self {
+            dialect,
+            suspects,
+            splitter: Splitter::new(dialect.separator),
+            without_tabs,
+            known_names: HashSet::default(),
+        }
     }
 
     /// `None` for a row of empty fields.
@@ -63,12 +86,33 @@ impl Parser {
         let fits = match (attributes, dialect.width) {
             (Some(_), _) => row.width() == 2,
             (None, Some(width)) => row.width() == width && width >= dialect.columns.width(),
-            (None, None) => row.width() >= 2 && row.filled_width() <= 3,
+            (None, None) => {
+                row.width() >= 2 && row.filled_width() <= 2 + usize::from(dialect.may_have_weights)
+            }
         };
         let [from, to] = dialect.columns.ends;
         let ends = [row.get(from), row.get(to)];
         if !fits || ends[0].is_empty() || ends[1].is_empty() {
             return Err(explain_shape(dialect, row, attributes.is_some(), fits));
+        }
+        if !dialect.has_literal_names {
+            if needs_a_look {
+                vertices::check_brackets(row, dialect.columns)?;
+            }
+            vertices::check_present(row, from, dialect.has_codes)?;
+            vertices::check_present(row, to, dialect.has_codes)?;
+        }
+        if separator != dialect.separator {
+            ensure!(
+                ends.into_iter().all(is_number)
+                    || ends.iter().any(|end| !is_number(end) && self.known_names.contains(*end)),
+                "{} has no tab, as other rows have, so it may be one name or no edge at all; if spaces separate its \
+                 fields, give --separator space",
+                quote(text)
+            );
+        }
+        if are_blanks_assumed && dialect.expects_weights && row.width() == 2 && attributes.is_none() {
+            refuse_doubtful_spaces(text)?;
         }
         if needs_a_look {
             check_name(ends[0], row.is_quoted(from), are_blanks_assumed)?;
@@ -98,6 +142,16 @@ fn refuse_doubtful_tabs(text: &[u8], row: &Row) -> Result<()> {
     if row.width() > cells.len().max(3) && !row.filled().all(is_number) {
         return separator::refuse(Separator::Tab, Separator::Space);
     }
+    Ok(())
+}
+
+/// In a table that is separated by single spaces, an empty vertex would make a vertex of the weight.
+fn refuse_doubtful_spaces(text: &[u8]) -> Result<()> {
+    ensure!(
+        !matches!(Vec::from_iter(text.split(|&byte| byte == b' '))[..], [[], _, [_, ..]] | [_, [], [_, ..]]),
+        "a space may be padding or mark an empty field, in {}; if it is padding, give --separator space",
+        quote(text)
+    );
     Ok(())
 }
 
@@ -142,6 +196,10 @@ fn explain_shape(dialect: &Dialect, row: &Row, has_attributes: bool, fits: bool)
         (Some(_), _) if !has_attributes => anyhow!("--columns names a column that is not there ({fields})"),
         (_, 3..) if has_attributes => anyhow!(
             "a name may hold the separator ({fields}); have NetworkX write the list with delimiter='\\t'"
+        ),
+        (_, 3..) if !dialect.may_have_weights => anyhow!(
+            "this row has more fields than the header ({fields}); a name that holds a separator needs double quotes, and \
+             a weight needs a title"
         ),
         (_, 3..) => {
             anyhow!("expected two vertices and perhaps a weight ({fields}); {}", advise(dialect, row))

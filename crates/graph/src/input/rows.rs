@@ -40,6 +40,8 @@ pub struct Rows {
     pub doubts: Doubts,
     /// For the file that is being read.
     pub turns: Turns,
+    /// The rows of the largest matrix, each of which is to be a vertex, and the place of its size line.
+    pub matrix: Option<(u32, String)>,
 }
 
 impl Rows {
@@ -67,6 +69,10 @@ impl Rows {
 
     /// Closes the list, with a last batch of the first rows that were held back. Those may still be refused.
     pub fn finish(mut self) -> Result<Self> {
+        let (vertices, mut name) = (self.matrix.as_ref().map_or(0, |it| it.0), itoa::Buffer::new());
+        for row in (0..vertices).filter(|&row| self.turns.has(row.into())) {
+            self.list.push_vertex(name.format(row + 1).as_bytes())?;
+        }
         self.list.close_batch()?;
         if !self.turns.is_first() {
             self.doubts.files = OfFiles::default();

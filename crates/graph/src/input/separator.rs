@@ -1,22 +1,63 @@
 //! Finds what separates an edge list's fields, from its first rows.
 
 use anyhow::{Result, bail};
-use farline_files::{Line, Row, Separator, Splitter, is_number};
+use farline_files::{BadQuote, Row, Separator, Splitter, is_number};
 
 use super::remarks;
 
-/// Some lines, as one separator splits them. One that it cannot split has no fields.
-pub struct Reading {
+/// The rows in some lines, as one separator splits them. One that it cannot split has no fields.
+pub struct Reading<'a> {
     pub separator: Separator,
     pub rows: Vec<Row>,
+    /// The line with which each begins, and its number.
+    pub lines: Vec<(u64, &'a [u8])>,
 }
 
-impl Reading {
-    pub fn new(lines: &[Line], separator: Separator) -> Self {
-        let mut splitter = Splitter::new(separator);
-        let split =
-            |line: &Line| splitter.split(remarks::strip(line.text, separator).0).cloned().unwrap_or_default();
-        Self { separator, rows: lines.iter().map(split).collect() }
+impl<'a> Reading<'a> {
+    /// The first of the lines is no comment.
+    pub fn new(lines: &'a [(u64, Vec<u8>)], separator: Separator) -> Self {
+        let (mut splitter, mut rest) = (Splitter::new(separator), lines.iter());
+        let mut split = |text: &[u8]| splitter.split(remarks::strip(text, separator).0).cloned();
+        let mut this = Self { separator, rows: Vec::new(), lines: Vec::new() };
+        while let Some((number, first)) = rest.find(|(_, text)| !remarks::is_comment(text)) {
+            let (mut text, mut row) = (first.clone(), split(first));
+            while let Err(BadQuote::Open) = row
+                && let Some((_, more)) = rest.next()
+            {
+                text.push(b'\n');
+                text.extend(more);
+                if more.contains(&b'"') {
+                    row = split(&text);
+                }
+            }
+            // The last row may go on beyond these lines.
+            if this.rows.is_empty() || !matches!(row, Err(BadQuote::Open)) {
+                this.rows.push(row.unwrap_or_default());
+                this.lines.push((*number, first));
+            }
+        }
+        this
+    }
+
+    /// Whether the first row ends in NetworkX's attributes.
+    pub fn has_attributes(&self) -> bool {
+        remarks::strip(self.lines[0].1, self.separator).1.is_some()
+    }
+
+    /// Where the first row with several fields is.
+    pub fn below_title(&self) -> usize {
+        self.rows.iter().position(|row| row.filled_width() > 1).unwrap_or(0)
+    }
+
+    /// The rows that may be edges, if the header is this one.
+    pub fn body(&self, header_at: Option<usize>) -> Vec<&Row> {
+        let below = self.rows.iter().zip(&self.lines).skip(header_at.map_or(0, |at| at + 1));
+        let header = header_at.map(|at| self.lines[at].1);
+        below.filter(|(row, line)| row.filled_width() > 1 && Some(line.1) != header).map(|it| it.0).collect()
+    }
+
+    pub fn has_the_fields_of(&self, other: &Self) -> bool {
+        self.fields().eq(other.fields())
     }
 
     /// A title, or a row that is damaged, must not hide the separator of the rest.
@@ -29,7 +70,7 @@ impl Reading {
     }
 
     /// The rows but for the first, which may be a header, unless it is the only one.
-    fn body(&self) -> &[Row] {
+    fn later_rows(&self) -> &[Row] {
         &self.rows[usize::from(self.rows.len() > 1)..]
     }
 
@@ -40,11 +81,11 @@ impl Reading {
 
     fn is_even(&self) -> bool {
         self.rows.iter().all(|row| row.width() > 1)
-            && self.body().iter().all(|row| row.width() == self.body()[0].width())
+            && self.later_rows().iter().all(|row| row.width() == self.later_rows()[0].width())
     }
 }
 
-pub fn find(lines: &[Line]) -> Result<Reading> {
+pub fn find(lines: &[(u64, Vec<u8>)]) -> Result<Reading<'_>> {
     let [tabs, semicolons, pipes, commas, blanks] =
         Separator::ALL.map(|separator| Reading::new(lines, separator));
     let mut marks =
@@ -63,7 +104,7 @@ pub fn find(lines: &[Line]) -> Result<Reading> {
     if !mark.fields().any(|field| field.contains(&b' ')) || !is_rival(&blanks, mark.separator) {
         return Ok(mark);
     }
-    let are_numbers = blanks.body().iter().flat_map(Row::filled).all(is_number);
+    let are_numbers = blanks.later_rows().iter().flat_map(Row::filled).all(is_number);
     let is_alike = |(one, other): (&Row, &Row)| one.width() == 1 || one.filled().eq(other.filled());
     match mark.separator {
         Separator::Tab if mark.rows.iter().zip(&blanks.rows).all(is_alike) => Ok(mark),
@@ -80,8 +121,8 @@ fn is_rival(blanks: &Reading, mark: Separator) -> bool {
         3 => is_number(row.get(2)),
         _ => row.filled().all(is_number),
     };
-    blanks.body().iter().all(is_edge)
-        && (is_edge(&blanks.rows[0]) || blanks.rows[0].width() == blanks.body()[0].width())
+    blanks.later_rows().iter().all(is_edge)
+        && (is_edge(&blanks.rows[0]) || blanks.rows[0].width() == blanks.later_rows()[0].width())
         && !blanks.fields().any(|field| field.ends_with(&[mark.byte()]))
 }
 

@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::doubts::Doubts;
 use super::edge_list::Batch;
-use super::oddities;
+use super::{oddities, vertices};
 
 /// Of words, and of a vertex's neighbours, it is enough to know that there are more than two.
 const EXAMPLES_MAX: usize = 3;
 
-type NameSet = BTreeSet<Vec<u8>>;
+pub type NameSet = BTreeSet<Vec<u8>>;
 
 /// The findings in some rows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl Findings {
                     this.words.insert(name.to_vec());
                     places.insert(name, place);
                 }
-                if oddities::is_rounded(name) {
+                if vertices::is_rounded(name) {
                     this.rounded = Some(name.to_vec());
                 }
             }

@@ -14,9 +14,12 @@ type EdgeList = Vec<String>;
 
 /// Does what two workers do, with no store between them.
 fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
+    let sample = sample_text(bytes, Path::new(name), layout)?.best(layout);
+    let description = sample.map(|sample| Description::of(&sample, layout)).transpose()?;
     let read = |place| {
         let mut rows = Rows { turns: Turns { place, readers: 2 }, ..Rows::default() };
-        super::parse(bytes, Path::new(name), layout, &mut rows).and_then(|()| rows.finish())
+        list::read(&mut Lines::new(bytes, Path::new(name))?, description.as_ref(), layout, &mut rows)
+            .and_then(|()| rows.finish())
     };
     let readers = [read(0)?, read(1)?];
     let doubts = readers[0].doubts.clone().merge(readers[1].doubts.clone());
@@ -35,7 +38,12 @@ fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(Edg
         }
         found.name_count = (names.count() - before) as u64;
     }
-    let mut notes = doubts.clone().settle(&survey, Path::new(name), layout, is_share)?;
+    let mut notes = doubts.clone().settle(
+        &survey,
+        Path::new(name),
+        layout,
+        is_share.then(survey::NameSet::new).as_ref(),
+    )?;
     counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
     if !names.iter().all(|(name, _)| names::is_whole_number(name)) {
         notes.extend(oddities::OddNames::of(&names).warnings());

@@ -59,6 +59,16 @@ pub struct Charter {
     pub window_bytes: usize,
 }
 
+/// What a part has come with. Zeros follow a record's text, so the last two fields are zero where only the first was written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub files: Files,
+    /// It changes whenever the part writes its place, and so shows that the part has lived since another looked.
+    pub pulse: u64,
+    /// Whether the part was last started with other files, and refused for that.
+    pub is_disputed: bool,
+}
+
 /// A run that has not finished.
 #[derive(Clone, Debug)]
 pub struct Run {
@@ -124,7 +134,9 @@ impl Run {
         let namesake = tables.iter().find(|table| table.name() == self.table.name());
         if namesake.is_none_or(|table| table.record(0) == self.table.record(0)) {
             tables.retain(|table| {
-                table.name().strip_prefix(&prefix).is_some_and(|it| it.find('/') == Some(16))
+                table.name().strip_prefix(&prefix).is_some_and(|it| {
+                    it.find('/') == Some(16) && it.bytes().take(16).all(|byte| byte.is_ascii_hexdigit())
+                })
             });
             let groups = tables.iter().filter_map(|table| table.name().split('/').next());
             for group in std::collections::BTreeSet::from_iter(groups) {
@@ -154,7 +166,7 @@ impl Run {
     }
 
     /// The token of the process that has a part's place, and that part's files, if it has ever come with any.
-    pub(crate) fn place(&self, client: &mut Client, part: usize) -> Result<(u64, Option<Files>)> {
+    pub(crate) fn place(&self, client: &mut Client, part: usize) -> Result<(u64, Option<Share>)> {
         self.read(client, FIRST_PART + part as u64)
     }
 
@@ -166,7 +178,14 @@ impl Run {
         [from, to]: [u64; 2],
         files: Option<&Files>,
     ) -> Result<bool> {
-        self.replace(client, FIRST_PART + part as u64, Some(from), to, files)
+        let share = files.map(|it| Share { files: it.clone(), pulse: new_token(), is_disputed: false });
+        self.replace(client, FIRST_PART + part as u64, Some(from), to, share.as_ref())
+    }
+
+    /// Records that a part has come with other files than `share`, unless its place has changed hands.
+    pub(crate) fn dispute(&self, client: &mut Client, part: usize, holder: u64, share: Share) -> Result<()> {
+        let share = Share { is_disputed: true, ..share };
+        self.replace(client, FIRST_PART + part as u64, Some(holder), holder, Some(&share)).map(drop)
     }
 
     pub(crate) fn report(&self, client: &mut Client, progress: &Progress) -> Result<()> {

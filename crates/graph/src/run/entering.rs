@@ -40,6 +40,8 @@ pub struct Place {
     pub group: Group,
     /// Those of the part's workers in the group.
     pub numbers: Range<u32>,
+    /// That of each part's share when this part came, if it has files.
+    pub pulses: Vec<Option<u64>>,
 }
 
 impl Applicant<'_> {
@@ -67,6 +69,7 @@ impl Applicant<'_> {
         let Some(charter) = charter else {
             bail!("another release of farline has begun the run {name}; {advice}")
         };
+        let has_other_files = self.dispute_other_files(client, &run, nonce, charter.settings)?;
         ensure!(
             charter.settings == settings,
             "the run {name} was begun as `{}`, and this is `{settings}`; {advice}",
@@ -74,7 +77,8 @@ impl Applicant<'_> {
         );
         let (holder, known) = run.place(client, part)?;
         ensure!(
-            known.zip(files).is_none_or(|(known, files)| known.digest == files.digest),
+            !has_other_files
+                && known.zip(files).is_none_or(|(known, files)| known.files.digest == files.digest),
             "the run {name} was begun with another graph, or another layout of it; {advice}"
         );
 
@@ -84,15 +88,41 @@ impl Applicant<'_> {
             Group::remove(client, &group_name)?;
         }
         let group = Group::open(client, &group_name, None)?;
-        let numbers = (part * settings.workers) as u32..((part + 1) * settings.workers) as u32;
-        let place = Place { run, nonce, charter, token: charter::new_token(), group, numbers };
-        if (holder != FREE && place.is_manned(client)?)
+        let pulses = (0..settings.parts).filter(|_| files.is_some());
+        let pulses =
+            pulses.map(|part| Ok(run.place(client, part)?.1.map(|it| it.pulse))).collect::<Result<_>>()?;
+        let (token, numbers) = (charter::new_token(), numbers(part, settings));
+        let place = Place { run, nonce, charter, token, group, numbers, pulses };
+        if (holder != FREE && is_manned(client, &place.group, &place.numbers)?)
             || !place.run.pass_place(client, part, [holder, place.token], files)?
         {
             return Ok(None);
         }
         place.group.evict(client, place.numbers.clone())?;
         Ok(Some(place))
+    }
+
+    /// Whether the run has other files for this part. Unless a living process stands by those, the other parts must not go on with them.
+    fn dispute_other_files(
+        &self,
+        client: &mut Client,
+        run: &Run,
+        nonce: u64,
+        settings: Settings,
+    ) -> Result<bool> {
+        let Some(files) = self.files.filter(|_| self.part < settings.parts && settings.parts > 1) else {
+            return Ok(false);
+        };
+        let (holder, share) = run.place(client, self.part)?;
+        let Some(share) = share.filter(|share| share.files.digest != files.digest) else { return Ok(false) };
+        let is_manned = match Group::open(client, &run.group_name(nonce), None) {
+            Err(Error::NoSuchTable(_)) => false,
+            group => holder != FREE && is_manned(client, &group?, &numbers(self.part, settings))?,
+        };
+        if !is_manned {
+            run.dispute(client, self.part, holder, share)?;
+        }
+        Ok(true)
     }
 
     fn charter(&self) -> Charter {
@@ -124,15 +154,17 @@ fn plan(charter: &Charter) -> Result<Plan> {
     })
 }
 
-impl Place {
-    /// Whether any worker with one of this part's numbers shows life.
-    fn is_manned(&self, client: &mut Client) -> Result<bool> {
-        for _ in 0..LOOKS {
-            if let Some(living) = self.group.living_members(client)? {
-                return Ok(living.iter().any(|number| self.numbers.contains(number)));
-            }
-            std::thread::sleep(LOOK_INTERVAL);
+fn numbers(part: usize, settings: Settings) -> Range<u32> {
+    (part * settings.workers) as u32..((part + 1) * settings.workers) as u32
+}
+
+/// Whether any worker with one of these numbers shows life.
+fn is_manned(client: &mut Client, group: &Group, numbers: &Range<u32>) -> Result<bool> {
+    for _ in 0..LOOKS {
+        if let Some(living) = group.living_members(client)? {
+            return Ok(living.iter().any(|number| numbers.contains(number)));
         }
-        Ok(false)
+        std::thread::sleep(LOOK_INTERVAL);
     }
+    Ok(false)
 }

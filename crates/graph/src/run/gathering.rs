@@ -1,71 +1,143 @@
-//! What the parts must settle among themselves before they work: who reads whose files, and that no two write the same.
+//! What the parts must settle among themselves before they work: who reads whose files, and that none writes over another's.
 
-use std::time::Duration;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
-use farline_workers::output::Destination;
+use anyhow::{Result, anyhow, bail, ensure};
+use farline_workers::output::{self, Destination};
 
-use super::charter::Run;
+use super::charter::{Run, Share};
+use super::sparing;
 use super::worker::Order;
 use crate::crew::{Crew, Refusal};
+use crate::input::Listing;
 use crate::input::intake::Task;
 
 /// How long the run waits for a part whose files no other can read.
 const PATIENCE: Duration = Duration::from_secs(60);
-const TICK: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(500);
+
+/// A part that has files, and no worker in this generation.
+pub struct Absentee {
+    part: usize,
+    /// What it has come with before.
+    share: Option<Share>,
+    /// Whether it has lived since one of the present parts came. Otherwise its share may be that of an older graph.
+    is_contemporary: bool,
+}
+
+/// Who is missing. The run cannot go on without a part that has come with another graph.
+///
+/// Parts are started at about the same time. So until the `deadline`, it waits for such a part to come with the right
+/// one, and if this `is_last_call`, for any that has not been heard of and may yet come with another.
+pub fn call_the_roll(
+    crew: &mut Crew,
+    order: &Order,
+    run: &Run,
+    deadline: Instant,
+    is_last_call: bool,
+) -> Result<Vec<Absentee>> {
+    loop {
+        let absentees = find_absentees(crew, order, run)?;
+        let disputed =
+            absentees.iter().find_map(|it| Some((it.part, it.share.as_ref().filter(|it| it.is_disputed)?)));
+        let is_awaited =
+            disputed.is_some() || (is_last_call && absentees.iter().any(|it| !it.is_contemporary));
+        if is_awaited && crew.reduce(Instant::now() < deadline, |one, other| one && other)? {
+            std::thread::sleep(TICK);
+            continue;
+        }
+        let Some((part, share)) = disputed else { return Ok(absentees) };
+        bail!(Refusal(format!(
+            "the run {} was begun with {} as part {part}, and that part has since been started with another graph; \
+             start all the parts with another --run, or that one with its first files",
+            order.run,
+            share.files.name().display()
+        )));
+    }
+}
+
+fn find_absentees(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<Absentee>> {
+    let missing =
+        Vec::from_iter((0..order.charter.settings.parts).filter(|&it| order.team(crew, it).is_empty()));
+    if missing.is_empty() || order.listing.is_none() {
+        return Ok(Vec::new());
+    }
+    let shares =
+        missing.iter().filter(|_| crew.rank == 0).map(|&part| Ok((part, run.place(crew.client, part)?.1)));
+    let shares = shares.collect::<Result<Vec<_>>>()?;
+    let shares = crew.reduce(shares, |first, _| first)?;
+    let have_lived =
+        shares.iter().map(|(part, share)| share.as_ref().map(|it| it.pulse) != order.pulses[*part]);
+    let either =
+        |one: Vec<bool>, other: Vec<bool>| one.into_iter().zip(other).map(|it| it.0 || it.1).collect();
+    let all = shares.iter().cloned().zip(crew.reduce(have_lived.collect(), either)?);
+    Ok(all.map(|((part, share), is_contemporary)| Absentee { part, share, is_contemporary }).collect())
+}
 
 /// In the first round each part reads its own files. There is another for each part that is missing, whose
 /// files go to one that finds them on its own machine.
 pub fn share_out_files(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<Option<Task>>> {
     let team = order.team(crew, order.part());
-    let task = |part, files| Task { part, files, readers: team.clone() };
-    let mut rounds = vec![order.files.clone().map(|files| task(order.part(), files))];
-    for part in 0..order.charter.settings.parts {
-        if !order.team(crew, part).is_empty() {
-            continue;
-        }
-        let known = if crew.rank == 0 { run.place(crew.client, part)?.1 } else { None };
-        let files = crew.reduce(known, Option::or)?;
+    let task = |part, mut listing: Listing| {
+        listing.files.layout.has_literal_names = order.has_literal_names;
+        Task { part, listing, readers: team.clone() }
+    };
+    let mut rounds = vec![order.listing.clone().map(|listing| task(order.part(), listing))];
+    for Absentee { part, share, is_contemporary } in call_the_roll(crew, order, run, Instant::now(), false)? {
+        let files = share.as_ref().map(|share| &share.files);
         let check = || Ok(crew.group.check()?);
-        let has_them = order.is_first(crew) && files.as_ref().is_some_and(|files| files.are_here(&check));
-        let Some(heir) = crew.reduce(has_them.then_some(crew.rank), Option::or)? else {
+        let here =
+            files.filter(|_| is_contemporary && order.is_first(crew)).and_then(|it| it.find_here(&check));
+        crew.agree(
+            order.out().zip(here.as_ref()).map_or(Ok(()), |(out, here)| sparing::check_out(out, here)),
+        )?;
+        let Some((heir, listing)) = crew.reduce(here.map(|listing| (crew.rank, listing)), Option::or)? else {
             // Counting leaves out the time for which this process is suspended.
             for _ in 0..PATIENCE.as_millis() / TICK.as_millis() {
-                crew.group.check()?;
+                call_the_roll(crew, order, run, Instant::now(), false)?;
                 std::thread::sleep(TICK);
             }
-            let name =
-                files.map_or("its share of the graph".into(), |files| files.name().display().to_string());
-            return crew.agree(Err(anyhow!(
-                "part {part} has been missing for {PATIENCE:?}, and no other can read {name}"
-            )));
+            let reason = match files.map(|files| files.name().display()) {
+                Some(name) if is_contemporary => format!("no other can read {name}"),
+                Some(name) => {
+                    format!("it had ended before the others came, so {name} may be of another graph")
+                }
+                None => "no other can read its share of the graph".into(),
+            };
+            return crew.agree(Err(anyhow!("part {part} has been missing for {PATIENCE:?}, and {reason}")));
         };
-        rounds.push(files.filter(|_| heir == team.start).map(|files| task(part, files)));
+        rounds.push((heir == team.start).then(|| task(part, listing)));
     }
     Ok(rounds)
 }
 
 /// Any part may come to write any vertex's line. Of parts that write one file, only the last one's share would be left.
-pub fn check_outputs(crew: &mut Crew, order: &Order) -> Result<()> {
+pub fn check_outputs(crew: &mut Crew, order: &Order, absentees: &[Absentee]) -> Result<()> {
     if order.charter.settings.parts == 1 {
         return Ok(());
     }
-    let out = order.out.as_ref().filter(|_| order.is_first(crew));
-    let destination = out.map(|path| Destination::check(path.as_ref())).transpose()?;
+    let out = order.out().filter(|_| order.is_first(crew));
     let own = fastrand::u64(..);
-    let _mark = destination.as_ref().map(|destination| destination.mark(own)).transpose()?;
-    let tags =
-        Vec::from_iter(crew.gather(order.is_first(crew).then(|| out.map(|_| own)))?.into_iter().flatten());
+    let _mark = out.map(|path| Destination::check(path)?.mark(own)).transpose()?;
+    let own_mark = out.and_then(Path::file_name).map(|name| (name.to_owned(), own));
+    let all = Vec::from_iter(crew.gather(order.is_first(crew).then_some(own_mark))?.into_iter().flatten());
     ensure!(
-        tags.iter().all(|tag| tag.is_some() == tags[0].is_some()),
+        all.iter().all(|mark| mark.is_some() == all[0].is_some()),
         Refusal("either all parts or none must have --out".into())
     );
-    let is_shared = |&tag: &u64| tag != own && destination.as_ref().is_some_and(|it| it.is_marked(tag));
-    crew.agree(match tags.iter().flatten().any(is_shared) {
-        true => Err(anyhow!(
+    let marks = Vec::from_iter(all.iter().flatten().map(|(name, tag)| (name.as_os_str(), *tag)));
+    let check = || Ok(crew.group.check()?);
+    let verdict = out.map_or(Ok(()), |out| {
+        ensure!(
+            !marks.iter().any(|&(_, tag)| tag != own && output::is_marked(out, tag)),
             "part {} has the same --out as another, and each part needs a file of its own",
             order.part()
-        )),
-        false => Ok(()),
-    })
+        );
+        let shares =
+            absentees.iter().flat_map(|it| &it.share).filter(|it| sparing::may_clash(out, &it.files));
+        shares.filter_map(|it| it.files.find_here(&check)).try_for_each(|it| sparing::check_out(out, &it))?;
+        order.listing.iter().try_for_each(|listing| sparing::check_marks(&marks, listing))
+    });
+    crew.agree(verdict)
 }

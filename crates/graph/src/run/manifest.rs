@@ -2,6 +2,7 @@
 //!
 //! No rename can switch files on several machines, and a lost part's file stays as that left it. So the run
 //! commits in the store that all the files of a list are in place, and each part that survives then puts that list beside its own.
+//! A part may be slow to do so, so one that is started again leaves those files as they are.
 
 use std::fs::File;
 use std::io::{ErrorKind, Write};
@@ -13,15 +14,19 @@ use serde::{Deserialize, Serialize};
 
 use super::worker::Order;
 use crate::Summary;
+use crate::crew::Crew;
+
+const KEPT: &str = "manifest";
 
 /// One part's file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Written {
     pub part: usize,
     path: String,
     lines: u64,
     bytes: u64,
     blake3: String,
+    has_levels: bool,
 }
 
 impl Written {
@@ -29,12 +34,49 @@ impl Written {
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(contents)?;
         let (bytes, blake3) = (hasher.count(), hasher.finalize().to_string());
-        Ok(Self { part: order.part(), path: path.display().to_string(), lines, bytes, blake3 })
+        Ok(Self {
+            part: order.part(),
+            path: path.display().to_string(),
+            lines,
+            bytes,
+            blake3,
+            has_levels: order.has_levels,
+        })
     }
 }
 
+/// Keeps the list in the store, for parts that come when all that have written it are away.
+pub fn keep(crew: &mut Crew, order: &Order, files: &[Written]) -> Result<()> {
+    if order.charter.settings.parts > 1 {
+        let parcel = (crew.rank == 0).then(|| postcard::to_stdvec(files)).transpose()?;
+        crew.group.exchange(crew.client, parcel.map(|bytes| (0, bytes)), Some(KEPT), |_, _| Ok(()))?;
+    }
+    Ok(())
+}
+
+/// The list that was committed, if it names some of the parts that are here, and their files are still what they ask for.
+pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
+    let mut files: Vec<Written> = Vec::new();
+    match crew.group.kept(crew.client, KEPT, 0) {
+        // None was kept.
+        Err(farline::Error::Invalid(_)) => {}
+        kept => {
+            for parcel in kept?.read(crew.client)?.into_iter().flatten() {
+                files = postcard::from_bytes(parcel.bytes)?;
+            }
+        }
+    }
+    let is_in_place = |file: &Written| {
+        let find = |path| Written::of(&File::open(path).ok()?, order, path, file.lines).ok();
+        order.out().and_then(find).as_ref() == Some(file)
+    };
+    let own = files.iter().find(|file| file.part == order.part() && order.is_first(crew)).map(is_in_place);
+    let all = Vec::from_iter(crew.gather(own)?.into_iter().flatten());
+    Ok((!all.is_empty() && !all.contains(&false)).then_some(files))
+}
+
 /// It is hidden, so that `cat out*` takes only communities.
-fn beside(file: &Path) -> PathBuf {
+pub fn beside(file: &Path) -> PathBuf {
     let mut name = std::ffi::OsString::from(".");
     name.extend([file.file_name().unwrap_or_default(), ".manifest".as_ref()]);
     file.with_file_name(name)
@@ -42,6 +84,9 @@ fn beside(file: &Path) -> PathBuf {
 
 pub fn write(file: &Path, run: &str, summary: &Summary, files: &[Written]) -> Result<()> {
     let Summary { vertices, communities, modularity, .. } = summary;
+    let files = Vec::from_iter(files.iter().map(|Written { part, path, lines, bytes, blake3, .. }| {
+        serde_json::json!({ "part": part, "path": path, "lines": lines, "bytes": bytes, "blake3": blake3 })
+    }));
     let manifest = serde_json::json!({
         "run": run, "vertices": vertices, "communities": communities, "modularity": modularity, "files": files,
     });

@@ -6,6 +6,7 @@
 //! | `charter`, `entering` | the table that says what a run is, and how a part begins or resumes one |
 //! | `worker`, `gathering` | a worker's way through the stages and the changes of its group |
 //! | `output`, `manifest` | writing the communities, and saying which files hold them |
+//! | `sparing` | keeping the output off the graph's files |
 //! | `progress` | how far a run has come |
 
 pub mod charter;
@@ -15,5 +16,6 @@ pub mod manifest;
 mod output;
 pub mod part;
 pub mod progress;
+mod sparing;
 mod supervising;
 pub mod worker;

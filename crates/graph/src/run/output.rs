@@ -3,7 +3,6 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use farline_workers::Parent;
@@ -28,7 +27,7 @@ pub fn write(
     state: &State,
     parent: &mut Parent<Order, Report>,
 ) -> Result<Vec<Written>> {
-    let Some(path) = order.out.as_ref().map(Path::new) else { return Ok(Vec::new()) };
+    let Some(path) = order.out() else { return Ok(Vec::new()) };
     let (team, generation) = (order.team(crew, order.part()), crew.view.generation);
     let draft = order.is_first(crew).then(|| {
         // So a worker that wakes late has nothing to put in the file's place.
@@ -51,12 +50,14 @@ pub fn write(
 
     let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
     let written = crew.gather(draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?)?;
+    let written = Vec::from_iter(written.into_iter().flatten());
+    manifest::keep(crew, order, &written)?;
     if let Some(draft) = draft {
         parent.send(&Report::Replacing)?;
         let replaced = manifest::remove(path).and_then(|()| draft.publish());
         replaced.or_else(|error| parent.send(&Report::NotReplaced).and(Err(error))).context(CANNOT_WRITE)?;
     }
-    Ok(written.into_iter().flatten().collect())
+    Ok(written)
 }
 
 fn append_lines(
@@ -84,7 +85,7 @@ fn append_lines(
         }
         Ok(())
     };
-    match order.files {
+    match order.listing {
         Some(_) => kept::names(crew, &owners, add)?,
         None => owners
             .vertices()

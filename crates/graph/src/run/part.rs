@@ -16,13 +16,13 @@ use twox_hash::XxHash3_64;
 
 use super::charter::{FORMAT, FREE, Settings};
 use super::entering::{Applicant, Place};
-use super::manifest;
 use super::output::{self, CANNOT_WRITE};
 use super::supervising::Supervisor;
 use super::worker::Order;
+use super::{manifest, sparing};
 use crate::crew::Refusal;
-use crate::input::Files;
-use crate::{Options, Source, Summary};
+use crate::input::Listing;
+use crate::{Check, Options, Source, Summary};
 
 /// For the calls that end a run: time enough for a failover, without keeping a user waiting on a cluster that has gone.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,15 +47,20 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     let output = options.out.as_deref().map(Output::check).transpose()?;
     let prepare = || {
         let files = match &options.source {
-            Source::File(path, layout) => Some(Files::find(path, *layout, &check)?),
+            Source::File(path, layout) => Some(Listing::find(path, *layout, options.parts == 1, &check)?),
             Source::Generated { .. } => None,
         };
+        if let Some((listing, copy_of_a_pipe)) = &files {
+            sparing::check_streams(listing)?;
+            output.iter().try_for_each(|output| output.spare(listing, copy_of_a_pipe.is_some(), &check))?;
+        }
         let mut client = farline_workers::connect_until(&options.cluster, interrupted, ENDING_TIMEOUT)?;
         let place = enter(&mut client, options, settings, files.as_ref().map(|it| &it.0))?;
         anyhow::Ok((files.unzip(), client, place))
     };
     // A signal cuts calls short, and is the better explanation of their errors.
-    let ((files, _copy_of_a_pipe), mut client, place) = prepare().or_else(|error| check().and(Err(error)))?;
+    let ((listing, _copy_of_a_pipe), mut client, place) =
+        prepare().or_else(|error| check().and(Err(error)))?;
 
     let order = Order {
         cluster: options.cluster.clone(),
@@ -64,7 +69,9 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
         charter: place.charter,
         token: place.token,
         number: place.numbers.start,
-        files,
+        has_literal_names: listing.as_ref().is_some_and(|it| it.files.layout.has_literal_names),
+        listing,
+        pulses: place.pulses.clone(),
         out: output.as_ref().map(|output| output.path.clone().into()),
         has_levels: options.has_levels,
     };
@@ -118,9 +125,13 @@ fn settings(options: &Options) -> Result<Settings> {
 }
 
 /// A run with no name gets one that follows from the command, so that the same command finds it again.
-fn enter(client: &mut Client, options: &Options, settings: Settings, files: Option<&Files>) -> Result<Place> {
-    let paths = files.map(Files::each).transpose()?.unwrap_or_default();
-    let file_bytes: u64 = paths.iter().filter_map(|(_, path)| Some(path.metadata().ok()?.len())).sum();
+fn enter(
+    client: &mut Client,
+    options: &Options,
+    settings: Settings,
+    listing: Option<&Listing>,
+) -> Result<Place> {
+    let (files, file_bytes) = (listing.map(|it| &it.files), listing.map_or(0, Listing::bytes));
     let edges = settings.generated.map_or(file_bytes / FILE_BYTES_PER_EDGE, |it| it.1 / options.parts as u64);
     let applicant = Applicant { settings, part: options.part, files, edges };
     if let Some(name) = &options.run {
@@ -165,7 +176,7 @@ fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool,
             return Ok(false);
         }
         place.group.evict(client, place.numbers.clone())?;
-        place.run.pass_place(client, order.part(), [place.token, FREE], order.files.as_ref())
+        place.run.pass_place(client, order.part(), [place.token, FREE], order.files())
     };
     let is_kept: Result<bool> = is_kept();
     if is_kept.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(farline::Error::NoSuchTable(_)))) {
@@ -181,17 +192,28 @@ fn withdraw(client: &mut Client, place: &Place, order: &Order, is_refused: bool,
 /// The file that the workers write. They may have to write it anew, so a stream gets a copy of it at the end.
 struct Output {
     path: PathBuf,
+    /// As the user gave it.
+    name: PathBuf,
     stream: Option<(Destination, TempDir)>,
 }
 
 impl Output {
     fn check(path: &Path) -> Result<Self> {
         let destination = Destination::check(path)?;
+        let name = path.to_owned();
         if let Some(path) = destination.path() {
-            return Ok(Self { path: path.into(), stream: None });
+            return Ok(Self { path: path.into(), name, stream: None });
         }
         let folder = tempfile::tempdir().context("cannot make a temporary folder")?;
-        Ok(Self { path: folder.path().join("communities"), stream: Some((destination, folder)) })
+        Ok(Self { path: folder.path().join("communities"), name, stream: Some((destination, folder)) })
+    }
+
+    /// What comes from a pipe is known only by its contents.
+    fn spare(&self, listing: &Listing, is_from_a_pipe: bool, check: Check) -> Result<()> {
+        let path = if self.stream.is_some() { &self.name } else { &self.path };
+        let is_source = is_from_a_pipe && path.is_file() && listing.entries[0].is_copy_of(path, check);
+        ensure!(!is_source, sparing::clash(path, listing.files.name()));
+        sparing::check_out(path, listing)
     }
 
     fn finish(self, order: &Order, summary: &Summary, written: &[manifest::Written]) -> Result<()> {

@@ -49,7 +49,13 @@ impl<'a> Supervisor<'a> {
             // Ctrl-C reaches the workers too, and is the better explanation of their end.
             check().inspect_err(|_| self.end(&mut workers))?;
             self.bar.set_message(progress.to_string());
-            let Some((worker, event)) = event else { continue };
+            let Some((worker, event)) = event else {
+                // Until the edges are read, a part that comes later may have to take over this one's files.
+                if input_seconds.is_none() {
+                    let _ = self.order.show_life(self.client, &self.place.run);
+                }
+                continue;
+            };
             match event {
                 Event::Report(Report::Started) => {
                     _ = input_seconds.get_or_insert(self.started.elapsed().as_secs_f64())

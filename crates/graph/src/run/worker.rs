@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::mem::ManuallyDrop;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +12,7 @@ use farline_workers::Parent;
 use serde::{Deserialize, Serialize};
 
 use super::charter::{Charter, Run};
-use super::manifest::Written;
+use super::manifest::{self, Written};
 use super::progress::Progress;
 use super::{entering, gathering, output};
 use crate::clustering::dealing::Packing;
@@ -21,11 +22,13 @@ use crate::clustering::stages::{Memory, News, Step};
 use crate::clustering::state::{Outline, Stage, State};
 use crate::crew::{Crew, Refusal};
 use crate::edges::{Edges, Graph};
-use crate::input::{Files, intake};
+use crate::input::{Files, Listing, intake};
 use crate::{Planted, Summary};
 
 /// For how long a worker tries again while the cluster does not answer.
 const OUTAGE_MAX: Duration = Duration::from_secs(300);
+/// Connecting may fail at once, and not only by timing out.
+const RECONNECT_PAUSE: Duration = Duration::from_secs(2);
 /// With fewer edges than this for each worker, a stage is so short that two more barriers would cost more than to do it twice.
 const SHORT_RUN_EDGES: u64 = 1 << 20;
 /// The store is told of the progress no more often than this.
@@ -42,7 +45,10 @@ pub struct Order {
     pub token: u64,
     /// In the group.
     pub number: u32,
-    pub files: Option<Files>,
+    pub listing: Option<Listing>,
+    pub has_literal_names: bool,
+    /// That of each part's share when this part came.
+    pub pulses: Vec<Option<u64>>,
     pub out: Option<OsString>,
     pub has_levels: bool,
 }
@@ -50,6 +56,22 @@ pub struct Order {
 impl Order {
     pub fn part(&self) -> usize {
         self.number as usize / self.charter.settings.workers
+    }
+
+    pub fn files(&self) -> Option<&Files> {
+        self.listing.as_ref().map(|listing| &listing.files)
+    }
+
+    pub fn out(&self) -> Option<&Path> {
+        self.out.as_deref().map(Path::new)
+    }
+
+    /// Lets the other parts know that this one still stands by its files.
+    pub fn show_life(&self, client: &mut Client, run: &Run) -> Result<()> {
+        if self.charter.settings.parts > 1 && self.listing.is_some() {
+            run.pass_place(client, self.part(), [self.token; 2], self.files())?;
+        }
+        Ok(())
     }
 
     /// The ranks of a part's workers.
@@ -108,12 +130,20 @@ pub fn run_worker() -> Result<()> {
 }
 
 fn take_part(order: &Order, parent: &mut Parent<Order, Report>) -> Result<(Summary, Vec<Written>)> {
-    let client = &mut farline_workers::connect(&order.cluster)?;
+    let client = &mut insist(parent, || farline_workers::connect(&order.cluster))?;
     let mut result = None;
-    let ending = Run::open(client, &order.run).map_err(Into::into).and_then(|run| {
+    let ending = insist(parent, || Run::open(client, &order.run)).and_then(|run| {
         let voice = Voice { order, run, parent, clock: None, reported: None };
-        Worker { order, voice, memory: Memory::default(), reads: 0, written: None, result: &mut result }
-            .persevere(client)
+        Worker {
+            order,
+            voice,
+            came: Instant::now(),
+            memory: Memory::default(),
+            reads: 0,
+            written: None,
+            result: &mut result,
+        }
+        .persevere(client)
     });
     // Once the result is known, the first part to hear of it drops the tables under the others.
     match (result, ending) {
@@ -131,9 +161,51 @@ fn take_part(order: &Order, parent: &mut Parent<Order, Report>) -> Result<(Summa
     }
 }
 
+/// Whether the error may come only of a cluster that does not answer for now.
+fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(
+            Error::TimedOut(_)
+                | Error::Unknown { .. }
+                | Error::Paused
+                | Error::Partial(_)
+                | Error::Connect { .. }
+        )
+    )
+}
+
+/// Fails with the error of an outage that has lasted too long.
+fn endure(
+    error: anyhow::Error,
+    since: &mut Option<Instant>,
+    parent: &mut Parent<Order, Report>,
+) -> Result<()> {
+    if since.get_or_insert_with(Instant::now).elapsed() > OUTAGE_MAX {
+        return Err(error);
+    }
+    parent.send(&Report::Line(format!("trying again: {error:#}")))?;
+    if let Some(Error::Connect { .. }) = error.downcast_ref() {
+        std::thread::sleep(RECONNECT_PAUSE);
+    }
+    Ok(())
+}
+
+/// Makes a call that changes nothing, through an outage.
+fn insist<T>(parent: &mut Parent<Order, Report>, mut call: impl FnMut() -> farline::Result<T>) -> Result<T> {
+    let mut outage = None;
+    loop {
+        match call().map_err(Into::into) {
+            Err(error) if is_outage(&error) => endure(error, &mut outage, parent)?,
+            other => return other,
+        }
+    }
+}
+
 struct Worker<'a> {
     order: &'a Order,
     voice: Voice<'a>,
+    came: Instant,
     memory: Memory,
     /// Those of earlier generations that the state lacks.
     reads: u64,
@@ -146,7 +218,9 @@ impl Worker<'_> {
     fn persevere(mut self, client: &mut Client) -> Result<()> {
         let name = self.voice.run.group_name(self.order.nonce);
         // A worker never leaves, which would disturb the others before its own report is heard. Its parent tells them.
-        let group = &mut *ManuallyDrop::new(Group::open(client, &name, Some(self.order.number))?);
+        let group = &mut *ManuallyDrop::new(insist(self.voice.parent, || {
+            Group::open(client, &name, Some(self.order.number))
+        })?);
         group.begin_after(group.plan().silence);
         let mut outage = None;
         loop {
@@ -158,12 +232,7 @@ impl Worker<'_> {
                     return Err(error);
                 }
                 Some(Error::GroupChanged { .. }) => {}
-                Some(Error::TimedOut(_) | Error::Unknown { .. } | Error::Paused | Error::Partial(_)) => {
-                    if outage.get_or_insert_with(Instant::now).elapsed() > OUTAGE_MAX {
-                        return Err(error);
-                    }
-                    self.voice.parent.send(&Report::Line(format!("trying again: {error:#}")))?;
-                }
+                _ if is_outage(&error) => endure(error, &mut outage, self.voice.parent)?,
                 // A worker that was left behind reads what has moved on, and may stumble over anything there.
                 _ if group.confirm(client).is_err() && group.may_retry() => {}
                 _ => return Err(error),
@@ -195,22 +264,38 @@ impl Worker<'_> {
         let (order, view) = (self.order, crew.view);
         let mut state: State =
             if view.stage == 0 { State::default() } else { postcard::from_bytes(&view.state)? };
+        if self
+            .written
+            .take_if(|it| !matches!(state.stage, Stage::Done(generation) if generation == it.0))
+            .is_some()
+        {
+            *self.result = None;
+        }
         if let Stage::Done(generation) = state.stage {
-            self.written = crew.reduce(self.written.clone().filter(|it| it.0 == generation), Option::or)?;
+            self.written = match crew.reduce(self.written.clone(), Option::or)? {
+                None => manifest::recall(crew, order)?.map(|files| (generation, files)),
+                known => known,
+            };
+        }
+        if order.is_first(crew) {
+            order.show_life(crew.client, &self.voice.run)?;
         }
         self.voice.announce(crew, &state)?;
-        gathering::check_outputs(crew, order)?;
+        let deadline = self.came + crew.group.plan().silence;
+        let absentees = gathering::call_the_roll(crew, order, &self.voice.run, deadline, false)?;
+        gathering::check_outputs(crew, order, &absentees)?;
         self.memory.loans.renew(crew)?;
         for number in view.stage.. {
             self.voice.show(crew, &state, number, None)?;
             state.stage = match state.stage {
                 Stage::Input => self.input(crew, &mut state)?,
                 Stage::Output => {
+                    gathering::call_the_roll(crew, order, &self.voice.run, deadline, true)?;
                     self.written =
                         Some((view.generation, output::write(crew, order, &state, self.voice.parent)?));
                     Stage::Done(view.generation)
                 }
-                // Nobody is left who has seen those files.
+                // Those files are gone, or are not those that these parts were asked for.
                 Stage::Done(_) if self.written.is_none() => Stage::Output,
                 Stage::Done(_) => {
                     *self.result = self.written.clone().map(|(_, files)| (state.summary, files));

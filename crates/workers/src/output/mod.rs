@@ -50,21 +50,10 @@ impl Destination {
     }
 
     /// Puts an empty file beside this one, until the result is dropped. Processes that name one file by
-    /// different paths, or from different machines, can find that out with [`is_marked`](Self::is_marked).
+    /// different paths, or from different machines, can find that out with [`is_marked`].
     pub fn mark(&self, tag: u64) -> Result<Option<TempPath>> {
         let make = |mark| File::create_new(&mark).and_then(|_| TempPath::try_from_path(mark));
-        Ok(self.mark_path(tag).map(make).transpose()?)
-    }
-
-    /// Whether some process has marked this file with `tag`.
-    pub fn is_marked(&self, tag: u64) -> bool {
-        self.mark_path(tag).is_some_and(|mark| mark.exists())
-    }
-
-    fn mark_path(&self, tag: u64) -> Option<PathBuf> {
-        let path = self.path()?;
-        let hash = XxHash3_64::oneshot_with_seed(tag, path.file_name()?.as_encoded_bytes());
-        Some(path.with_file_name(format!(".farline-mark-{hash:016x}")))
+        Ok(self.path().and_then(|path| mark_path(path, tag)).map(make).transpose()?)
     }
 
     /// Call this only when there is something to write, since a process that is killed leaves its draft behind.
@@ -126,6 +115,16 @@ impl Draft {
     }
 }
 
+/// Whether some process has [marked](Destination::mark) this file with `tag`. The path's last name must be no link.
+pub fn is_marked(path: &Path, tag: u64) -> bool {
+    mark_path(path, tag).is_some_and(|mark| mark.exists())
+}
+
+fn mark_path(path: &Path, tag: u64) -> Option<PathBuf> {
+    let hash = XxHash3_64::oneshot_with_seed(tag, path.file_name()?.as_encoded_bytes());
+    Some(path.with_file_name(format!(".farline-mark-{hash:016x}")))
+}
+
 /// Removes the [shared drafts](Destination::shared_draft) of a series whose numbers are below this one, from beside `path`.
 pub fn remove_shared_drafts(path: &Path, series: &str, number: u32) {
     let due = shared_prefix(series, 0)..shared_prefix(series, number);
@@ -181,13 +180,14 @@ fn follow_links(path: &Path) -> Result<(PathBuf, Option<Metadata>)> {
 }
 
 /// Standard output or error, if that is this file. Opened anew, it would be overwritten by what is printed later.
-fn standard_stream(wanted: &Metadata) -> Option<File> {
+pub fn standard_stream(wanted: &Metadata) -> Option<File> {
     let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
     let is_wanted = |found: Metadata| is_same_file(&found, wanted);
     streams.into_iter().flatten().map(File::from).find(|stream| stream.metadata().is_ok_and(is_wanted))
 }
 
-fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
+/// Whether two names or handles on this machine lead to one file.
+pub fn is_same_file(one: &Metadata, other: &Metadata) -> bool {
     (one.dev(), one.ino()) == (other.dev(), other.ino())
 }
 

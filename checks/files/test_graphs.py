@@ -1,0 +1,231 @@
+"""Draws a graph, has another program write it, and requires the exact graph or a refusal that can be acted on."""
+
+import json
+import os
+import random
+import re
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import pairwise
+
+import networkx
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+import pytest
+import scipy.io
+import scipy.sparse
+
+SEEDS = range(int(os.environ.get("FARLINE_TEST_SEEDS", "150")))
+USUAL_TITLES = [("source", "target"), ("from", "to"), ("src", "dst")]
+SEPARATORS = {",": "comma", "\t": "tab", ";": "semicolon", "|": "pipe", " ": "space"}
+
+
+@dataclass
+class Written:
+    """What a writer knows of its file."""
+
+    settling: dict
+    """The options that say so, each with its values."""
+    is_plain: bool = True
+    """Whether it leaves no doubt, so that it must be read with no option."""
+    is_list: bool = False
+    """Whether it is a text that may be cut between any two rows."""
+    flaw: str | None = None
+    """What its refusal must say, if no option can mend it."""
+
+
+def draw_graph(chance, may_have_words):
+    """Groups of six, each with a ring, so that no edge stands alone."""
+    count = 6 * chance.randint(4, 9)
+    pairs = {(one, one // 6 * 6 + (one + 1) % 6) for one in range(count)}
+    pairs |= {tuple(chance.sample(range(count), 2)) for _ in range(count)}
+    pairs = sorted({tuple(sorted(pair)) for pair in pairs})
+    if chance.random() < 0.5:
+        chance.shuffle(pairs)
+    spellings = [lambda it: it + 1, lambda it: 1000 + 7 * it, "u{}".format, "Pier {} West".format]
+    name = chance.choice(spellings if may_have_words else spellings[:1])
+    frame = pd.DataFrame([map(name, pair) for pair in pairs], columns=["source", "target"])
+    if unit := chance.choice([0, 1, 0.25]):
+        frame["weight"] = [unit * chance.randint(1, 5) for _ in pairs]
+    return frame
+
+
+def draw_columns(chance, frame):
+    """The frame with other titles in another order, the places of the graph's columns, and whether that is plain."""
+    ends = chance.choice([*USUAL_TITLES, ("user", "friend"), ("v", "w")])
+    titles = [*ends, chance.choice(["weight", "weight", "count", "cost"])][: frame.shape[1]]
+    frame = frame.set_axis(titles, axis=1)
+    if chance.random() < 0.3:
+        frame = frame.assign(note=chance.choice(["seen", "seen,\ntwice"]))
+    if chance.random() < 0.3:
+        frame = frame[chance.sample(list(frame), frame.shape[1])]
+    return frame, [list(frame).index(it) for it in titles], ends in USUAL_TITLES and "cost" not in titles
+
+
+def columns(places, skipped=0):
+    return {"--columns": [",".join(str(1 + skipped + place) for place in places)]}
+
+
+def text(separator, has_header, places, skipped=0):
+    header = "--header" if has_header else "--no-header"
+    return {"--separator": [SEPARATORS[separator]], header: []} | columns(places, skipped)
+
+
+def pandas_csv(chance, frame, path):
+    separator, has_index = chance.choice(list(SEPARATORS)[:4]), chance.random() < 0.6
+    frame, places, is_plain = draw_columns(chance, frame.sample(frac=1, random_state=1))
+    frame = frame.reset_index(drop=True) if chance.random() < 0.5 else frame
+    frame.to_csv(path, sep=separator, index=has_index)
+    return Written(text(separator, True, places, has_index), is_plain, is_list=True)
+
+
+def pandas_bare_csv(chance, frame, path):
+    separator, has_index = chance.choice(list(SEPARATORS)), chance.random() < 0.5
+    frame = frame.sample(frac=1, random_state=1) if chance.random() < 0.5 else frame
+    frame.to_csv(path, sep=separator, index=has_index, header=False)
+    return Written(text(separator, False, range(frame.shape[1]), has_index), not has_index, is_list=True)
+
+
+def pandas_series(chance, frame, path):
+    """As `groupby` and `stack` give it: the ends are the index."""
+    series = frame.assign(weight=frame.get("weight", 1)).set_index(["source", "target"])["weight"]
+    levels = chance.choice([(None, None), ("user", "friend"), ("source", "target")])
+    series = series.rename_axis(levels).rename(chance.choice([None, "count", "weight", "cost"]))
+    if chance.random() < 0.3:
+        series.to_frame().rename(columns=str).to_parquet(path)
+        return Written(columns([1, 2, 0]), is_plain=False)
+    series.to_csv(path)
+    return Written(text(",", True, range(3)), is_plain=False, is_list=True)
+
+
+def pandas_with_lost_ids(chance, frame, path):
+    if chance.random() < 0.5:
+        frame.assign(target=frame.index.to_numpy() * 50 + 1.2345678901234e18).to_csv(path)
+        return Written({}, is_plain=False, is_list=True, flaw="may have been rounded")
+    lacking = frame.assign(target=frame.target.where(frame.index % 7 > 0))
+    lacking.to_csv(path, na_rep=chance.choice(["NA", "nan", "NULL", "\\N"]))
+    return Written({}, is_plain=False, is_list=True, flaw="ids that are missing")
+
+
+def arrow_or_polars_csv(chance, frame, path):
+    frame, places, is_plain = draw_columns(chance, frame)
+    table = pa.Table.from_pandas(frame)
+    pyarrow.csv.write_csv(table, path) if chance.random() < 0.5 else pl.from_arrow(table).write_csv(path)
+    return Written(text(",", True, places), is_plain, is_list=True)
+
+
+def parquet(chance, frame, path):
+    frame, places, is_plain = draw_columns(chance, frame.sample(frac=1, random_state=1))
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    writers = [frame.to_parquet, pl.from_arrow(table).write_parquet]
+    chance.choice([*writers, lambda path: pyarrow.parquet.write_table(table, path, row_group_size=9)])(path)
+    return Written(columns(places), is_plain)
+
+
+def numpy_array(chance, frame, path):
+    places, separator = range(frame.shape[1]), chance.choice(list(SEPARATORS))
+    if chance.random() < 0.4:
+        with path.open("wb") as file:
+            np.save(file, frame.to_records(index=False) if chance.random() < 0.5 else frame.to_numpy())
+        return Written(columns(places))
+    header = chance.choice(["", separator.join(frame)])
+    np.savetxt(path, frame.to_numpy(), chance.choice(["%.18e", "%g"]), separator, header=header)
+    return Written(text(separator, False, places), is_list=True)
+
+
+def scipy_matrix(_chance, frame, path):
+    size, weights = frame.target.max(), frame.get("weight", np.ones(len(frame)))
+    matrix = scipy.sparse.coo_array((weights, (frame.source - 1, frame.target - 1)), (size, size))
+    with path.open("wb") as file:
+        scipy.io.mmwrite(file, matrix)
+    return Written({})
+
+
+def networkx_list(chance, frame, path):
+    graph = networkx.from_pandas_edgelist(frame, edge_attr="weight" in frame or None)
+    separator = "\t" if " " in str(frame.source.iloc[0]) else chance.choice(" \t,")
+    networkx.write_edgelist(graph, path, delimiter=separator, data=chance.choice([True, ["weight"]]))
+    return Written(text(separator, False, range(frame.shape[1])), is_list=True)
+
+
+def python_tuples(chance, frame, path):
+    kind = chance.choice([tuple, list])
+    path.write_text("".join(f"{kind(row)}\n" for row in frame.itertuples(index=False)))
+    return Written({}, is_plain=False, is_list=True, flaw="in brackets")
+
+
+WRITERS_OF_NUMBERS = [numpy_array, scipy_matrix]
+WRITERS = [
+    *[pandas_csv, pandas_csv, pandas_bare_csv, pandas_series, pandas_with_lost_ids],
+    *[arrow_or_polars_csv, parquet, networkx_list, python_tuples, *WRITERS_OF_NUMBERS],
+]
+
+
+def write_parts(chance, writer, frame, folder):
+    """Has the program write each part, or cuts what it has written between lines, as `split` does."""
+    count, seed = chance.randint(1, 3), chance.random()
+    paths = [folder / f"part-{part}" for part in range(count)]
+    written = writer(random.Random(seed), frame, paths[0])
+    if not written.is_list or chance.random() < 0.4:
+        for part, path in enumerate(paths):
+            writer(random.Random(seed), frame[len(frame) * part // count : len(frame) * (part + 1) // count], path)
+    else:
+        rows = re.findall(r'(?:"[^"]*"|[^"\n])*\n', paths[0].read_text())
+        cuts = [0, *sorted(chance.sample(range(1, len(rows)), count - 1)), len(rows)]
+        for path, (start, end) in zip(paths, pairwise(cuts), strict=True):
+            path.write_text("".join(rows[start:end]))
+    return written, paths
+
+
+def cluster_shares(farline, shares, options):
+    def cluster(part):
+        place = ["--run", "drawn", "--parts", len(shares), "--part", part] if len(shares) > 1 else []
+        return farline("louvain", shares[part], "--out", f"out-{part}", "--json", *place, *options)
+
+    with ThreadPoolExecutor() as pool:
+        return list(pool.map(cluster, range(len(shares))))
+
+
+def assert_exact(frame, summary, folder):
+    lines = [line for path in folder.glob("out-*") for line in path.read_text().splitlines()]
+    labels = dict(line.rsplit(" ", 1) for line in lines)
+    assert set(labels) == {*frame.source.astype(str), *frame.target.astype(str)}
+    assert (summary["vertices"], summary["edges"]) == (len(lines), len(frame))
+    inside, totals = 0, Counter()
+    for source, target, *weights in frame.itertuples(index=False):
+        one, other, weight = labels[str(source)], labels[str(target)], [*weights, 1][0]
+        inside += 2 * weight * (one == other)
+        totals[one] += weight
+        totals[other] += weight
+    expected = inside / totals.total() - sum((total / totals.total()) ** 2 for total in totals.values())
+    assert summary["modularity"] == pytest.approx(expected, abs=1e-9)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(farline, tmp_path, seed):
+    chance, folder = random.Random(seed), tmp_path / "graph"
+    folder.mkdir()
+    writer = chance.choice(WRITERS)
+    frame = draw_graph(chance, writer not in WRITERS_OF_NUMBERS)
+    written, paths = write_parts(chance, writer, frame, folder)
+    shares, options = chance.choice([[folder], paths]), ["--workers", chance.randint(1, 2)]
+    while True:
+        ends = cluster_shares(farline, shares, options)
+        said = "".join(end.stderr for end in ends)
+        print(writer.__name__, options, [path.read_bytes()[:80] for path in paths], said)
+        if not any(end.returncode for end in ends):
+            break
+        assert {end.returncode for end in ends} == {1} and str(folder) in said and not written.is_plain
+        if written.flaw:
+            assert written.flaw in said
+            return
+        advised = [option for option in written.settling if option in said and option not in options]
+        assert advised, "the refusal names no option that settles it"
+        options += [advised[0], *written.settling[advised[0]]]
+    assert not written.flaw
+    assert_exact(frame, json.loads(ends[0].stdout), tmp_path)

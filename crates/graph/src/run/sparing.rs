@@ -1,0 +1,78 @@
+//! Sees that nothing which a run writes replaces a file of its graph, or would be read as one the next time.
+
+use std::ffi::OsStr;
+use std::fs::Metadata;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use farline_workers::output::{self, is_same_file};
+
+use super::manifest;
+use crate::input::{Files, Listing};
+
+/// For a part's own `--out`, or for where that leads. Files are compared by what they are, and not by their names.
+pub fn check_out(out: &Path, listing: &Listing) -> Result<()> {
+    let is_at = |found: &Metadata, path: &Path| path.metadata().is_ok_and(|it| is_same_file(&it, found));
+    for path in [out, &manifest::beside(out)] {
+        let Some(found) = path.metadata().ok() else { continue };
+        for entry in &listing.entries {
+            ensure!(!is_at(&found, entry.path()), clash(path, entry.name()));
+        }
+    }
+    let folder = folder_of_a_part(out).and_then(|folder| folder.metadata().ok());
+    ensure!(
+        !folder.is_some_and(|found| is_at(&found, listing.files.path())),
+        clash(out, listing.files.name())
+    );
+    Ok(())
+}
+
+/// For what a part prints.
+pub fn check_streams(listing: &Listing) -> Result<()> {
+    for entry in &listing.entries {
+        ensure!(
+            entry.path().metadata().ok().and_then(|found| output::standard_stream(&found)).is_none(),
+            "what this command prints goes to {}, which is read as the graph; send it somewhere else",
+            entry.name().display()
+        );
+    }
+    Ok(())
+}
+
+/// For the files that the other parts have marked, each by its last name and its tag. They may be on other machines.
+pub fn check_marks(marks: &[(&OsStr, u64)], listing: &Listing) -> Result<()> {
+    for entry in &listing.entries {
+        let Ok(path) = entry.path().canonicalize() else { continue };
+        let is_marked =
+            |&(name, tag): &(&OsStr, u64)| path.file_name() == Some(name) && output::is_marked(&path, tag);
+        ensure!(!marks.iter().any(is_marked), clash(&path, entry.name()));
+    }
+    for &(name, tag) in marks {
+        let path = listing.files.path().join(name);
+        ensure!(
+            folder_of_a_part(&path).is_none() || !output::is_marked(&path, tag),
+            clash(&path, listing.files.name())
+        );
+    }
+    Ok(())
+}
+
+/// Whether `out` has the path of these files, or one in their folder. It does not touch them, since their machine may be gone.
+pub fn may_clash(out: &Path, files: &Files) -> bool {
+    let Some(folder) = out.parent().and_then(|folder| folder.canonicalize().ok()) else { return false };
+    folder == files.path() || out.file_name().is_some_and(|name| folder.join(name) == files.path())
+}
+
+/// The folder of which this file would be a part, unless it has a name that is left out.
+fn folder_of_a_part(file: &Path) -> Option<&Path> {
+    file.parent()
+        .filter(|_| file.file_name().is_some_and(|it| !matches!(it.as_encoded_bytes(), [b'_' | b'.', ..])))
+}
+
+pub fn clash(out: &Path, graph: &Path) -> String {
+    format!(
+        "writing {} would change the graph {}; give --out a file somewhere else",
+        out.display(),
+        graph.display()
+    )
+}

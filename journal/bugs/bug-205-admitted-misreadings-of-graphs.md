@@ -1,0 +1,17 @@
+# Bug 205: Edge lists were misread with status 0, as the manual admitted
+
+A model that reviewed the documents of 1839ed06 listed these.
+
+**How it showed.** An index with no header was read as vertices unless it counted from 0 or 1. An empty field between single spaces made a vertex of the weight.
+
+**Cause.** Both were argued to be beyond any reader. Neither can be read for certain, but both can be refused.
+
+**Fix.** A first column is in doubt if it has another number in each row, and the third looks as much like vertices as the second. That takes 16 rows, or 4 if the numbers have no gaps.
+Among rows with weights, a row of two fields is in doubt if single spaces would split it into three. `--columns` and `--separator space` settle them.
+
+**Tests.** `an_index_is_noticed_wherever_it_begins_and_however_it_is_shuffled` and `a_row_that_lacks_a_field_is_no_edge`, in `crates/cli/tests/louvain/vertices.rs`.
+
+**Cost.** A list with no header in which no source repeats, and whose weights are as many and as large as its ids, needs `--columns 1,2,3`.
+
+**What is left.** A plain list that was cut between lines or within its last field, gzip files that were cut at a joint, and pandas' header `0,1` above rows that it fits. Each is, byte for byte, an ordinary whole
+list of another graph: a list of the karate club begins with `0,1`. To refuse one is to refuse the other, so the second and the last still draw only a warning.
