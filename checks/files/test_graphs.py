@@ -1,4 +1,4 @@
-"""Draws a graph, has another program write it, and requires the exact graph or a refusal that can be acted on."""
+"""Draws a graph, has another program write it, and requires the exact graph or a helpful refusal."""
 
 import json
 import os
@@ -56,7 +56,7 @@ def draw_graph(chance, may_have_words):
 
 
 def draw_columns(chance, frame):
-    """The frame with other titles in another order, the places of the graph's columns, and whether that is plain."""
+    """The frame with drawn titles and order, the places of the graph's columns, and whether it is plain."""
     ends = chance.choice([*USUAL_TITLES, ("user", "friend"), ("v", "w")])
     titles = [*ends, chance.choice(["weight", "weight", "count", "cost"])][: frame.shape[1]]
     frame = frame.set_axis(titles, axis=1)
@@ -173,7 +173,11 @@ def write_parts(chance, writer, frame, folder):
     written = writer(random.Random(seed), frame, paths[0])
     if not written.is_list or chance.random() < 0.4:
         for part, path in enumerate(paths):
-            writer(random.Random(seed), frame[len(frame) * part // count : len(frame) * (part + 1) // count], path)
+            writer(
+                random.Random(seed),
+                frame[len(frame) * part // count : len(frame) * (part + 1) // count],
+                path,
+            )
     else:
         rows = re.findall(r'(?:"[^"]*"|[^"\n])*\n', paths[0].read_text())
         cuts = [0, *sorted(chance.sample(range(1, len(rows)), count - 1)), len(rows)]

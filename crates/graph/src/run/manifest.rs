@@ -26,7 +26,6 @@ pub struct Written {
     lines: u64,
     bytes: u64,
     blake3: String,
-    has_levels: bool,
 }
 
 impl Written {
@@ -34,19 +33,12 @@ impl Written {
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(contents)?;
         let (bytes, blake3) = (hasher.count(), hasher.finalize().to_string());
-        Ok(Self {
-            part: order.part(),
-            path: path.display().to_string(),
-            lines,
-            bytes,
-            blake3,
-            has_levels: order.has_levels,
-        })
+        Ok(Self { part: order.part(), path: path.display().to_string(), lines, bytes, blake3 })
     }
 }
 
-/// Keeps the list in the store, for parts that come when all that have written it are away.
-pub fn keep(crew: &mut Crew, order: &Order, files: &[Written]) -> Result<()> {
+/// Keeps the list in the store, for parts that come when all that have written it are away. With each file goes whether it has the levels.
+pub fn keep(crew: &mut Crew, order: &Order, files: &[(Written, bool)]) -> Result<()> {
     if order.charter.settings.parts > 1 {
         let parcel = (crew.rank == 0).then(|| postcard::to_stdvec(files)).transpose()?;
         crew.group.exchange(crew.client, parcel.map(|bytes| (0, bytes)), Some(KEPT), |_, _| Ok(()))?;
@@ -56,7 +48,7 @@ pub fn keep(crew: &mut Crew, order: &Order, files: &[Written]) -> Result<()> {
 
 /// The list that was committed, if it names some of the parts that are here, and their files are still what they ask for.
 pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
-    let mut files: Vec<Written> = Vec::new();
+    let mut files: Vec<(Written, bool)> = Vec::new();
     match crew.group.kept(crew.client, KEPT, 0) {
         // None was kept.
         Err(farline::Error::Invalid(_)) => {}
@@ -66,13 +58,14 @@ pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
             }
         }
     }
-    let is_in_place = |file: &Written| {
+    let is_in_place = |(file, has_levels): &(Written, bool)| {
         let find = |path| Written::of(&File::open(path).ok()?, order, path, file.lines).ok();
-        order.out().and_then(find).as_ref() == Some(file)
+        *has_levels == order.has_levels && order.out().and_then(find).as_ref() == Some(file)
     };
-    let own = files.iter().find(|file| file.part == order.part() && order.is_first(crew)).map(is_in_place);
+    let own =
+        files.iter().find(|(file, _)| file.part == order.part() && order.is_first(crew)).map(is_in_place);
     let all = Vec::from_iter(crew.gather(own)?.into_iter().flatten());
-    Ok((!all.is_empty() && !all.contains(&false)).then_some(files))
+    Ok((!all.is_empty() && !all.contains(&false)).then(|| files.into_iter().map(|(file, _)| file).collect()))
 }
 
 /// It is hidden, so that `cat out*` takes only communities.
@@ -84,9 +77,6 @@ pub fn beside(file: &Path) -> PathBuf {
 
 pub fn write(file: &Path, run: &str, summary: &Summary, files: &[Written]) -> Result<()> {
     let Summary { vertices, communities, modularity, .. } = summary;
-    let files = Vec::from_iter(files.iter().map(|Written { part, path, lines, bytes, blake3, .. }| {
-        serde_json::json!({ "part": part, "path": path, "lines": lines, "bytes": bytes, "blake3": blake3 })
-    }));
     let manifest = serde_json::json!({
         "run": run, "vertices": vertices, "communities": communities, "modularity": modularity, "files": files,
     });

@@ -49,15 +49,16 @@ pub fn write(
     let lines = crew.gather(columns[0].len() as u64)?[team].iter().sum();
 
     let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
-    let written = crew.gather(draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?)?;
-    let written = Vec::from_iter(written.into_iter().flatten());
+    let own = draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?;
+    let written =
+        Vec::from_iter(crew.gather(own.map(|file| (file, order.has_levels)))?.into_iter().flatten());
     manifest::keep(crew, order, &written)?;
     if let Some(draft) = draft {
         parent.send(&Report::Replacing)?;
         let replaced = manifest::remove(path).and_then(|()| draft.publish());
         replaced.or_else(|error| parent.send(&Report::NotReplaced).and(Err(error))).context(CANNOT_WRITE)?;
     }
-    Ok(written)
+    Ok(written.into_iter().map(|(file, _)| file).collect())
 }
 
 fn append_lines(

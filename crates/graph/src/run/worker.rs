@@ -282,7 +282,8 @@ impl Worker<'_> {
         }
         self.voice.announce(crew, &state)?;
         let deadline = self.came + crew.group.plan().silence;
-        let absentees = gathering::call_the_roll(crew, order, &self.voice.run, deadline, false)?;
+        let is_done = matches!(state.stage, Stage::Done(_));
+        let absentees = gathering::call_the_roll(crew, order, &self.voice.run, deadline, is_done)?;
         gathering::check_outputs(crew, order, &absentees)?;
         self.memory.loans.renew(crew)?;
         for number in view.stage.. {
