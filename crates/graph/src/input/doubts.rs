@@ -1,5 +1,6 @@
 //! The doubts about a part's files that must wait until all its workers have read their rows.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -109,8 +110,11 @@ impl Doubts {
         layout: Layout,
         elsewhere: Option<&NameSet>,
     ) -> Result<Vec<String>> {
-        let is_vertex = |name: &[u8]| survey.rest.has(name) || elsewhere.is_some_and(|it| it.contains(name));
+        let is_in_the_rest = |name: &[u8]| survey.rest.has(name) || elsewhere.is_some_and(|it| it.contains(name));
         let Self { files, rows } = &mut self;
+        let sure_edges = files.first_rows.iter().filter(|it| it.witnesses().into_iter().any(is_in_the_rest));
+        let their_ends = BTreeSet::from_iter(sure_edges.flat_map(FirstRow::ends));
+        let is_vertex = |name: &[u8]| is_in_the_rest(name) || their_ends.contains(name);
         for first in &files.first_rows {
             let is_share = elsewhere.is_some() || files.first_rows.len() > 1;
             first.judge(rows, &survey.rest, is_vertex, is_share).with_context(|| first.place.clone())?;

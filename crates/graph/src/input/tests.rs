@@ -190,6 +190,7 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
         ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
         ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
+        ("", "3 2 5\n4 3 7\n5 4 2\n6 5 9\n", "3-2:5 4-3:7 5-4:2 6-5:9"),
         ("", "# Nodes: 2 Edges: 1\n1 2\n2 1\n", "1-2:1 2-1:1"),
     ] {
         assert_eq!(edges(text, options).as_deref(), Ok(expected), "{text:?}");
