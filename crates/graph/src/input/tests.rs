@@ -14,9 +14,12 @@ type EdgeList = Vec<String>;
 
 /// Does what two workers do, with no store between them.
 fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(EdgeList, Vec<String>)> {
+    let sample = sample_text(bytes, Path::new(name), layout)?.best(layout);
+    let description = sample.map(|sample| Description::of(&sample, layout)).transpose()?;
     let read = |place| {
         let mut rows = Rows { turns: Turns { place, readers: 2 }, ..Rows::default() };
-        super::parse(bytes, Path::new(name), layout, &mut rows).and_then(|()| rows.finish())
+        list::read(&mut Lines::new(bytes, Path::new(name))?, description.as_ref(), layout, &mut rows)
+            .and_then(|()| rows.finish())
     };
     let readers = [read(0)?, read(1)?];
     let doubts = readers[0].doubts.clone().merge(readers[1].doubts.clone());
@@ -35,7 +38,12 @@ fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(Edg
         }
         found.name_count = (names.count() - before) as u64;
     }
-    let mut notes = doubts.clone().settle(&survey, Path::new(name), layout, is_share)?;
+    let mut notes = doubts.clone().settle(
+        &survey,
+        Path::new(name),
+        layout,
+        is_share.then(survey::NameSet::new).as_ref(),
+    )?;
     counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
     if !names.iter().all(|(name, _)| names::is_whole_number(name)) {
         notes.extend(oddities::OddNames::of(&names).warnings());
@@ -182,6 +190,7 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
         ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
         ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
+        ("", "3 2 5\n4 3 7\n5 4 2\n6 5 9\n", "3-2:5 4-3:7 5-4:2 6-5:9"),
         ("", "# Nodes: 2 Edges: 1\n1 2\n2 1\n", "1-2:1 2-1:1"),
     ] {
         assert_eq!(edges(text, options).as_deref(), Ok(expected), "{text:?}");
