@@ -38,11 +38,6 @@ pub enum DecimalMark {
 }
 
 impl DecimalMark {
-    /// From some of a file's numbers.
-    pub fn of<'a>(numbers: impl Iterator<Item = &'a [u8]>) -> Self {
-        Self::among(numbers, Separator::Space)
-    }
-
     /// From some numbers of a column, in a file that has this separator.
     pub fn among<'a>(numbers: impl Iterator<Item = &'a [u8]>, separator: Separator) -> Self {
         let mut evidence = MarkEvidence::default();
@@ -215,12 +210,6 @@ fn whole_float(word: &[u8]) -> Result<f64, Inexact> {
     if is_round && digits < ROUNDED_DIGITS { Ok(float) } else { Err(Inexact::Rounded) }
 }
 
-/// The plain digits of an exact integer that is spelled as a float.
-pub fn whole_number(word: &[u8]) -> Option<String> {
-    let is_float = word.iter().any(|byte| b".eE".contains(byte));
-    exact_integer(Number::Text(word)).ok().filter(|_| is_float).map(|integer| integer.to_string())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -281,7 +270,7 @@ mod tests {
     #[test]
     fn a_mark_that_may_set_off_thousands_needs_other_numbers_to_explain_it() {
         let read = |others: &str, word: &str| {
-            let mark = DecimalMark::of(others.split(' ').map(str::as_bytes));
+            let mark = DecimalMark::among(others.split(' ').map(str::as_bytes), Separator::Tab);
             mark.standardize(word.as_bytes()).ok().and_then(|word| parse_word::<f64>(&word))
         };
         assert_eq!(
