@@ -30,7 +30,8 @@ typedef struct FarlineFields FarlineFields;
 
 // One worker's side of a group that survives the loss of its members. docs/groups.md explains it.
 //
-// Give all its calls the client that does the work, since that is the one that gets fenced. All members must
+// Give all its calls the client that does the work, since that is the one that gets fenced. A client serves one
+// group at a time. docs/groups.md says how the fence holds for threads that share it. All members must
 // call barrier, all_reduce, gather, exchange_step, commit, forget and close in the same order.
 typedef struct FarlineGroup FarlineGroup;
 
@@ -338,7 +339,8 @@ typedef struct FarlineDescription {
 // The deadline passed, and the operation did not happen.
 #define FARLINE_TIMED_OUT 7
 
-// The deadline passed while the cluster could not be reached. The change happened whole or not at all.
+// The deadline passed while the cluster could not be reached. The change may have happened, or may yet. An update does
+// so whole or not at all, and a load perhaps in part.
 #define FARLINE_UNKNOWN 8
 
 // Some of the snapshot's records are no longer kept.
@@ -456,7 +458,8 @@ extern "C" {
 #endif // __cplusplus
 
 // Overwrites consecutive records from `first_id` on. Each record changes as one step, but the load as a
-// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm.
+// whole does not: if it fails midway the error is FARLINE_PARTIAL, and loading again does no harm. After
+// FARLINE_UNKNOWN a part may yet happen, until farline_outcome has answered for farline_last_update_id().
 FarlineError farline_load(const struct FarlineClient *client,
                           const struct FarlineTable *table,
                           uint64_t first_id,
@@ -676,6 +679,9 @@ FarlineError farline_submit_read_each(const struct FarlineClient *client,
 // What this thread's last error was. The text lasts until its next error.
 const char *farline_last_error(void);
 
+// What to ask farline_outcome about, if this thread's last error was the FARLINE_UNKNOWN of a load or an update.
+uint64_t farline_last_update_id(void);
+
 // Adds `value` to a bounded counter of record `id`, and waits. `before` gets what that held just before, in as many
 // bytes. To learn it even after FARLINE_UNKNOWN, use farline_update_fetch_add.
 FarlineError farline_fetch_add(const struct FarlineClient *client,
@@ -837,7 +843,8 @@ FarlineError farline_group_finish(const struct FarlineGroup *group,
 // Waits for every member, and ends the group. It does no more work until it is removed.
 FarlineError farline_group_close(const struct FarlineGroup *group, const struct FarlineClient *client);
 
-// Gives up this member's place, which the others learn at once. The client is then no longer fenced.
+// Gives up this member's place, which the others learn at once. The client is then no longer fenced,
+// but for the other threads that may still have the group's work.
 FarlineError farline_group_leave(const struct FarlineGroup *group, const struct FarlineClient *client);
 
 // One step of an exchange: sends each parcel to its partition, and receives those for this member's.

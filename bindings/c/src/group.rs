@@ -16,7 +16,8 @@ use std::sync::{Mutex, MutexGuard};
 
 /// One worker's side of a group that survives the loss of its members. docs/groups.md explains it.
 ///
-/// Give all its calls the client that does the work, since that is the one that gets fenced. All members must
+/// Give all its calls the client that does the work, since that is the one that gets fenced. A client serves one
+/// group at a time. docs/groups.md says how the fence holds for threads that share it. All members must
 /// call barrier, all_reduce, gather, exchange_step, commit, forget and close in the same order.
 pub struct FarlineGroup(Mutex<Member>);
 
@@ -126,6 +127,23 @@ pub(crate) fn with<T>(
     call: impl FnOnce(&mut Group, &mut Client) -> Result<T>,
 ) -> Result<T> {
     call(&mut member(group)?.group, &mut *enter(client)?)
+}
+
+/// Ends a collective call. If that has failed, even for an argument, the others must not take this member's next call for it.
+pub(crate) fn collective(
+    group: Option<&FarlineGroup>,
+    client: Option<&FarlineClient>,
+    code: FarlineError,
+) -> FarlineError {
+    if code != FARLINE_OK
+        && let Ok(mut member) = member(group)
+    {
+        match enter(client) {
+            Ok(mut client) => member.group.abandon_for(&mut client),
+            Err(_) => member.group.abandon(),
+        }
+    }
+    code
 }
 
 /// One member at first, 10 minutes to start, 10 s of silence, windows of 256 KiB, and FARLINE_POLICY_REPLACE.
@@ -292,11 +310,12 @@ pub unsafe extern "C" fn farline_group_commit(
     state: *const c_void,
     state_bytes: usize,
 ) -> FarlineError {
-    guard(|| {
+    let code = guard(|| {
         // SAFETY: by the header's rules it has that many bytes.
         let state = unsafe { bytes("state", state, state_bytes) }?;
         with(group, client, |group, client| group.commit(client, stage, state))
-    })
+    });
+    collective(group, client, code)
 }
 
 /// # Safety
@@ -308,7 +327,7 @@ unsafe fn all_reduce<T: Reducible>(
     count: usize,
     operation: FarlineOperation,
 ) -> FarlineError {
-    guard(|| {
+    let code = guard(|| {
         let operation = chosen("operation", &[Operation::Sum, Operation::Min, Operation::Max], operation)?;
         // SAFETY: the caller's promise is the one that is needed.
         let own = unsafe { array("values", values, count) }?;
@@ -318,7 +337,8 @@ unsafe fn all_reduce<T: Reducible>(
             unsafe { values.add(index).write(value) };
         }
         Ok(())
-    })
+    });
+    collective(group, client, code)
 }
 
 /// Combines the members' `values`, place by place, and leaves the result there. All get the same.
@@ -423,7 +443,8 @@ pub extern "C" fn farline_group_close(
     guard(|| with(group, client, Group::close))
 }
 
-/// Gives up this member's place, which the others learn at once. The client is then no longer fenced.
+/// Gives up this member's place, which the others learn at once. The client is then no longer fenced,
+/// but for the other threads that may still have the group's work.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_group_leave(
     group: Option<&FarlineGroup>,

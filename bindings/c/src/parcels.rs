@@ -3,7 +3,7 @@
 use crate::arguments::{array, bytes, given, invalid, text};
 use crate::client::{FarlineClient, enter};
 use crate::error::{FarlineError, give, guard};
-use crate::group::{FarlineGroup, member, with};
+use crate::group::{FarlineGroup, collective, member, with};
 use farline::Result;
 use farline_group::{Kept, Parcel};
 use std::ffi::{c_char, c_void};
@@ -80,7 +80,7 @@ pub unsafe extern "C" fn farline_group_exchange_step(
     keep: *const c_char,
     delivery: Option<&mut MaybeUninit<FarlineDelivery>>,
 ) -> FarlineError {
-    give("delivery", delivery, || {
+    let code = give("delivery", delivery, || {
         // SAFETY: by the header's rules they are an array of that length, and text or null.
         let (parcels, keep) = unsafe {
             (array("parcels", parcels, count)?, (!keep.is_null()).then(|| text("keep", keep)).transpose()?)
@@ -91,7 +91,8 @@ pub unsafe extern "C" fn farline_group_exchange_step(
         let (parcels, member) = (parcels.collect::<Result<Vec<_>>>()?, &mut *member(group)?);
         let brought = member.group.exchange_step(&mut *enter(client)?, &parcels, has_more, keep)?;
         Ok(member.received.deliver(brought.parcels, brought.has_more))
-    })
+    });
+    collective(group, client, code)
 }
 
 /// Delivers every member's `value`, in the order of their ranks. In a large group they should be small.
@@ -103,13 +104,14 @@ pub unsafe extern "C" fn farline_group_gather(
     value_bytes: usize,
     delivery: Option<&mut MaybeUninit<FarlineDelivery>>,
 ) -> FarlineError {
-    give("delivery", delivery, || {
+    let code = give("delivery", delivery, || {
         // SAFETY: by the header's rules it has that many bytes.
         let (value, member) = (unsafe { bytes("value", value, value_bytes) }?, &mut *member(group)?);
         let values = member.group.gather(&mut *enter(client)?, value.to_vec())?;
         let parcels = values.iter().enumerate().map(|(sender, bytes)| Parcel { partition: 0, sender, bytes });
         Ok(member.received.deliver(parcels, false))
-    })
+    });
+    collective(group, client, code)
 }
 
 /// Finds the parcels that the last whole exchange to be kept under `name` brought to `partition`.
@@ -159,5 +161,6 @@ pub unsafe extern "C" fn farline_group_forget(
     name: *const c_char,
 ) -> FarlineError {
     // SAFETY: by the header's rules it is text.
-    guard(|| with(group, client, |group, client| group.forget(client, unsafe { text("name", name) }?)))
+    let name = unsafe { text("name", name) };
+    collective(group, client, guard(|| with(group, client, |group, client| group.forget(client, name?))))
 }

@@ -71,6 +71,7 @@ int main(int count, char **names) {
                                : !strcmp(name, "counters")  ? test_counters
                                : !strcmp(name, "fields")    ? test_fields
                                : !strcmp(name, "group")     ? test_group
+                               : !strcmp(name, "fence")     ? test_fence
                                : !strcmp(name, "faults")    ? test_faults
                                                             : NULL;
         EXPECT(test);

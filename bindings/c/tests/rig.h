@@ -40,5 +40,6 @@ void test_bad_input(Bank *bank);
 void test_columns(Bank *bank);
 void test_counters(Bank *bank);
 void test_faults(Bank *bank);
+void test_fence(Bank *bank);
 void test_fields(Bank *bank);
 void test_group(Bank *bank);

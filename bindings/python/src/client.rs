@@ -13,7 +13,8 @@ use crate::signals::listening;
 use crate::steps::{ArrayStep, Given, whole};
 use crate::table::{Declarations, Fields, Table, schema};
 use crate::transaction;
-use farline::{Error, Options, Result};
+use crate::work::{Beginning, Works};
+use farline::{Error, Options, Origin, Result};
 use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::IntoPyObjectExt;
@@ -41,6 +42,7 @@ pub struct Client {
     flights: Guarded<Flights>,
     side_door: SideDoor,
     interruption: Interruption,
+    works: Works,
     /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
     #[pyo3(get)]
     owner: Py<PyAny>,
@@ -63,9 +65,11 @@ impl Client {
         is_needless: impl Fn() -> bool + Send,
         work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
     ) -> PyResult<Option<R>> {
+        let origin = self.works.origin(python)?;
         listening(python, || {
             self.flights.with_unless(python, is_needless, |flights, waited| {
                 flights.client.count_calls_from(waited);
+                flights.client.take_calls_from(origin);
                 work(flights)
             })
         })
@@ -162,7 +166,11 @@ impl Client {
         let side_door = SideDoor { board: Arc::default(), submitted: client.submitted() };
         let cluster = client.cluster();
         let flights = Guarded::new("client", Flights::new(client, Arc::clone(&side_door.board)));
-        Ok(Client { flights, side_door, interruption, owner, cluster })
+        Ok(Client { flights, side_door, interruption, works: Works::default(), owner, cluster })
+    }
+
+    fn begin_work(&self, variable: Py<PyAny>) -> (u64, Beginning) {
+        self.works.begin(variable)
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -337,8 +345,10 @@ impl Client {
         is_whole: bool,
     ) -> PyResult<()> {
         let steps = steps(&given)?;
+        let origin = self.works.origin(python)?.unwrap_or(Origin::Thread(preparation.thread));
         self.fly(python, |flights| {
             flights.client.count_calls_from(preparation.handover());
+            flights.client.take_calls_from(Some(origin));
             if is_whole { flights.submit_whole(array, &steps) } else { flights.submit_array(array, &steps) }
         })
     }

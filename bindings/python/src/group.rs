@@ -122,12 +122,27 @@ impl Group {
     }
 
     fn check(&self, python: Python<'_>) -> PyResult<()> {
-        self.call(python, |group, _| group.check())
+        self.call(python, |group, client| group.check_caller(client).and_then(|()| group.check()))
+    }
+
+    fn has_joined(&self, python: Python<'_>) -> PyResult<bool> {
+        self.call(python, |group, client| Ok(group.has_joined_with(client)))
+    }
+
+    fn has_finished(&self, python: Python<'_>) -> PyResult<bool> {
+        self.call(python, |group, _| Ok(group.has_finished()))
+    }
+
+    /// Whether the generation goes on, as far as the store and the client know.
+    fn stands(&self, python: Python<'_>) -> PyResult<bool> {
+        self.call(python, |group, client| {
+            Ok(!client.may_have_refused_timely_work() && group.confirm(client).is_ok())
+        })
     }
 
     fn abandon(&self, python: Python<'_>) -> PyResult<()> {
-        self.call(python, |group, _| {
-            group.abandon();
+        self.call(python, |group, client| {
+            group.abandon_for(client);
             Ok(())
         })
     }
@@ -222,16 +237,18 @@ impl Group {
         self.call(python, |group, client| group.close(client))
     }
 
-    fn leave(&self, python: Python<'_>) -> PyResult<()> {
+    /// Returns whether it had joined with the client.
+    fn leave(&self, python: Python<'_>) -> PyResult<bool> {
         let left = self.call(python, |group, client| {
             group.leave(client);
-            Ok(())
+            Ok(group.has_joined_with(client))
         });
         match left {
             // The client is closed. The member's thread has one of its own, and would beat on.
-            Err(error) if error.is_instance_of::<InvalidError>(python) => {
-                python.detach(|| self.group.try_lock().map(|mut group| drop(group.take()))).ok_or(error)
-            }
+            Err(error) if error.is_instance_of::<InvalidError>(python) => python
+                .detach(|| self.group.try_lock().map(|mut group| drop(group.take())))
+                .map(|()| false)
+                .ok_or(error),
             other => other,
         }
     }

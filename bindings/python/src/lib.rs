@@ -21,6 +21,7 @@ mod steps;
 mod table;
 mod transaction;
 mod turn;
+mod work;
 
 use pyo3::prelude::*;
 
@@ -40,6 +41,7 @@ mod _native {
         table::{Field, Fields, Table},
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
+        work::Beginning,
     };
 
     #[pymodule_init]

@@ -1,16 +1,20 @@
 //! Has a large load count as handed over while it still converts its arguments, which takes seconds.
 
-use farline::{Handover, InHand};
+use farline::{Handover, InHand, Thread};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 /// Lasts from when it is made until it is closed.
 #[pyclass(module = "farline._native", frozen)]
-pub struct Preparation(Mutex<Option<InHand>>);
+pub struct Preparation {
+    work: Mutex<Option<InHand>>,
+    /// The one that has made it.
+    pub thread: Thread,
+}
 
 impl Preparation {
     pub fn handover(&self) -> Option<Handover> {
-        self.0.lock().as_ref().map(InHand::handover)
+        self.work.lock().as_ref().map(InHand::handover)
     }
 }
 
@@ -18,10 +22,10 @@ impl Preparation {
 impl Preparation {
     #[new]
     fn new() -> Preparation {
-        Preparation(Mutex::new(Some(InHand::begin())))
+        Preparation { work: Mutex::new(Some(InHand::begin())), thread: Thread::current() }
     }
 
     fn close(&self) {
-        drop(self.0.lock().take());
+        drop(self.work.lock().take());
     }
 }

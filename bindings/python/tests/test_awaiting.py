@@ -4,7 +4,7 @@ import asyncio
 
 import numpy as np
 import pytest
-from conftest import stopped
+from conftest import stopped, wait_until
 
 import farline
 
@@ -95,3 +95,19 @@ def test_the_loop_and_cancellation_wait_for_no_node_and_other_updates_go_on(clus
     is_relabelled, added = asyncio.run(main())
     records = client.read(graph, [1, 2])
     assert (records["label"][0] == 5000, records["total"][1]) == (is_relabelled, before + added)
+
+
+def test_a_fetch_that_is_cancelled_when_it_has_committed_gives_its_value(client, name):
+    table = client.create_table(name, [("next", "u8")], 1, bounded=["next"])
+    client.fetch_add(0, table.field("next"), 40)
+
+    async def main():
+        task = asyncio.create_task(account(farline.AsyncClient(client).fetch_add(0, table.field("next"), 2)))
+        await asyncio.sleep(0)
+        # The loop stands still, so the task does not hear of the end. A later update of the client ends later.
+        wait_until(lambda: client.fetch_add(0, table.field("next"), 0) == 42)
+        client.fetch_add(0, table.field("next"), 0)
+        task.cancel()
+        return await task
+
+    assert asyncio.run(main()).result == 40

@@ -49,3 +49,11 @@ def test_min_and_max_keep_the_extreme(client, table):
     )
     client.transact(lambda it: (it.max(2, level, 8), it.min(2, level, 7)))
     assert client.read(table, range(3))["level"].tolist() == [-4, 9.5, 7]
+
+
+def test_a_fetch_with_lengths_has_a_value_for_each_item_even_if_there_is_one(client, name):
+    size = client.create_table(name, [("size", "u4")], 10, bounded=["size"]).field("size")
+    update = farline.Update()
+    receipt = update.fetch_add([5], size, 1)
+    assert client.update_each(update.with_lengths([0, 0, 1]))["committed"].all()
+    assert receipt.values().tolist() == [0]

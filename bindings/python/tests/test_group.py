@@ -167,6 +167,7 @@ def test_keys_of_different_kinds_are_different_and_bad_input_is_refused(client, 
             lambda: farline.Group(client, "other", -1),
             lambda: farline.Group(client, "other", policy="grow"),
         ]:
+            group.join()
             with pytest.raises(farline.InvalidError):
                 mistake()
 
@@ -177,3 +178,40 @@ def test_ctrl_c_ends_a_wait_for_the_other_members(client, name):
     with interrupted():
         group.run(lambda _: pytest.fail("it began alone"))
     assert time.monotonic() - began < 10
+
+
+def test_a_collective_call_that_is_refused_for_its_argument_ends_the_generation(client, name):
+    masked = np.ma.array([7, 0], mask=[False, True])
+    with farline.Group(client, name) as group:
+        for mistake in [
+            lambda: group.all_reduce(None),
+            lambda: group.all_reduce(1, "mean"),
+            lambda: group.all_reduce(masked),
+            lambda: group.all_reduce([masked, masked]),
+            lambda: group.all_reduce([2**63, -1]),
+            lambda: group.all_reduce([[1], [2, 3]]),
+            lambda: group.commit(-1),
+            lambda: group.commit(1, bytes(100_000)),
+            lambda: group.gather("text"),
+            lambda: group.gather(masked),
+            lambda: group.forget("a/b"),
+        ]:
+            group.join()
+            with pytest.raises(farline.InvalidError):
+                mistake()
+            with pytest.raises(farline.GroupChangedError):
+                group.barrier()
+
+
+def test_integers_are_combined_exactly_or_not_at_all(cluster, name):
+    large = np.uint64(2**60 + 1)
+
+    def work(group, _client, view):
+        assert group.all_reduce([large, 5]).tolist() == [2**61 + 2, 10]
+        assert group.all_reduce([np.array([large]), [-5]]).tolist() == [[2**61 + 2], [-10]]
+        assert group.all_reduce(large if view.rank else -2) == 2**60 - 1
+
+    together(cluster, name, 2, work)
+    with pytest.raises((farline.InvalidError, farline.FailedError)):
+        values = [-1, np.uint64(2**63)]
+        together(cluster, name + "-2", 2, lambda it, _, view: it.all_reduce(values[view.rank]), policy="end")

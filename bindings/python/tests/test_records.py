@@ -4,6 +4,9 @@ import operator
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import os
+from pathlib import Path
+
 import numpy as np
 import pytest
 from conftest import VERTEX, VERTICES, assert_totals_match_labels, moves
@@ -203,3 +206,23 @@ def test_the_packages_own_copies_of_long_arrays_are_no_pause(client, name, monke
     monkeypatch.setattr(np, function, slowly)
     work()
     assert pending.result()["committed"].all()
+
+
+def test_a_list_may_mix_integers_of_all_kinds(client, graph):
+    label = client.read(graph, 7)["label"]
+    assert list(client.read(graph, [3, label, np.int8(9)])["label"]) == [3, 7, 9]
+    assert client.update(farline.Update().set([0, 1], graph.field("total"), [np.uint64(2**60 + 1), -1]))
+    assert list(client.read(graph, [0, 1])["total"]) == [2**60 + 1, -1]
+
+
+def test_a_small_read_that_is_kept_does_not_keep_the_memory_of_a_large_one(client, name):
+    def resident_bytes():
+        return int(Path("/proc/self/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+    table, kept, before = client.create_table(name, [("page", "S1000")], 10_000), [], resident_bytes()
+    for _ in range(60):
+        client.read(table, range(10_000))
+        kept.append(client.submit_read(table, 0))
+        kept[-1].result()
+    assert resident_bytes() - before < 300_000_000
+    client.drop_table(table)

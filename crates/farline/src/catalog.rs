@@ -16,14 +16,23 @@ impl Client {
     /// It returns when the nodes have touched the table's memory, which takes them a second or two
     /// for each GiB, or else at the deadline. Either way the table is there.
     pub fn create_table(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        self.create_with_nonce(random::draw(), name, schema, record_count)
+    }
+
+    pub(crate) fn create_with_nonce(
+        &mut self,
+        nonce: u64,
+        name: &str,
+        schema: &Schema,
+        record_count: u64,
+    ) -> Result<Table> {
         let started = Instant::now();
         check_name("table", name).map_err(Error::Invalid)?;
-        let nonce = random::draw();
         let spec = TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce };
         // If the first answer was lost, another client may have dropped the table and taken its name since.
         let tables = self.command(Command::Create(spec))?;
         let dropped = || Error::Partial(format!("table {name:?} was created, and has been dropped since"));
-        let table = tables.into_iter().find(|table| table.0.spec.nonce == nonce).ok_or_else(dropped)?;
+        let table = tables.into_iter().rfind(|table| table.0.spec.nonce == nonce).ok_or_else(dropped)?;
         self.await_touched_memory(started);
         Ok(table)
     }

@@ -4,6 +4,7 @@ use crate::connection::Connection;
 use crate::driver::Driver;
 use crate::guard::Guard;
 use crate::intake::Sets;
+use crate::late_refusals::LateRefusals;
 use crate::results::{AWAITED, IN_FLIGHT_MAX};
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) call_began: Option<Time>,
     /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
     pub(crate) open_ended_work: Option<InHand>,
+    pub(crate) late_refusals: LateRefusals,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -96,6 +98,7 @@ impl Client {
             guard: Guard::default(),
             call_began: None,
             open_ended_work: None,
+            late_refusals: LateRefusals::new(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,
@@ -107,6 +110,12 @@ impl Client {
     /// Sets how long the operations submitted from now on may take.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.connection.options.timeout = timeout;
+    }
+
+    /// How long an operation may take.
+    #[doc(hidden)]
+    pub fn timeout(&self) -> Duration {
+        self.connection.options.timeout
     }
 
     /// What this client has seen so far.
@@ -145,6 +154,14 @@ impl Client {
     pub fn update(&mut self, update: Update) -> Result<Outcome> {
         let token = self.awaited_token();
         self.start_update(token, None, &update)?;
+        self.await_update(token)
+    }
+
+    /// As [`update`](Self::update), for work that was taken on at `handover`.
+    #[doc(hidden)]
+    pub fn update_part(&mut self, handover: Handover, update: &Update) -> Result<Outcome> {
+        let token = self.awaited_token();
+        self.start_update(token, Some(handover), update)?;
         self.await_update(token)
     }
 

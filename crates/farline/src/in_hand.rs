@@ -15,6 +15,14 @@ pub struct Handover {
     pub(crate) is_one_update: bool,
 }
 
+impl Handover {
+    /// The same, for work that comes to a single update.
+    #[doc(hidden)]
+    pub fn of_one_update(self) -> Handover {
+        Handover { is_one_update: true, ..self }
+    }
+}
+
 /// For the bindings and the command: work that is in hand, perhaps before there is a client for it. The process is
 /// watched for stops until this is dropped.
 #[doc(hidden)]

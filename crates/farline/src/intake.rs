@@ -208,6 +208,7 @@ impl Client {
         give: impl FnOnce(&mut Intake),
     ) -> Result<()> {
         let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
+        self.guard.admit(handover.map(|handover| handover.at))?;
         let mut driver = self.connection.driver_at(lifetime.start);
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
         if handover

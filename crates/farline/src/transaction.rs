@@ -50,7 +50,8 @@ impl Client {
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
         let work = self.take_on();
-        let handover = Handover { is_one_update: true, ..work.handover() };
+        let handover = work.handover().of_one_update();
+        self.check_term()?;
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot {
@@ -91,11 +92,7 @@ impl Client {
     }
 
     fn commit(&mut self, started: Instant, handover: Handover, update: &Update) -> Result<Outcome> {
-        self.in_time_left(started, COMMIT_TIME_MIN, |client| {
-            let token = client.awaited_token();
-            client.start_update(token, Some(handover), update)?;
-            client.await_update(token)
-        })
+        self.in_time_left(started, COMMIT_TIME_MIN, |client| client.update_part(handover, update))
     }
 
     /// Gives one step of a transaction or an export what is left of the timeout since `started`, or `least` if that is more.
@@ -165,7 +162,9 @@ impl Transaction<'_> {
             self.process.refuse_child()?;
             let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
                 let token = client.awaited_token();
-                client.start_read(token, self.snapshot, ids.iter().copied())?;
+                // So a transaction that changes nothing is fenced too.
+                let guard = client.guard.place().map(RecordId);
+                client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
             })?;
             self.snapshot = Some(records.snapshot());

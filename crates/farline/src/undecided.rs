@@ -28,8 +28,9 @@ impl Client {
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
         let deadline = self.connection.deadline();
         loop {
-            if let Some(outcome) = self.filed().results.take_outcome(update) {
-                return outcome;
+            let outcome = self.filed().results.take_outcome(update);
+            if let Some(outcome) = outcome {
+                return self.interpret(update, outcome);
             }
             let left = deadline.checked_sub(self.connection.now());
             let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {

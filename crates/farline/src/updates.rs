@@ -277,7 +277,8 @@ impl<'a> Updates<'a> {
     /// Makes blank receipts for one submission. Returns the number of each clause that fetches, with its first.
     pub(crate) fn renew_receipts(&self) -> Vec<(usize, bounded::Receipt)> {
         let renew = |clause: &Clause| {
-            Some(clause.receipts.as_ref()?.renew(clause.items.unwrap_or_else(|| self.rows())))
+            let items = clause.bounds.as_ref().and_then(|bounds| bounds.last().copied()).or(clause.items);
+            Some(clause.receipts.as_ref()?.renew(items.unwrap_or_else(|| self.rows())))
         };
         self.clauses
             .iter()

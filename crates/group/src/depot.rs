@@ -56,7 +56,7 @@ impl Group {
                 depot.partitions
             )));
         }
-        let (tables, session) = (self.tables.clone(), self.session()?);
+        let (tables, session) = (self.tables.clone(), self.session(client)?);
         let (table, guard) =
             (&session.find(client, &tables, depot)?, session.generation.record_of(session.rank));
         let starts = (0..depot.senders).map(|sender| depot.index(sender) + OFFSET_BYTES * partition);

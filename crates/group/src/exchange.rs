@@ -89,7 +89,7 @@ impl Group {
         keep: Option<&str>,
         mut receive: impl FnMut(&mut Client, Parcel) -> Result<()>,
     ) -> Result<()> {
-        let (mut parcels, session) = (parcels.into_iter().peekable(), self.session()?);
+        let (mut parcels, session) = (parcels.into_iter().peekable(), self.session(client)?);
         // A window begins with an index of its pieces.
         let (_, radix) = route(session.generation.size(), session.window_bytes);
         let window_bytes = (session.window_bytes - 8 * radix).min(self.plan().window_bytes);
@@ -121,6 +121,11 @@ impl Group {
     ) -> Result<Delivery<'_>> {
         let tables = keep.map(|name| (name, self.tables.clone()));
         let has_more = self.together(client, |session, client| {
+            if session.keeping.as_ref().is_some_and(|begun| Some(&*begun.name) != keep) {
+                return Err(Error::Invalid(
+                    "all steps of an exchange must be kept under the same name".into(),
+                ));
+            }
             let has_more = session.deliver(client, call("exchange", keep), parcels, has_more)?;
             if let Some((name, tables)) = &tables {
                 session.keep(client, tables, name, has_more)?;

@@ -1,23 +1,22 @@
-//! A member's way through its group: joining, committing stages, and closing or leaving.
+//! A member's way through its group: joining, and closing or leaving.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use farline::{Client, Error, Result, Update};
+use farline::{Client, Error, Result};
 
 use crate::generation::Generation;
 use crate::heart::{Heart, News};
+use crate::hold::Hold;
 use crate::ledger::Ledger;
 use crate::meeting::{Session, call};
 use crate::patience::Patience;
 use crate::plan::Plan;
 use crate::roster::{Loss, Phase};
-use crate::tables::{STAGE_PAGE, Tables};
-use crate::{CHANGED, pages, watch};
+use crate::tables::Tables;
+use crate::{CHANGED, watch};
 
-/// The most that [`Group::commit`] keeps with a stage.
-pub const STATE_BYTES_MAX: usize = 64 << 10;
 /// How often [`Group::run`] starts one stage again for a failure of this member's own.
 const RETRIES_MAX: u32 = 3;
 /// While a member waits for its thread, it asks the cluster no more often than this.
@@ -47,7 +46,7 @@ pub struct View {
 
 /// One worker's side of a group. Dropping it leaves the group, which the others learn at once.
 ///
-/// Give all its calls the client that does the work, since that is the one that gets fenced. All members must make the
+/// Give all its calls the client that does the work, since that is the one that gets fenced. It serves one group at a time. All members must make the
 /// *collective* calls in the same order: [`barrier`](Self::barrier), [`all_reduce`](Self::all_reduce), [`gather`](Self::gather),
 /// [`exchange`](Self::exchange), [`commit`](Self::commit), [`forget`](Self::forget) and [`close`](Self::close). These wait for as long as the
 /// others live. One that fails for any reason ends the generation.
@@ -65,7 +64,9 @@ pub struct Group {
     pub(crate) key_levels: Vec<Ledger>,
     /// How often it has failed by itself in each stage that it has begun with.
     retries: HashMap<u64, u32>,
-    stage: u64,
+    pub(crate) stage: u64,
+    hold: Hold,
+    has_finished: bool,
 }
 
 impl Group {
@@ -104,6 +105,8 @@ impl Group {
             key_levels,
             retries,
             stage: 0,
+            hold: Hold::default(),
+            has_finished: false,
         })
     }
 
@@ -132,23 +135,25 @@ impl Group {
         client: &mut Client,
         mut work: impl FnMut(&mut Group, &mut Client, &View) -> Result<T>,
     ) -> Result<Option<T>> {
-        loop {
+        let mut result = None;
+        let end = loop {
             let attempt = self.join(client).and_then(|view| {
-                let Some(view) = view else { return Ok(None) };
-                let result = work(self, client, &view)?;
-                self.close(client).map(|()| Some(result))
+                let Some(view) = view else { return Ok(()) };
+                // The client was only lent to `work`, so no thread has kept it.
+                client.trust_all_threads();
+                result = None;
+                result = Some(work(self, client, &view)?);
+                self.close(client)
             });
             match attempt {
                 Err(Error::GroupChanged { .. }) => {}
                 Err(Error::Paused | Error::TimedOut(_) | Error::Unknown { .. } | Error::Partial(_))
                     if self.may_retry() => {}
-                Err(error) => {
-                    self.leave(client);
-                    return Err(error);
-                }
-                done => return done,
+                end => break end,
             }
-        }
+        };
+        self.leave(client);
+        end.map(|()| result.filter(|_| self.has_finished))
     }
 
     /// Counts a failure of this member's own against the present stage, and says whether [`run`](Self::run) would try again.
@@ -161,27 +166,19 @@ impl Group {
     /// Waits for the next generation and for all its members, and sets the client's guard. It returns `None` if the group is closed.
     ///
     /// By then, no update of an earlier generation can happen any more, whoever sent it and however it ended.
+    /// Other threads that share the client may still have work of an earlier generation, so they stay fenced: see docs/groups.md.
     pub fn join(&mut self, client: &mut Client) -> Result<Option<View>> {
         loop {
             self.abandon();
-            let (generation, rank) = match self.await_generation(client)? {
-                Some(place) => place,
-                None => {
-                    client.clear_guard();
-                    return Ok(None);
-                }
+            let Some((generation, rank)) = self.await_generation(client)? else {
+                self.sweep(client);
+                self.hold.release(client, self.has_finished);
+                return Ok(None);
             };
-            self.tried = generation.layout.generation;
-            self.session = Some(Session::new(Arc::clone(&generation), rank, &self.tables.plan));
-            let entered = self.together(client, |session, client| {
-                client.set_guard(generation.count, Generation::id_of(rank))?;
-                session.barrier(client, call("join", ()))
-            });
-            match entered {
+            let (stage, state) = match self.enter(client, &generation, rank) {
                 Err(Error::GroupChanged { .. }) => continue,
-                other => other?,
-            }
-            let (stage, state) = self.committed(client)?;
+                other => other.map_err(|error| self.give_up(error))?,
+            };
             let layout = &generation.layout;
             let before = self.viewed.replace(Arc::clone(&generation));
             let lost = before
@@ -206,7 +203,33 @@ impl Group {
         }
     }
 
+    /// Meets the other members of a generation under its guard, and returns the stage and its state.
+    fn enter(
+        &mut self,
+        client: &mut Client,
+        generation: &Arc<Generation>,
+        rank: usize,
+    ) -> Result<(u64, Vec<u8>)> {
+        self.tried = generation.layout.generation;
+        let are_members_the_same =
+            self.viewed.as_ref().is_some_and(|it| it.layout.members == generation.layout.members);
+        self.hold.take(client, &self.tables, generation, rank, are_members_the_same)?;
+        let mut session = Session::new(Arc::clone(generation), rank, &self.tables.plan);
+        session.barrier(client, call("join", ()))?;
+        let (stage, state, commits) = self.read_stage(client)?;
+        session.commits = commits;
+        self.session = Some(session);
+        Ok((stage, state))
+    }
+
     fn await_generation(&mut self, client: &mut Client) -> Result<Option<(Arc<Generation>, usize)>> {
+        if let Err(refusal) = self.hold.refuse_anothers(client, &self.tables) {
+            return if self.tables.roster.head(client)?.phase == Phase::Closed {
+                Ok(None)
+            } else {
+                Err(refusal)
+            };
+        }
         let heart = match self.heart.take() {
             Some(heart) => heart,
             None => Heart::start(client.cluster(), self.tables.clone(), self.number, self.lull)?,
@@ -215,20 +238,27 @@ impl Group {
         if heart.is_inherited() {
             return Err(Error::Invalid("a forked process cannot use its parent's place in a group".into()));
         }
-        let patience = Patience::among(self.tables.plan.min_members as usize);
-        loop {
+        let (began, patience) = (Instant::now(), Patience::among(self.tables.plan.min_members as usize));
+        let end = loop {
             match heart.await_news(patience.pause().max(JOINING_PAUSE_MIN)) {
                 // This ends the wait if the cluster has gone, or the caller has interrupted.
                 News::Waiting => match self.tables.roster.head(client) {
-                    Ok(_) | Err(Error::NoSuchTable(_) | Error::GroupChanged { .. }) => {}
+                    Ok(_) | Err(Error::NoSuchTable(_) | Error::GroupChanged { .. }) => {
+                        heart.check_progress(began, client.timeout())?
+                    }
                     Err(error) => return Err(error),
                 },
                 News::Running(generation, rank) => return Ok(Some((generation, rank))),
-                News::Closed => return Ok(None),
-                News::Refused(reason) => return Err(Error::Invalid(reason)),
-                News::Failed(reason) => return Err(Error::Failed(reason)),
+                News::Closed(last) => {
+                    self.has_finished = self.viewed.as_ref().is_some_and(|it| it.layout.generation == last);
+                    return Ok(None);
+                }
+                News::Refused(reason) => break Error::Invalid(reason),
+                News::Failed(reason) => break Error::Failed(reason),
             }
-        }
+        };
+        self.hold.loosen();
+        Err(end)
     }
 
     /// Fails if the group is known to have changed. It asks nobody, so long work that makes no update may call it often.
@@ -278,40 +308,12 @@ impl Group {
         self.together(client, |session, client| session.barrier(client, call("barrier", ())))
     }
 
-    /// Waits for every member, and records that the work is to go on from `stage`. The first member's `state` is kept with it.
-    ///
-    /// If it fails, the next view says whether it happened.
-    pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        check_state(state)?;
-        self.together(client, |session, client| session.barrier(client, call("commit", stage)))?;
-        self.commit_with_next_call(stage, state)?;
-        self.together(client, |session, client| session.barrier(client, call("committed", ())))
-    }
-
-    /// As [`commit`](Self::commit), but it waits for nobody, and has happened once the next collective call has returned.
-    /// An earlier one must have shown that every member has done the work before `stage`.
-    pub fn commit_with_next_call(&mut self, stage: u64, state: &[u8]) -> Result<()> {
-        check_state(state)?;
-        let board = self.tables.board.clone();
-        let session = self.session()?;
-        if session.rank == 0 {
-            session.pending = Update::new();
-            pages::set_value(&mut session.pending, &board, STAGE_PAGE, &(stage, state))?;
-        }
-        self.stage = stage;
-        Ok(())
-    }
-
-    /// The stage that was last committed, and its state. Anybody may ask, also once the group is closed.
-    pub fn committed(&self, client: &mut Client) -> Result<(u64, Vec<u8>)> {
-        Ok(pages::read_value(client, &self.tables.board, STAGE_PAGE)?.unwrap_or_default())
-    }
-
     /// Waits for every member, ends the group, and clears the client's guard.
     ///
     /// Its queues, keys and kept parcels are dropped. Two small tables stay until it is [removed](Self::remove), so
     /// that a member which wakes or starts late does not do the work again.
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
+        self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
@@ -319,30 +321,75 @@ impl Group {
         });
         let patience = Patience::among(self.viewed.as_ref().map_or(1, |it| it.size()));
         match closed_here {
-            Ok(true) => self.tables.sweep(client)?,
+            Ok(true) => self.sweep(client),
             // The guard goes both when the group is closed and when it changes.
             Ok(false) | Err(Error::GroupChanged { .. }) => loop {
-                match (roster.head(client)?, self.check()) {
-                    (head, _) if head.phase == Phase::Closed => break,
+                match (roster.head(client).map_err(in_doubt)?, self.check()) {
                     (head, _) if head.generation != generation => return Err(CHANGED),
+                    (head, _) if head.phase == Phase::Closed => break,
                     (_, Ok(()) | Err(Error::GroupChanged { .. })) => patience.wait(client),
                     (_, Err(error)) => return Err(error),
                 }
             },
             Err(error) => return Err(error),
         }
+        self.has_finished = true;
         self.leave(client);
         Ok(())
     }
 
-    /// Gives up this member's place, which the others learn at once. It also clears the client's guard, which dropping the group does not.
+    /// The group is closed even if this fails. Then whoever joins it or removes it drops the rest.
+    fn sweep(&self, client: &mut Client) {
+        let _ = self.tables.sweep(client);
+    }
+
+    /// For the bindings: whether the group is known to have been closed in the generation of this member's last view.
+    #[doc(hidden)]
+    pub fn has_finished(&self) -> bool {
+        self.has_finished
+    }
+
+    /// Gives up this member's place, which the others learn at once. It also clears the guard that it has set, which dropping
+    /// the group does not. The work that other threads have begun under that stays fenced.
     pub fn leave(&mut self, client: &mut Client) {
-        client.clear_guard();
+        self.hold.release(client, self.has_finished);
         (self.session, self.heart, self.tried) = (None, None, 0);
     }
 
+    /// For the bindings: whether this member has set the client's last guard.
+    #[doc(hidden)]
+    pub fn has_joined_with(&self, client: &Client) -> bool {
+        self.hold.is_on(client)
+    }
+
+    /// For the bindings: as [`abandon`](Self::abandon), unless the caller's work belongs to an earlier generation.
+    #[doc(hidden)]
+    pub fn abandon_for(&mut self, client: &mut Client) {
+        if !matches!(self.check_caller(client), Err(Error::GroupChanged { .. })) {
+            self.abandon();
+        }
+    }
+
+    /// For the bindings: fails unless the caller's work belongs to this member's latest generation, and is fenced with it.
+    #[doc(hidden)]
+    pub fn check_caller(&self, client: &mut Client) -> Result<()> {
+        match self.hold.is_on(client) {
+            true => client.check_term(),
+            false if self.session.is_some() => Err(Error::Invalid(format!(
+                "the calls of group {:?} take the client that has joined it",
+                self.tables.name
+            ))),
+            false => Ok(()),
+        }
+    }
+
     /// The present generation, for a call that is not collective.
-    pub(crate) fn session(&mut self) -> Result<&mut Session> {
+    pub(crate) fn session(&mut self, client: &mut Client) -> Result<&mut Session> {
+        self.check_caller(client)?;
+        self.checked_session()
+    }
+
+    pub(crate) fn checked_session(&mut self) -> Result<&mut Session> {
         self.check()?;
         Ok(self.session.as_mut().expect("it has been checked"))
     }
@@ -353,7 +400,27 @@ impl Group {
         client: &mut Client,
         call: impl FnOnce(&mut Session, &mut Client) -> Result<T>,
     ) -> Result<T> {
-        self.session().and_then(|session| call(session, client)).inspect_err(|_| self.abandon())
+        // The work of an earlier generation does not end this one.
+        if let Err(late @ Error::GroupChanged { .. }) = self.check_caller(client) {
+            return Err(late);
+        }
+        let result = self.session(client).and_then(|session| {
+            if client.may_have_refused_timely_work() {
+                return Err(CHANGED);
+            }
+            let result = call(session, client)?;
+            session.forgetting.drop_due(client).map(|()| result)
+        });
+        result.map_err(|error| self.give_up(error))
+    }
+
+    /// Ends the generation for an error of the group's own steps, whose outcomes say nothing of the caller's call.
+    pub(crate) fn give_up(&mut self, error: Error) -> Error {
+        self.abandon();
+        match error {
+            Error::Unknown { reason, .. } => Error::Unknown { reason, update: None },
+            other => other,
+        }
     }
 
     /// Ends this member's generation, for one that cannot go on with a collective call that it has begun.
@@ -363,12 +430,11 @@ impl Group {
     }
 }
 
-fn check_state(state: &[u8]) -> Result<()> {
-    match state.len() {
-        ..=STATE_BYTES_MAX => Ok(()),
-        length => {
-            Err(Error::Invalid(format!("a stage's state has at most {STATE_BYTES_MAX} bytes, not {length}")))
-        }
+/// For a wait that has timed out when the others could already complete the call.
+pub fn in_doubt(error: Error) -> Error {
+    match error {
+        Error::TimedOut(reason) => Error::Unknown { reason, update: None },
+        other => other,
     }
 }
 

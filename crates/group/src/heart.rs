@@ -1,6 +1,7 @@
 //! A member's own thread, with its own client. It takes a seat, beats, watches, and sees each change of generation through,
 //! however long the program computes meanwhile. The program learns of all that as [`News`].
 
+use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use crate::watch::{self, Watch};
 
 /// Whatever fails is tried again, and a thread that waits does not beat.
 const TIMEOUT: Duration = Duration::from_secs(6);
+const CONNECTING_PAUSE: Duration = Duration::from_millis(500);
 /// For how long whoever has claimed a change is left to it.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a member may take to give up its seat. Otherwise it is found silent.
@@ -28,7 +30,8 @@ pub enum News {
     #[default]
     Waiting,
     Running(Arc<Generation>, usize),
-    Closed,
+    /// In this generation.
+    Closed(u32),
     /// It may not join, for this reason.
     Refused(String),
     /// The group has ended, or has gone on without it for good.
@@ -43,6 +46,8 @@ struct State {
     abandoned: u32,
     is_roused: bool,
     leaving_since: Option<Instant>,
+    /// The time in which all the thread's steps have failed, and the last reason.
+    trouble: Option<(Range<Instant>, String)>,
 }
 
 #[derive(Default)]
@@ -59,6 +64,18 @@ impl Shared {
     fn tell(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.lock());
         self.changed.notify_all();
+    }
+
+    /// Notes how a step that `began` then has ended.
+    fn note(&self, began: Instant, error: Option<&Error>) {
+        let trouble = &mut self.lock().trouble;
+        let since = trouble.take().map_or(began, |(time, _)| time.start);
+        *trouble = error.and_then(|error| match error {
+            Error::TimedOut(reason) | Error::Unknown { reason, .. } | Error::Connect { reason, .. } => {
+                Some((since..Instant::now(), reason.clone()))
+            }
+            _ => None,
+        });
     }
 
     fn wait(&self, time: Duration, is_over: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
@@ -104,6 +121,16 @@ impl Heart {
         self.shared.lock().last_loss
     }
 
+    /// Fails if the thread has got nowhere for `timeout` of the time `since` then. A cluster may serve reads and take no change.
+    pub fn check_progress(&self, since: Instant, timeout: Duration) -> Result<()> {
+        match &self.shared.lock().trouble {
+            Some((time, reason)) if time.end.saturating_duration_since(time.start.max(since)) > timeout => {
+                Err(Error::TimedOut(reason.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Has a generation ended, if it has not.
     pub fn abandon(&self, generation: u32) {
         self.shared.tell(|state| (state.abandoned, state.is_roused) = (generation, true));
@@ -132,7 +159,21 @@ impl Drop for Heart {
     }
 }
 
+/// The program has reached the cluster, so a failure here is an outage like any later one.
 fn connect(cluster: &str, shared: &Arc<Shared>) -> Result<Client> {
+    loop {
+        let began = Instant::now();
+        match try_to_connect(cluster, shared) {
+            Err(error @ Error::Connect { .. }) if shared.lock().leaving_since.is_none() => {
+                shared.note(began, Some(&error));
+                drop(shared.wait(CONNECTING_PAUSE, |state| state.leaving_since.is_some()));
+            }
+            other => return other,
+        }
+    }
+}
+
+fn try_to_connect(cluster: &str, shared: &Arc<Shared>) -> Result<Client> {
     let shared = Arc::clone(shared);
     let is_over = move || shared.lock().leaving_since.is_some_and(|since| since.elapsed() >= LEAVING_TIME);
     let options = Options {
@@ -172,6 +213,8 @@ struct Member<'a> {
     claim_seen: Option<((u32, u32), Instant)>,
     /// How long it has waited for the first generation, less its own stops.
     waited: Duration,
+    /// When it last beat in its seat meanwhile.
+    beaten: Option<Instant>,
     /// How many seats it has last seen taken meanwhile, and how long it had waited by then.
     last_arrival: (u32, Duration),
     /// After so long with no arrival, the group begins with those who have come.
@@ -199,6 +242,7 @@ impl<'a> Member<'a> {
             watch,
             claim_seen: None,
             waited,
+            beaten: None,
             last_arrival: (0, waited),
             lull,
         }
@@ -211,14 +255,18 @@ impl<'a> Member<'a> {
                 break News::Failed("this member has left the group".into());
             }
             let began = Instant::now();
-            let pause = match self.step() {
+            let step = self.step();
+            self.shared.note(began, step.as_ref().err());
+            let pause = match step {
                 Ok(Next::AtOnce) => continue,
                 Ok(Next::End(news)) => break news,
                 Ok(Next::AfterABeat) => {
                     patience = None;
                     beat
                 }
-                Err(Error::NoSuchTable(name)) if name == self.tables.roster.table.name() => {
+                Err(Error::NoSuchTable(name))
+                    if [self.tables.roster.table.name(), self.tables.board.name()].contains(&&*name) =>
+                {
                     return News::Failed(format!("group {:?} has been removed", self.tables.name));
                 }
                 Err(
@@ -256,7 +304,7 @@ impl<'a> Member<'a> {
             }
         });
         if head.phase == Phase::Closed {
-            return Ok(Next::End(News::Closed));
+            return Ok(Next::End(News::Closed(head.generation)));
         }
         let Tables { name, plan, .. } = &self.tables;
         if head.generation == 0 && self.waited >= plan.start_timeout {
@@ -268,6 +316,10 @@ impl<'a> Member<'a> {
         let Some(&seat) = taken.first().filter(|&&seat| Some(seat) == self.seat) else {
             return self.take_seat(&head);
         };
+        if head.generation == 0 && self.beaten.is_none_or(|last| last.elapsed() >= plan.beat()) {
+            self.beaten = Some(Instant::now());
+            self.tables.roster.beat(&mut self.client, seat.number)?;
+        }
         if head.phase == Phase::Changing {
             return self.help_change(&head);
         }
@@ -352,6 +404,22 @@ impl<'a> Member<'a> {
 
     /// Another process has the number that this one was given. If that has died, the group need not wait out its silence.
     fn challenge(&mut self, head: &Head, holder: Seat) -> Result<Next> {
+        let Tables { name, plan, roster, .. } = &self.tables;
+        let refusal = Next::End(News::Refused(format!(
+            "member {} of group {name:?} is running already",
+            holder.number
+        )));
+        if head.generation == 0 {
+            let lives = watch::call_roll(
+                &mut self.client,
+                roster,
+                None,
+                &[holder],
+                plan.beat(),
+                watch::CENSUS_BEATS,
+            )?;
+            return Ok(if lives { refusal } else { Next::AtOnce });
+        }
         if head.phase == Phase::Changing {
             return if self.is_last(head) { Ok(self.refusal()) } else { self.help_change(head) };
         }
@@ -371,8 +439,7 @@ impl<'a> Member<'a> {
             self.tables.roster.vacate(&mut self.client, during, &[holder], Some(Cause::Restarted))?;
             return Ok(Next::AtOnce);
         }
-        let reason = format!("member {} of group {:?} is running already", holder.number, self.tables.name);
-        Ok(Next::End(News::Refused(reason)))
+        Ok(refusal)
     }
 
     /// Takes the change on if nobody has, or if whoever did seems to be stuck.
@@ -403,6 +470,15 @@ impl<'a> Member<'a> {
         }
         if !self.tables.roster.claim(&mut self.client, head)? {
             return Ok(Next::Soon);
+        }
+        // Nobody could take the place of a member that has died while it waited.
+        let Tables { plan, roster, .. } = &self.tables;
+        if head.generation == 0 && plan.policy != Policy::Replace {
+            let (_, seats) = roster.read(&mut self.client, 0..plan.seats())?;
+            let beats = plan.silence.div_duration_f64(plan.beat()) as u32;
+            if !watch::call_roll(&mut self.client, roster, self.seat, &seats, plan.beat(), beats)? {
+                return Ok(Next::AtOnce);
+            }
         }
         let needed = self.needed(head);
         change::open_next(&mut self.client, &self.tables, head.generation, needed, self.random.u64(..))

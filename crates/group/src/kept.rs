@@ -14,9 +14,9 @@ use crate::Group;
 use crate::exchange::Parcels;
 use crate::meeting::{Session, call};
 use crate::pages::{self, PAGE_BYTES};
-use crate::tables::{Tables, check_name, insist};
+use crate::tables::{Tables, check_name, insist, unless_dropped};
 
-const INDEX: &str = "index";
+pub const INDEX: &str = "index";
 const EXTENT_PAGES_MIN: u64 = 256;
 const INDEX_ENTRIES_PER_UPDATE: usize = 4096;
 
@@ -32,6 +32,7 @@ struct Run {
 
 /// An exchange that is being kept. All members agree on everything but `runs`.
 pub struct Keeping {
+    pub name: String,
     version: Version,
     extents: Vec<Table>,
     /// The first free page of the last extent.
@@ -56,6 +57,10 @@ pub struct Kept {
     buffers: Vec<Vec<u8>>,
 }
 
+pub fn index_schema() -> Schema {
+    Schema::new().plain("run", Type::Bytes(40))
+}
+
 fn prefix(name: &str) -> String {
     format!("kept/{name}/")
 }
@@ -73,6 +78,7 @@ impl Session {
         check_name("kept parcels", name)?;
         let version = (self.generation.layout.generation, self.meetings);
         let mut keeping = self.keeping.take().unwrap_or(Keeping {
+            name: name.into(),
             version,
             extents: Vec::new(),
             next_page: 0,
@@ -94,8 +100,9 @@ impl Session {
         let lists = keeping.runs.iter().map(|(&partition, runs)| Ok((partition, pages::encode(runs)?)));
         let lists = lists.collect::<Result<_>>()?;
         let lists = self.store(client, tables, &folder, &mut keeping, lists)?;
-        let (schema, last) = (Schema::new().plain("run", Type::Bytes(40)), u64::from(tables.plan.partitions));
-        let index = self.make_table(client, tables, &format!("{folder}{INDEX}"), &schema, last + 1)?;
+        let last = u64::from(tables.plan.partitions);
+        let index =
+            self.make_table(client, tables, &format!("{folder}{INDEX}"), &index_schema(), last + 1)?;
         for entries in lists.chunks(INDEX_ENTRIES_PER_UPDATE) {
             let mut update = Update::new();
             entries.iter().try_for_each(|(partition, run)| {
@@ -108,14 +115,53 @@ impl Session {
             let mut update = Update::new();
             pages::set_value(&mut update, &index, last, &true)?;
             let _unconditional = insist(client, &update)?;
-            for (rest, table) in tables.list(client, &self.generation.guard, &prefix(name))? {
+            for (rest, table) in self.unhidden(client, tables, name)? {
                 if parse(&rest).is_some_and(|(version, _)| version < keeping.version) {
                     client.drop_table(&table)?;
                 }
             }
         }
         self.shelves.remove(name);
+        let usage = self.forgetting.usage(name);
+        (usage.has_kept, usage.are_parcels_hidden) = (true, false);
         self.barrier(client, call("kept", ()))
+    }
+
+    /// `are_read` says whether any member has read them in this stage.
+    pub fn forget_parcels(
+        &mut self,
+        client: &mut Client,
+        tables: &Tables,
+        name: &str,
+        are_read: bool,
+    ) -> Result<()> {
+        self.shelves.remove(name);
+        let usage = self.forgetting.usage(name);
+        usage.are_parcels_hidden |= are_read && !usage.has_kept;
+        if self.rank > 0 {
+            return Ok(());
+        }
+        let (are_hidden, mut all) = (usage.are_parcels_hidden, self.unhidden(client, tables, name)?);
+        // An index goes before its extents, so that what is left never seems whole.
+        all.sort_by_key(|(rest, _)| !rest.ends_with(INDEX));
+        for (rest, table) in all {
+            if !are_hidden {
+                client.drop_table(&table)?;
+                continue;
+            }
+            let mut mark = Update::new();
+            if rest.ends_with(INDEX) {
+                pages::set(&mut mark, &table, tables.plan.partitions.into(), &[0]);
+            }
+            self.forgetting.hide(table, mark);
+        }
+        Ok(())
+    }
+
+    fn unhidden(&self, client: &mut Client, tables: &Tables, name: &str) -> Result<Vec<(String, Table)>> {
+        let mut all = tables.list(client, &self.generation.guard, &prefix(name))?;
+        all.retain(|(_, table)| !self.forgetting.is_hidden(table));
+        Ok(all)
     }
 
     /// Gives every member its pages of one extent, and writes this member's runs there.
@@ -173,6 +219,13 @@ impl Session {
     }
 
     fn shelf(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<Arc<Shelf>> {
+        let none =
+            || Error::Invalid(format!("group {:?} has kept no parcels under the name {name:?}", tables.name));
+        let usage = self.forgetting.usage(name);
+        if usage.are_parcels_hidden {
+            return Err(none());
+        }
+        usage.has_read = true;
         if let Some(shelf) = self.shelves.get(name) {
             return Ok(Arc::clone(shelf));
         }
@@ -184,11 +237,11 @@ impl Session {
         };
         let indexes = BTreeMap::from_iter(all().filter(|it| it.1 == INDEX).map(|it| (it.0, it.2)));
         for (&version, &index) in indexes.iter().rev() {
-            let whole = client.read_set([
+            let whole = unless_dropped(client.read_set([
                 self.generation.record_of(self.rank),
                 index.record(tables.plan.partitions.into()),
-            ])?;
-            if pages::word(whole.bytes(1)) > 0 {
+            ]))?;
+            if whole.is_some_and(|whole| pages::word(whole.bytes(1)) > 0) {
                 let extents = all()
                     .filter(|it| it.0 == version)
                     .filter_map(|it| Some((it.1.parse().ok()?, it.2.clone())));
@@ -197,7 +250,7 @@ impl Session {
                 return Ok(shelf);
             }
         }
-        Err(Error::Invalid(format!("group {:?} has kept no parcels under the name {name:?}", tables.name)))
+        Err(none())
     }
 }
 
@@ -212,7 +265,7 @@ impl Group {
                 tables.plan.partitions
             )));
         }
-        let session = self.session()?;
+        let session = self.session(client)?;
         let (shelf, guard) =
             (session.shelf(client, &tables, name)?, session.generation.record_of(session.rank));
         let entry = client.read_set([guard, shelf.index.record(partition.into())])?;
@@ -223,28 +276,6 @@ impl Group {
             kept.runs = pages::decode(&kept.buffers[0])?;
         }
         Ok(kept)
-    }
-
-    /// Waits for every member, and drops the kept parcels and the queue of this name. Commit a stage that needs neither first.
-    pub fn forget(&mut self, client: &mut Client, name: &str) -> Result<()> {
-        check_name("kept parcels or a queue", name)?;
-        let tables = self.tables.clone();
-        self.together(client, |session, client| {
-            session.barrier(client, call("forget", name))?;
-            if session.rank == 0 {
-                let own = tables.list(client, &session.generation.guard, "")?;
-                let mut due = Vec::from_iter(
-                    own.iter()
-                        .filter(|it| it.0.starts_with(&prefix(name)) || it.0 == crate::queue::purpose(name)),
-                );
-                // An index goes before its extents, so that what is left never seems whole.
-                due.sort_by_key(|it| !it.0.ends_with(INDEX));
-                due.iter().try_for_each(|it| client.drop_table(&it.1))?;
-            }
-            session.shelves.remove(name);
-            session.queues.remove(name);
-            session.barrier(client, call("forgotten", ()))
-        })
     }
 }
 

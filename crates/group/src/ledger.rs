@@ -4,18 +4,21 @@
 //! that the entry counts those before it. Whoever does the work again gets the same pieces, and goes on with the next.
 
 use farline::Comparison::Equal;
-use farline::{Bytes, Client, Error, Field, Outcome, Pieces, Records, Result, Schema, Table, Type, Update};
-
-use crate::tables::insist;
+use farline::{
+    Bytes, Client, Cut, Error, Field, Handover, OtherSteps, Outcome, Pieces, RecordId, Records, Result,
+    Schema, Table, Type, Update,
+};
 
 /// An entry's count of pieces once all have happened.
 const DONE: u32 = u32::MAX;
 /// The conditions on the entry, which come before the caller's.
 const OWN_CONDITIONS: usize = 2;
-/// With room for those, and for the entry's changes.
-const WHOLE_MAX: usize = Update::LENGTH_MAX - 16;
+/// Room for those, and for the entry's changes.
+const OWN_STEPS_MAX: usize = 16;
 
 pub type Key = [u8; 16];
+/// The caller's condition that the store has named, unless it was one on the entry.
+type Refusal = Option<usize>;
 
 /// How an update that is to happen once has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +49,16 @@ impl Entry {
     pub fn is_done(&self) -> bool {
         self.pieces == DONE
     }
+}
+
+/// A call that is to carry out an update once.
+pub struct Once<'a> {
+    pub handover: Handover,
+    pub guard: RecordId,
+    pub key: Key,
+    pub update: &'a Update,
+    /// It goes with the last piece.
+    pub finally: &'a Update,
 }
 
 #[derive(Clone, Debug)]
@@ -90,24 +103,80 @@ impl Ledger {
         }
     }
 
-    /// Gives `entry` this key, and carries out what is left of `update`, with `finally` in its last piece.
-    /// It returns `None` if the entry has changed since it was read.
-    pub fn carry_out(
-        &self,
-        client: &mut Client,
-        entry: Entry,
-        key: Key,
-        update: &Update,
-        finally: &Update,
-    ) -> Result<Option<Applied>> {
-        if entry.is_done() {
-            return Ok(Some(Applied::Before));
+    pub fn read(&self, client: &mut Client, guard: RecordId, id: u64) -> Result<Entry> {
+        Ok(self.entry(&client.read_set([guard, self.table.record(id)])?, 1, id))
+    }
+
+    /// Gives `entry` the key, and carries out what is left of the update. It returns `None` if another key has got the entry.
+    pub fn carry_out(&self, client: &mut Client, entry: &mut Entry, once: &Once) -> Result<Option<Applied>> {
+        while [once.key, Key::default()].contains(&entry.key) {
+            if entry.is_done() {
+                return Ok(Some(Applied::Before));
+            }
+            let Err(refusal) = self.send_rest(client, entry, once)? else { return Ok(Some(Applied::Now)) };
+            // The store names any condition that is false. Whoever was quicker with this update may have made the caller's so.
+            let (pieces, others) =
+                (entry.pieces, OtherSteps { some_happened: entry.pieces > 0, some_did_not: true });
+            *entry = self.read(client, once.guard, entry.id).map_err(|error| client.widen(error, others))?;
+            if let Some(condition) = refusal.filter(|_| entry.pieces == pieces) {
+                return Ok(Some(Applied::Refused { condition }));
+            }
         }
-        let Pieces { updates, fingerprint } = match entry.pieces {
-            0 if update.len() <= WHOLE_MAX => Pieces { updates: vec![update.clone()], fingerprint: 0 },
-            _ => client.split(update)?,
-        };
-        if entry.pieces > 0 && fingerprint != entry.fingerprint {
+        Ok(None)
+    }
+
+    /// Sends pieces until one is refused, and keeps `entry` up to date.
+    fn send_rest(&self, client: &mut Client, entry: &mut Entry, once: &Once) -> Result<Result<(), Refusal>> {
+        let Cut { tests, pieces: Pieces { updates, fingerprint } } = self.cut(client, entry, once.update)?;
+        for (first, test) in tests.iter().filter(|_| entry.pieces == 0) {
+            if let Outcome::Refused { condition } =
+                client.update_part(once.handover, test).map_err(Error::harmless)?
+            {
+                return Ok(Err(Some(first + condition)));
+            }
+        }
+        let (id, handover) =
+            (entry.id, if updates.len() == 1 { once.handover.of_one_update() } else { once.handover });
+        for (number, piece) in (0..).zip(&updates).skip(entry.pieces as usize) {
+            let is_last = number as usize + 1 == updates.len();
+            let mut step = Update::new();
+            step.require(id, self.key, Equal, &entry.key).require(id, self.pieces, Equal, number);
+            step.set(id, self.key, &once.key).set(id, self.fingerprint, fingerprint).append(piece);
+            step.set(id, self.pieces, if is_last { DONE } else { number + 1 });
+            if is_last {
+                step.append(once.finally);
+            }
+            match client.update_part(handover, &step) {
+                Ok(Outcome::Committed) => {
+                    *entry = Entry { key: once.key, pieces: number + 1, fingerprint, ..*entry }
+                }
+                Ok(Outcome::Refused { condition }) => return Ok(Err(condition.checked_sub(OWN_CONDITIONS))),
+                Err(error) => {
+                    if let Error::Unknown { update: Some(update), .. } = error {
+                        let (ledger, key) = (self.clone(), once.key);
+                        let interpret =
+                            move |client: &mut Client, named| ledger.late_outcome(client, id, key, named);
+                        client.on_late_refusal(update, Box::new(interpret));
+                    }
+                    return Err(
+                        client.widen(error, OtherSteps { some_happened: number > 0, some_did_not: !is_last })
+                    );
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn cut(&self, client: &mut Client, entry: &Entry, update: &Update) -> Result<Cut> {
+        let begun = (entry.pieces > 0).then_some(entry.fingerprint);
+        if begun.is_none() && update.fits_with(OWN_STEPS_MAX) {
+            return Ok(Cut {
+                tests: Vec::new(),
+                pieces: Pieces { updates: vec![update.clone()], fingerprint: 0 },
+            });
+        }
+        let cut = client.cut(update, begun)?;
+        if begun.is_some_and(|begun| begun != cut.pieces.fingerprint) {
             return Err(Error::Invalid(format!(
                 "an update too large for one step was left half done, and differs from this one, so it cannot be completed; \
                  work that is done again must come to the same changes (entry {} of {})",
@@ -115,27 +184,20 @@ impl Ledger {
                 self.table.name()
             )));
         }
-        let (id, mut held_key) = (entry.id, entry.key);
-        for (number, piece) in (0..).zip(&updates).skip(entry.pieces as usize) {
-            let is_last = number as usize + 1 == updates.len();
-            let mut step = Update::new();
-            step.require(id, self.key, Equal, &held_key).require(id, self.pieces, Equal, number);
-            step.set(id, self.key, &key).set(id, self.fingerprint, fingerprint).append(piece);
-            step.set(id, self.pieces, if is_last { DONE } else { number + 1 });
-            if is_last {
-                step.append(finally);
-            }
-            match insist(client, &step)
-                .map_err(|error| if number > entry.pieces { error.into_partial() } else { error })?
-            {
-                Outcome::Committed => held_key = key,
-                Outcome::Refused { condition } => {
-                    return Ok(condition
-                        .checked_sub(OWN_CONDITIONS)
-                        .map(|condition| Applied::Refused { condition }));
-                }
-            }
+        Ok(cut)
+    }
+
+    /// What has become of the caller's update, if its first piece ended as unknown, and then a condition was `named`.
+    fn late_outcome(&self, client: &mut Client, id: u64, key: Key, named: usize) -> Result<Option<Outcome>> {
+        let found = match client.read(&self.table, &[id]) {
+            // The group has ended, and taken its keys with it.
+            Err(Error::NoSuchTable(_) | Error::GroupChanged { .. }) => return Ok(None),
+            records => Some(self.entry(&records?, 0, id)).filter(|found| found.key == key),
+        };
+        match found.map_or(0, |found| found.pieces) {
+            0 => Ok(named.checked_sub(OWN_CONDITIONS).map(|condition| Outcome::Refused { condition })),
+            DONE => Ok(Some(Outcome::Committed)),
+            _ => Err(Error::Partial("another call with its key has carried out a part of it".into())),
         }
-        Ok(Some(Applied::Now))
     }
 }

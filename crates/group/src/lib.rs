@@ -27,41 +27,47 @@
 //!
 //! | file | role |
 //! | --- | --- |
-//! | `plan`, `group` | what a group is made with, and a member's way through it: join, commit, close |
+//! | `plan`, `group`, `hold` | what a group is made with, a member's way through it, and its hold on a client |
+//! | `stages`, `forgetting` | committing a stage, and dropping what no stage needs any more |
 //! | `supervising` | what a program that starts its own workers needs besides |
 //! | `meeting`, `reduce`, `exchange`, `kept`, `depot` | the calls that all members make together |
 //! | `ledger`, `keys`, `queue` | changes that happen once, however often their work is done |
 //! | `heart`, `watch`, `change` | the member's thread, which beats, finds losses, and opens the next generation |
-//! | `roster`, `generation`, `tables`, `pages` | what the store holds |
+//! | `roster`, `generation`, `tables`, `ownership`, `pages` | what the store holds |
 //! | `patience` | how often a member that waits looks |
 
 mod change;
 mod depot;
 mod exchange;
+mod forgetting;
 mod generation;
 mod group;
 mod heart;
+mod hold;
 mod kept;
 mod keys;
 mod ledger;
 mod meeting;
+mod ownership;
 mod pages;
 mod patience;
 mod plan;
 mod queue;
 mod reduce;
 mod roster;
+mod stages;
 mod supervising;
 mod tables;
 mod watch;
 
 pub use depot::Depot;
 pub use exchange::{Delivery, PARCEL_OVERHEAD_BYTES, Parcel, Parcels};
-pub use group::{Group, STATE_BYTES_MAX, View};
+pub use group::{Group, View};
 pub use kept::Kept;
 pub use ledger::Applied;
 pub use plan::{Plan, Policy};
 pub use reduce::{Operation, Reducible};
 pub use roster::{Cause, Loss};
+pub use stages::STATE_BYTES_MAX;
 
 const CHANGED: farline::Error = farline::Error::GroupChanged { is_partial: false };

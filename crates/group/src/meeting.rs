@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 
 use crate::depot::Depot;
 use crate::exchange::Buffers;
+use crate::forgetting::Forgetting;
 use crate::generation::Generation;
 use crate::kept::{Keeping, Shelf};
 use crate::pages::{self, PAGE_BYTES};
@@ -47,6 +48,9 @@ pub struct Session {
     pub keeping: Option<Keeping>,
     pub shelves: HashMap<String, Arc<Shelf>>,
     pub queues: HashMap<String, Queue>,
+    pub forgetting: Forgetting,
+    /// How many stages the group has committed, in all its generations.
+    pub commits: u64,
     pub deposits: u64,
     pub last_depot: Option<(Depot, Table)>,
 }
@@ -67,6 +71,8 @@ impl Session {
             keeping,
             shelves,
             queues,
+            forgetting: Forgetting::default(),
+            commits: 0,
             deposits: 0,
             last_depot: None,
         }
@@ -83,7 +89,7 @@ impl Session {
     }
 
     /// Arrives with `update`, waits for every member, and returns the sum of their words.
-    fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
+    pub fn meet(&mut self, client: &mut Client, call: u64, word: u64, mut update: Update) -> Result<u64> {
         let Generation { guard, count, calls, words, .. } = &*self.generation;
         let (turn, size) = (self.meetings % 2, self.generation.size() as u64);
         self.meetings += 1;

@@ -62,6 +62,10 @@ pub fn set_value(update: &mut Update, table: &Table, first: u64, value: &impl Se
 
 /// What [`set_value`] has left there, from one committed state.
 pub fn read_value<T: DeserializeOwned>(client: &mut Client, table: &Table, first: u64) -> Result<Option<T>> {
+    read_encoded(client, table, first)?.map(|bytes| decode(&bytes)).transpose()
+}
+
+pub fn read_encoded(client: &mut Client, table: &Table, first: u64) -> Result<Option<Vec<u8>>> {
     let mut count = 1;
     loop {
         let records = client.read_set((first..first + count).map(|id| table.record(id)))?;
@@ -69,7 +73,7 @@ pub fn read_value<T: DeserializeOwned>(client: &mut Client, table: &Table, first
         let needed = end.div_ceil(table.record_bytes()) as u64;
         if needed <= count {
             let bytes = Vec::from_iter((0..records.len()).map(|index| records.bytes(index))).concat();
-            return (end > LENGTH_BYTES).then(|| decode(&bytes[LENGTH_BYTES..end])).transpose();
+            return Ok((end > LENGTH_BYTES).then(|| bytes[LENGTH_BYTES..end].to_vec()));
         }
         count = needed.min(table.record_count() + 1);
     }

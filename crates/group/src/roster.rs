@@ -85,6 +85,7 @@ pub struct Roster {
     lost: Field<u32>,
     cause: Field<u8>,
     phase: Field<u8>,
+    /// In a seat, the signs of life of a member that waits for the group to begin.
     seated: Field<u32>,
 }
 
@@ -183,6 +184,27 @@ impl Roster {
         let mut update = Update::new();
         update.require(id(seat.number), self.token, Equal, 0).set(id(seat.number), self.token, seat.token);
         commits(client, update.add(HEAD, self.seated, 1))
+    }
+
+    pub fn beat(&self, client: &mut Client, seat: u32) -> Result<()> {
+        insist(client, Update::new().add(id(seat), self.seated, 1)).map(drop)
+    }
+
+    /// The signs of life in these seats, unless one of them has been given up, or the group has begun.
+    pub fn beats(&self, client: &mut Client, seats: &[Seat]) -> Result<Option<Vec<u32>>> {
+        let ids = std::iter::once(HEAD).chain(seats.iter().map(|seat| id(seat.number)));
+        let records = client.read_set(ids.map(|id| self.table.record(id)))?;
+        let is_waiting = self.decode_head(&records).generation == 0;
+        let beats = |(seat, index): (&Seat, usize)| {
+            (is_waiting && records.get(index, self.token) == seat.token)
+                .then(|| records.get(index, self.seated))
+        };
+        Ok(seats.iter().zip(1..).map(beats).collect())
+    }
+
+    /// Changes nothing, and takes as long as a beat in this seat would.
+    pub fn touch(&self, client: &mut Client, seat: u32) -> Result<()> {
+        insist(client, Update::new().add(id(seat), self.seated, 0)).map(drop)
     }
 
     /// Frees seats, unless `generation` is past. With a cause they are its members', and it ends.

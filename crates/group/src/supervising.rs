@@ -32,7 +32,7 @@ impl Group {
     /// As [`check`](Self::check), but it asks the store. So if it succeeds, all that this member has read so far is from
     /// its own generation.
     pub fn confirm(&mut self, client: &mut Client) -> Result<()> {
-        let session = self.session()?;
+        let session = self.session(client)?;
         client.read_set([session.generation.record_of(session.rank)]).map(drop)
     }
 

@@ -6,20 +6,20 @@
 //! | `board` | the committed stage, and the latest generation's members and partitions | the same |
 //! | `guard-GENERATION-NONCE` | a counter for each member, and those of the barrier | one generation |
 //! | `mail-PAGES` | two windows for each member | until the group is closed |
-//! | `keys-LEVEL`, `queue/NAME`, `kept/NAME/...`, `depot/...` | see `keys`, `queue`, `kept` and `depot` | the same, or until forgotten |
+//! | `keys-LEVEL`, `queue/NAME/...`, `kept/NAME/...`, `depot/...` | see `keys`, `queue`, `kept` and `depot` | the same, or until forgotten |
 //!
 //! No guard stops a member that wakes late from creating or dropping a table. So it drops only from a list which shows
 //! that it is still entitled to, and after creating one it looks whether the group is still there.
 
 use farline::{Client, Error, Outcome, Result, Schema, Table, Update};
 
+use crate::generation::Layout;
+use crate::ownership::{BOARD, Listing, ROSTER};
 use crate::pages::{self, PAGE_BYTES};
 use crate::plan::Plan;
 use crate::roster::{Phase, Roster};
 use crate::{CHANGED, STATE_BYTES_MAX};
 
-const ROSTER: &str = "roster";
-const BOARD: &str = "board";
 const NAME_BYTES_MAX: usize = 100;
 
 /// The board's pages.
@@ -48,7 +48,7 @@ pub fn check_name(what: &str, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Sends an update again if a pause has ended it. The guard or its conditions make up for its being late.
+/// Sends an update of the group's own records again if a pause has ended it. The guard or its conditions make up for its being late.
 pub fn insist(client: &mut Client, update: &Update) -> Result<Outcome> {
     loop {
         match client.update(update.clone()) {
@@ -62,29 +62,67 @@ pub fn is_same(one: &Table, other: &Table) -> bool {
     one.record(0) == other.record(0)
 }
 
-fn open_or_create(client: &mut Client, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
-    match client.open_table(name) {
-        Err(Error::NoSuchTable(_)) => match client.create_table(name, schema, record_count) {
-            Err(Error::TableExists(_)) => client.open_table(name),
-            other => other,
-        },
-        other => other,
+/// `None` if somebody else has been quicker.
+fn create(client: &mut Client, owner: u32, name: &str, schema: &Schema, size: u64) -> Result<Option<Table>> {
+    match client.create_table_for(owner, name, schema, size) {
+        Err(Error::TableExists(_)) => Ok(None),
+        other => other.map(Some),
     }
+}
+
+/// `None` if a table has been dropped meanwhile.
+pub fn unless_dropped<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::NoSuchTable(_)) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Takes the next step towards a group that has its board and its roster, and returns the roster once it has.
+fn provide_roster(client: &mut Client, name: &str, plan: &Plan) -> Result<Option<Table>> {
+    let listing = Listing::take(client, name)?;
+    let (board, roster) = (listing.find(BOARD)?, listing.find(ROSTER)?);
+    if listing.drop_remains(client)? {
+        return Ok(None);
+    }
+    let Some(board) = board else {
+        let owner = getrandom::u32().map_err(|error| std::io::Error::other(error.to_string()))?;
+        let layout_pages = (8 * plan.seats() as usize + 3 * plan.partitions as usize) / PAGE_BYTES + 2;
+        create(
+            client,
+            owner,
+            &format!("{name}/{BOARD}"),
+            &pages::schema(),
+            LAYOUT_PAGE + layout_pages as u64,
+        )?;
+        return Ok(None);
+    };
+    if roster.is_none() {
+        if unless_dropped(pages::read_value::<Layout>(client, &board, LAYOUT_PAGE))?.flatten().is_none() {
+            create(
+                client,
+                board.as_owner(),
+                &format!("{name}/{ROSTER}"),
+                &Roster::schema(),
+                Roster::size(plan),
+            )?;
+        } else if Listing::take(client, name)?.find(ROSTER)?.is_none() {
+            // The group had begun, so an operator has dropped its roster.
+            client.drop_table(&board)?;
+        }
+    }
+    Ok(roster)
 }
 
 impl Tables {
     pub fn create(client: &mut Client, name: &str, plan: &Plan) -> Result<()> {
         check_name("a group", name)?;
         plan.check()?;
-        let layout_pages = (8 * plan.seats() as usize + 3 * plan.partitions as usize) / PAGE_BYTES + 2;
-        open_or_create(
-            client,
-            &format!("{name}/{BOARD}"),
-            &pages::schema(),
-            LAYOUT_PAGE + layout_pages as u64,
-        )?;
-        let roster =
-            open_or_create(client, &format!("{name}/{ROSTER}"), &Roster::schema(), Roster::size(plan))?;
+        let roster = loop {
+            if let Some(roster) = provide_roster(client, name, plan)? {
+                break roster;
+            }
+        };
         match Roster::new(roster)?.settle_plan(client, plan)? {
             held if held == *plan => Ok(()),
             held => Err(Error::Invalid(format!(
@@ -95,38 +133,58 @@ impl Tables {
 
     pub fn open(client: &mut Client, name: &str) -> Result<Tables> {
         check_name("a group", name)?;
-        let roster = Roster::new(client.open_table(&format!("{name}/{ROSTER}"))?)?;
-        let plan = roster.plan(client)?.ok_or_else(|| Error::NoSuchTable(roster.table.name().into()))?;
-        Ok(Tables { name: name.into(), plan, roster, board: client.open_table(&format!("{name}/{BOARD}"))? })
+        let (listing, gone) =
+            (Listing::take(client, name)?, || Error::NoSuchTable(format!("{name}/{ROSTER}")));
+        let find = |purpose| listing.find(purpose).ok().flatten().ok_or_else(gone);
+        let (roster, board) = (Roster::new(find(ROSTER)?)?, find(BOARD)?);
+        Ok(Tables { name: name.into(), plan: roster.plan(client)?.ok_or_else(gone)?, roster, board })
     }
 
     pub fn names(client: &mut Client) -> Result<Vec<String>> {
         let suffix = format!("/{ROSTER}");
         let all = client.tables()?;
         let names = all.iter().filter_map(|table| table.name().strip_suffix(&suffix));
-        Ok(names.filter(|name| !name.contains('/')).map(str::to_owned).collect())
+        let is_group = |name: &&str| {
+            !name.contains('/') && matches!(Listing::among(&all, name).find(ROSTER), Ok(Some(_)))
+        };
+        Ok(names.filter(is_group).map(str::to_owned).collect())
     }
 
-    /// The roster goes first, which stops the members from making more.
     pub fn remove(client: &mut Client, name: &str) -> Result<()> {
         check_name("a group", name)?;
-        for prefix in [format!("{name}/{ROSTER}"), format!("{name}/")] {
-            let all = client.tables()?;
-            all.iter()
-                .filter(|it| it.name().starts_with(&prefix))
-                .try_for_each(|it| client.drop_table(it))?;
+        let listing = Listing::take(client, name)?;
+        let Ok(Some(board)) = listing.find(BOARD) else { return listing.drop_remains(client).map(drop) };
+        client
+            .drop_table(&board)
+            .map_err(|error| if error.may_have_happened() { error.into_partial() } else { error })?;
+        Listing::take(client, name)
+            .and_then(|rest| rest.drop_remains(client))
+            .map(drop)
+            .map_err(Error::into_partial)
+    }
+
+    /// It fails unless this is still the group of its name.
+    fn listing(&self, client: &mut Client) -> Result<Listing> {
+        let listing = Listing::take(client, &self.name)?;
+        match listing.find(ROSTER) {
+            Ok(Some(roster)) if is_same(&roster, &self.roster.table) => Ok(listing),
+            _ => Err(Error::NoSuchTable(self.roster.table.name().into())),
         }
-        Ok(())
     }
 
     /// This group's tables whose names go on with `prefix`, each with the rest of its name. They are from a moment at which `witness` existed.
     pub fn list(&self, client: &mut Client, witness: &Table, prefix: &str) -> Result<Vec<(String, Table)>> {
-        let (all, prefix) = (client.tables()?, self.full_name(prefix));
-        if !all.iter().any(|table| is_same(table, witness)) {
-            let is_roster = is_same(witness, &self.roster.table);
-            return Err(if is_roster { Error::NoSuchTable(witness.name().into()) } else { CHANGED });
+        let listing = match self.listing(client) {
+            Err(Error::NoSuchTable(_)) if !is_same(witness, &self.roster.table) => return Err(CHANGED),
+            other => other?,
+        };
+        if !listing.own().any(|(_, table)| is_same(table, witness)) {
+            return Err(CHANGED);
         }
-        Ok(all.into_iter().filter_map(|it| Some((it.name().strip_prefix(&prefix)?.to_owned(), it))).collect())
+        Ok(listing
+            .own()
+            .filter_map(|it| Some((it.0.strip_prefix(prefix)?.to_owned(), it.1.clone())))
+            .collect())
     }
 
     pub fn full_name(&self, purpose: &str) -> String {
@@ -141,20 +199,23 @@ impl Tables {
         schema: &Schema,
         record_count: u64,
     ) -> Result<Table> {
-        let name = self.full_name(purpose);
-        if let Some((_, table)) =
-            self.list(client, &self.roster.table, purpose)?.into_iter().find(|it| it.0.is_empty())
-        {
-            return Ok(table);
-        }
-        let table = match client.create_table(&name, schema, record_count) {
-            Err(Error::TableExists(_)) => return client.open_table(&name),
-            other => other?,
+        let table = loop {
+            let listing = self.listing(client)?;
+            if let Some(table) = listing.find(purpose)? {
+                return Ok(table);
+            }
+            listing.drop_remains(client)?;
+            if let Some(table) =
+                create(client, self.board.as_owner(), &self.full_name(purpose), schema, record_count)?
+            {
+                break table;
+            }
         };
-        match self.roster.head(client) {
+        match client.read(&self.board, &[STAGE_PAGE]).and_then(|_| self.roster.head(client)) {
             Ok(head) if head.phase == Phase::Closed => client.drop_table(&table).and(Err(CHANGED)),
+            // After a restore, the table may be in use by the group that has come back.
             Err(gone @ (Error::NoSuchTable(_) | Error::GroupChanged { .. })) => {
-                client.drop_table(&table).and(Err(gone))
+                Listing::take(client, &self.name)?.drop_remains(client).and(Err(gone))
             }
             other => other.map(|_| table),
         }

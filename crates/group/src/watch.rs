@@ -12,7 +12,7 @@ use farline::{Client, Result, Update};
 
 use crate::generation::{Generation, VISITOR};
 use crate::plan::Plan;
-use crate::roster::Seat;
+use crate::roster::{Roster, Seat};
 use crate::tables::insist;
 
 /// A member that has missed so many beats may have taken its neighbours with it, and more of those are watched.
@@ -20,7 +20,7 @@ const SUSPECT_BEATS: u32 = 3;
 /// So many are watched, and as many more for each suspect. So a machine's members are found together.
 const REACH: usize = 8;
 /// For how many beats a visitor listens.
-const CENSUS_BEATS: u32 = 6;
+pub const CENSUS_BEATS: u32 = 6;
 
 #[derive(Default)]
 pub struct Watch {
@@ -100,4 +100,35 @@ pub fn census(
         }
     }
     Ok(living)
+}
+
+/// Before the group has begun: whether the holders of all these `seats` show life within so many `beats`. Those that do
+/// not lose their seats. It also returns false as soon as one has lost it anyway, or the group has begun.
+pub fn call_roll(
+    client: &mut Client,
+    roster: &Roster,
+    own: Option<Seat>,
+    seats: &[Seat],
+    beat: Duration,
+    beats: u32,
+) -> Result<bool> {
+    let seats = Vec::from_iter(seats.iter().copied().filter(|&seat| Some(seat) != own));
+    let Some(before) = roster.beats(client, &seats)? else { return Ok(false) };
+    let mut silent = seats.clone();
+    for _ in 0..beats {
+        let Some(awaited) = silent.first() else { break };
+        std::thread::sleep(beat);
+        match own {
+            Some(own) => roster.beat(client, own.number)?,
+            None => roster.touch(client, awaited.number)?,
+        }
+        let Some(now) = roster.beats(client, &seats)? else { return Ok(false) };
+        silent =
+            (0..seats.len()).filter(|&index| now[index] == before[index]).map(|index| seats[index]).collect();
+    }
+    if silent.is_empty() {
+        Ok(true)
+    } else {
+        roster.vacate(client, 0, &silent, None).map(|_first_or_not| false)
+    }
 }

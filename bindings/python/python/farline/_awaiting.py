@@ -3,11 +3,11 @@
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import closing
-from typing import Any
+from typing import Any, TypeVar
 
 from numpy.typing import ArrayLike
 
-from . import _native
+from . import _native, _work
 from ._carrier import POLL_SECONDS, Carrier
 from ._client import Client
 from ._given import Array
@@ -17,12 +17,14 @@ from ._table import Field, Table
 from ._update import Update, lone_fetch
 from .errors import Error, FinishedError, TimedOutError
 
+T = TypeVar("T")
 
-def account_of_one(pending: PendingUpdates) -> Error:
+
+def account_of_one(pending: PendingUpdates, finish: Callable[[int], object]) -> Error:
     """What became of a whole update whose task was cancelled."""
     if (code := int(pending._array.codes()[0])) >= COMMITTED:
         message = "the update had ended when its task was cancelled"
-        return FinishedError(message, _native.UpdateId._ended(code), outcome_of(code))
+        return FinishedError(message, _native.UpdateId._ended(code), finish(code))
     return pending._array.failure() or TimedOutError("cancelled, and nothing was changed")
 
 
@@ -56,16 +58,12 @@ class AsyncClient:
 
     async def update(self, update: Update) -> Outcome:
         """As `Client.update`."""
-        array = (await self._send(update, True, account_of_one))._array
-        if failure := array.failure():
-            raise failure
-        return outcome_of(int(array.codes()[0]))
+        return await self._send_whole(update, outcome_of)
 
     async def fetch_add(self, ids: ArrayLike, field: Field, amounts: ArrayLike) -> Any:
         """As `Client.fetch_add`."""
         update, found = lone_fetch(ids, field, amounts)
-        await self.update(update)
-        return found()
+        return await self._send_whole(update, lambda _: found())
 
     async def update_each(self, update: Update) -> Array:
         """As `Client.update_each`."""
@@ -87,6 +85,13 @@ class AsyncClient:
         pending = await self._carrier.carry(lambda: PendingRead(self._native, state, *parts, fields=fields))
         return pending._results()
 
+    async def _send_whole(self, update: Update, finish: Callable[[int], T]) -> T:
+        """`finish` makes the call's result of the outcome's code."""
+        array = (await self._send(update, True, lambda pending: account_of_one(pending, finish)))._array
+        if failure := array.failure():
+            raise failure
+        return finish(int(array.codes()[0]))
+
     async def _send(
         self, update: Update, is_whole: bool, account: Callable[[PendingUpdates], Error]
     ) -> PendingUpdates:
@@ -99,7 +104,7 @@ class AsyncClient:
         # A stop of the process counts from now, and not from when the thread comes to the update.
         with closing(_native.Preparation()) as call:
             try:
-                return await self._carrier.carry(submit)
+                return await self._carrier.carry(_work.bound(submit))
             except asyncio.CancelledError as cancelled:
                 self._native.call_off(pending._array)
                 while not pending.is_over():

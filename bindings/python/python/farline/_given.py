@@ -24,10 +24,9 @@ def flat(given: ArrayLike, what: str) -> Array:
         return np.asarray(given)
     try:
         array = np.asanyarray(given)
-        # Of Python's integers on both sides of 2**63, NumPy makes floats.
-        if array.dtype.kind == "f" and isinstance(given, list | tuple) and are_unsigned(given):
-            array = np.array(given, np.uint64)
-    except (TypeError, ValueError, np.ma.MaskError) as error:
+        if array.dtype.kind == "f" and isinstance(given, Sequence) and are_integers(given):
+            array = integers(given)
+    except (TypeError, ValueError, OverflowError, np.ma.MaskError) as error:
         raise InvalidError(f"{what} must be of one type and have no gaps: {error}") from error
     if array.ndim > 1:
         raise InvalidError(f"{what} must have at most one dimension, not the shape {array.shape}")
@@ -68,8 +67,40 @@ def is_bare_buffer(given: Any) -> bool:
     return True
 
 
-def are_unsigned(items: Sequence[Any]) -> bool:
-    return len(items) > 0 and all(type(item) is int and item >= 0 for item in items)
+def numbers(given: ArrayLike, what: str) -> Array:
+    """Numbers in any shape. Integers become floats only if there are floats among them."""
+    try:
+        array = np.asanyarray(given)
+        if not isinstance(given, np.ndarray) and array.dtype.kind in "biuf":
+            parts = leaves(given, what)
+            if array.dtype.kind == "f" and parts and all(part.dtype.kind != "f" for part in parts):
+                array = integers([item for part in parts for item in part.flat]).reshape(array.shape)
+    except (TypeError, ValueError, OverflowError, np.ma.MaskError) as error:
+        raise InvalidError(f"{what} must be numbers of up to 64 bits, with no gaps: {error}") from error
+    if array.dtype.kind not in "biuf":
+        raise InvalidError(f"{what} must be numbers of up to 64 bits, not {array.dtype}")
+    return unmasked(array, what)
+
+
+def leaves(given: Any, what: str) -> list[Array]:
+    """The numbers and arrays within lists of any depth."""
+    if isinstance(given, Sequence):
+        return [leaf for item in given for leaf in leaves(item, what)]
+    return [flat(given, what) if np.ndim(given) <= 1 else unmasked(np.asanyarray(given), what)]
+
+
+def are_integers(items: Sequence[Any]) -> bool:
+    def is_integer(item: object) -> bool:
+        is_lone = type(item) is np.ndarray and item.ndim == 0 and item.dtype.kind in "iu"
+        return is_lone or type(item) is int or isinstance(item, np.integer)
+
+    return len(items) > 0 and all(map(is_integer, items))
+
+
+def integers(items: Sequence[Any]) -> Array:
+    """NumPy makes floats of signed and unsigned integers together, and of Python's on both sides of 2**63."""
+    whole = [int(item) for item in items]
+    return np.array(whole, np.int64 if min(whole, default=0) < 0 else np.uint64)
 
 
 def converted_items(given: Any, array: Array) -> Sequence[Any]:

@@ -4,15 +4,16 @@ from __future__ import annotations
 
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, NoReturn, SupportsIndex, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _native
+from . import _native, _work
 from ._client import Client
-from ._given import Array
+from ._given import Array, numbers, unmasked
 from ._update import Update
 from .errors import (
     Error,
@@ -32,6 +33,11 @@ Contents: TypeAlias = bytes | bytearray | memoryview | Array
 # As in src/group.rs and the crate farline-group.
 NOW, BEFORE = -1, -2
 PARCEL_OVERHEAD_BYTES = 12
+
+LATE_WORK = (
+    "this generation stands, but its work relies on a thread, a task or a client of one that has ended; "
+    "start them anew in each call of `work`, or give them their work through a pool or a Queue"
+)
 
 
 @dataclass(frozen=True)
@@ -88,7 +94,7 @@ def _whole(number: SupportsIndex, what: str, bits: int = 32) -> int:
 
 def _bytes(contents: Contents) -> bytes:
     if isinstance(contents, np.ndarray | np.generic) and not contents.dtype.hasobject:
-        return contents.tobytes()
+        return unmasked(np.asanyarray(contents), "an array").tobytes()
     if not isinstance(contents, bytes | bytearray | memoryview):
         raise InvalidError(f"give bytes or an array of numbers, not {type(contents).__name__}")
     return bytes(contents)
@@ -96,6 +102,10 @@ def _bytes(contents: Contents) -> bytes:
 
 def _widened(array: Array, to_floats: bool, to_unsigned: bool) -> Array:
     return np.array(array, "f8" if to_floats else "u8" if to_unsigned else "i8", order="C").reshape(-1)
+
+
+def _are_any_huge(array: Array) -> bool:
+    return array.dtype == np.uint64 and bool((array.view(np.int64) < 0).any())
 
 
 def _key(key: object) -> bytes:
@@ -124,6 +134,7 @@ class Group:
     All members must give the same settings, but for their `number`, by which they are ranked.
 
     When the members change, every call and every update of `client` fails with GroupChangedError.
+    For the threads and tasks that have work of that generation, it stays so after the next `join`.
     All members must call barrier, all_reduce, gather, exchange, commit, forget and close in the same order.
     """
 
@@ -144,6 +155,7 @@ class Group:
         counts = _whole(partitions, "partitions"), _whole(min_members, "min_members")
         settings = (*counts, start_timeout_seconds, silence_seconds, self._window_bytes, policy)
         number = None if number is None else _whole(number, "a member's number")
+        self._client = client._client
         self._group = _native.Group(client._client, name, settings, number)
 
     def __enter__(self) -> Group:
@@ -172,12 +184,15 @@ class Group:
         So it is after an update that timed out or met a pause, up to three times in a stage. Any other
         exception makes this member leave. It returns None if the others have finished without this member.
         """
+        result = None
         with self:
             while True:
                 try:
                     view = self.join()
                     if view is None:
-                        return None
+                        # Its `close` may have failed when the group was closed already.
+                        return result if self._group.has_finished() else None
+                    result = None
                     result = work(view)
                     self.close()
                     return result
@@ -186,6 +201,8 @@ class Group:
                     is_own = isinstance(cause, PausedError | TimedOutError | UnknownError | PartialError)
                     if not (isinstance(cause, GroupChangedError) or (is_own and self._group.may_retry())):
                         raise
+                    if not is_own and self._group.stands() and not self._group.may_retry():
+                        raise GroupChangedError(LATE_WORK) from error
 
     def join(self) -> View | None:
         """Waits for the next generation and all its members. It returns None if the group is closed.
@@ -193,6 +210,8 @@ class Group:
         By then, no update of an earlier generation can happen any more.
         """
         view = self._group.join()
+        if self._group.has_joined():
+            _work.begin(self._client)
         return None if view is None else View(*view)
 
     def check(self) -> None:
@@ -205,7 +224,8 @@ class Group:
 
     def commit(self, stage: int, state: Contents = b"") -> None:
         """Waits for every member, and records where to go on. The first member's `state` is kept with it."""
-        self._group.commit(_whole(stage, "a stage", 64), _bytes(state))
+        with self._collective_call():
+            self._group.commit(_whole(stage, "a stage", 64), _bytes(state))
 
     def committed(self) -> tuple[int, bytes]:
         """The stage that was last committed, and its state. Anybody may ask, at any time."""
@@ -216,24 +236,31 @@ class Group:
 
         That has 64 bits, and is a float if any member brought one. Integers wrap around.
         """
-        array = np.asarray(values)
-        if array.dtype.kind not in "biuf":
-            raise InvalidError(f"only numbers of up to 64 bits can be combined, not {array.dtype}")
+        with self._collective_call():
+            array = numbers(values, "the values")
+            result = self._reduce(array, operation)
+        return result.reshape(array.shape) if array.ndim else result.item()
+
+    def _reduce(self, array: Array, operation: str) -> Array:
         own = _widened(array, array.dtype.kind == "f", array.dtype == np.uint64)
         words = self._group.all_reduce_if_alike(own.view(np.uint64), own.dtype.kind, operation)
         if words is not None:
-            result = words.view(own.dtype)
-        else:
-            # A member with no partition has the sum 0 where the others have floats.
-            kinds = [own.dtype.kind == "f", own.dtype.kind == "u", (own < 0).any()]
-            has_floats, has_unsigned, has_negatives = self._group.all_reduce(np.array(kinds, np.int64), "max")
-            common = _widened(array, has_floats or (has_unsigned and has_negatives), has_unsigned)
-            result = self._group.all_reduce(common, operation)
-        return result.reshape(array.shape) if array.ndim else result.item()
+            return words.view(own.dtype)
+        # A member with no partition has the sum 0 where the others have floats.
+        kinds = [own.dtype.kind == "f", own.dtype.kind == "u", (own < 0).any(), _are_any_huge(own)]
+        has_floats, has_unsigned, has_negatives, has_huge = self._group.all_reduce(
+            np.array(kinds, "i8"), "max"
+        )
+        if has_negatives and has_huge and not has_floats:
+            raise InvalidError("no type of 64 bits holds both negative integers and ones from 2**63 on")
+        return self._group.all_reduce(
+            _widened(array, has_floats, has_unsigned and not has_negatives), operation
+        )
 
     def gather(self, contents: Contents) -> list[bytes]:
         """Every member's bytes, by rank. In a large group they should be few."""
-        return self._group.gather(_bytes(contents))
+        with self._collective_call():
+            return self._group.gather(_bytes(contents))
 
     def exchange(
         self,
@@ -249,7 +276,7 @@ class Group:
         """
         received: list[Parcel] = []
         receive = received.append if receive is None else receive
-        try:
+        with self._collective_call():
             pairs = parcels.items() if isinstance(parcels, Mapping) else parcels
             waiting = ((_whole(to, "a partition"), _bytes(contents)) for to, contents in pairs)
             following, has_more = next(waiting, None), True
@@ -265,10 +292,6 @@ class Group:
                 brought, has_more = self._group.exchange_step(step, following is not None, keep)
                 for parcel in brought:
                     receive(Parcel(*parcel))
-        except BaseException:
-            # The others must not wait for this member's next step.
-            self._group.abandon()
-            raise
         return received
 
     def kept(self, name: str, partition: int) -> Iterator[Parcel]:
@@ -278,8 +301,12 @@ class Group:
         return (Parcel(*parcel) for step in steps for parcel in step)
 
     def forget(self, name: str) -> None:
-        """Waits for every member, and drops the kept parcels and the queue of this name."""
-        self._group.forget(name)
+        """Waits for every member, and drops the kept parcels and the queue of this name.
+
+        If the stage has used them, they stay in the store until it is committed, in case it is done again.
+        """
+        with self._collective_call():
+            self._group.forget(name)
 
     def apply(self, key: str | bytes | int | tuple[object, ...], update: Update) -> Applied:
         """Carries out the whole of `update`, unless one with this key has been, by any member.
@@ -311,4 +338,14 @@ class Group:
 
     def leave(self) -> None:
         """Gives up this member's place, which the others learn at once."""
-        self._group.leave()
+        if self._group.leave():
+            _work.begin(self._client)
+
+    @contextmanager
+    def _collective_call(self) -> Iterator[None]:
+        """If it fails, the others must neither wait for it, nor take this member's next call for it."""
+        try:
+            yield
+        except BaseException:
+            self._group.abandon()
+            raise

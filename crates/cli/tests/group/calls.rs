@@ -289,6 +289,8 @@ fn bad_input_is_refused() {
     refuses(group.barrier(client), "has not joined");
     group.join(client).unwrap();
     refuses(group.commit(client, 1, &vec![0; STATE_BYTES_MAX + 1]), "at most");
+    assert!(matches!(group.check(), Err(Error::GroupChanged { .. })));
+    group.join(client).unwrap();
     group.commit(client, u64::MAX, &vec![255; STATE_BYTES_MAX]).unwrap();
     refuses(group.kept(client, "none", 2).map(drop), "no partition 2");
     refuses(group.exchange(client, [(2, [0])], None, |_, _| Ok(())), "no partition 2");

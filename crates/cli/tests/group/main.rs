@@ -4,14 +4,21 @@ mod calls;
 #[path = "../common/mod.rs"]
 mod common;
 mod faults;
+mod fence;
 mod job;
+mod keyed;
 mod membership;
+mod ownership;
+mod released;
 
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use farline::{Client, Field, Schema, Table, Type};
+use farline::{Client, Field, Schema, Table, Type, Update};
 use farline_admin::local::LocalCluster;
 use farline_group::{Group, Plan, View};
+
+const CLUSTER: &str = "FARLINE_TEST_MEMBER";
 
 /// A group that begins with so many members, and does not wait long for one that is silent.
 fn plan(partitions: u32, min_members: u32) -> Plan {
@@ -54,4 +61,31 @@ fn counts(client: &mut Client, table: &Table) -> Vec<u64> {
 fn table_names(client: &mut Client, prefix: &str) -> Vec<String> {
     let names = client.tables().unwrap().into_iter().map(|table| table.name().to_owned());
     names.filter(|name| name.starts_with(prefix)).collect()
+}
+
+fn join(client: &mut Client, number: u32) -> (Group, View) {
+    let mut group = Group::open(client, "group", Some(number)).unwrap();
+    let view = group.join(client).unwrap().unwrap();
+    (group, view)
+}
+
+/// The only member of a new group, which no test outwaits.
+fn join_alone(client: &mut Client) -> Group {
+    Group::create(client, "group", &Plan { silence: common::PATIENCE, ..plan(1, 1) }).unwrap();
+    join(client, 0).0
+}
+
+/// Runs an ignored test as a process of its own, which finds the cluster's name in [`CLUSTER`].
+fn start_member(test: &str, cluster: &str) -> Child {
+    common::run_again(test).arg("--ignored").env(CLUSTER, cluster).stdout(Stdio::null()).spawn().unwrap()
+}
+
+/// Ends the generation as the others would, with no word to any member's thread.
+fn drop_guard(client: &mut Client) {
+    let guard = client.tables().unwrap().into_iter().find(|table| table.name().starts_with("group/guard-"));
+    client.drop_table(&guard.unwrap()).unwrap();
+}
+
+fn addition(id: u64, count: Field<u64>) -> Update {
+    Update::new().add(id, count, 1).clone()
 }

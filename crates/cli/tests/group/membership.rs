@@ -1,23 +1,14 @@
 //! Who is in a group, what the others are told when that changes, and the fence.
 
-use std::process::Stdio;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use farline::{Client, Completion, Error, Options, Update};
-use farline_group::{Cause, Group, Loss, Plan, Policy, View};
+use farline_group::{Cause, Group, Loss, Plan, Policy};
 use farline_transport::Disorder;
 use rustix::process::Signal;
 
-use super::{common, counters, counts, plan, table_names, together};
-
-const CLUSTER: &str = "FARLINE_TEST_ADDER";
-
-fn join(client: &mut Client, number: u32) -> (Group, View) {
-    let mut group = Group::open(client, "group", Some(number)).unwrap();
-    let view = group.join(client).unwrap().unwrap();
-    (group, view)
-}
+use super::{CLUSTER, common, counters, counts, join, plan, start_member, table_names, together};
 
 /// Member 1. It keeps additions in flight, sends them again after any pause, and ends when it is told of a change.
 #[test]
@@ -48,12 +39,7 @@ fn adder() {
 }
 
 fn start_adder(cluster: &str) -> std::process::Child {
-    common::run_again("membership::adder")
-        .arg("--ignored")
-        .env(CLUSTER, cluster)
-        .stdout(Stdio::null())
-        .spawn()
-        .unwrap()
+    start_member("membership::adder", cluster)
 }
 
 #[test]
@@ -216,4 +202,50 @@ fn a_group_whose_members_do_not_come_says_so() {
         let error = Group::new(client, "group", &plan).unwrap().join(client).unwrap_err();
         assert!(error.to_string().contains("only 1 of the 2 members"), "{error}");
     }
+}
+
+#[test]
+fn before_the_start_a_dead_members_number_is_taken_over_and_a_living_ones_is_refused() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    counters(client, "counts", 1);
+    let plan = Plan { policy: Policy::End, silence: common::PATIENCE * 2, ..plan(2, 2) };
+    Group::create(client, "group", &Plan { start_timeout: common::PATIENCE / 2, ..plan }).unwrap();
+    let mut adder = start_adder(cluster.name());
+    common::wait_until("it has its seat", || holder_of_seat(client, 1) != 0);
+    let (dead, refusal) =
+        (holder_of_seat(client, 1), Group::open(client, "group", Some(1)).unwrap().join(client));
+    adder.kill().unwrap();
+    adder.wait().unwrap();
+    assert!(refusal.unwrap_err().to_string().contains("running already"));
+
+    let mut other = common::connect(&cluster);
+    let successor = thread::spawn(move || join(&mut other, 1));
+    common::wait_until("the seat has passed on", || ![0, dead].contains(&holder_of_seat(client, 1)));
+    let (_place, view) = join(client, 0);
+    assert_eq!([view.members, successor.join().unwrap().1.members], [[0, 1]; 2]);
+}
+
+#[test]
+fn a_member_that_has_died_before_the_start_does_not_count_towards_it() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    counters(client, "counts", 1);
+    Group::create(client, "group", &Plan { policy: Policy::End, ..plan(2, 2) }).unwrap();
+    let mut adder = start_adder(cluster.name());
+    common::wait_until("it has its seat", || holder_of_seat(client, 1) != 0);
+    adder.kill().unwrap();
+    adder.wait().unwrap();
+
+    let mut other = common::connect(&cluster);
+    let first = thread::spawn(move || join(&mut other, 0));
+    common::wait_until("the seat is free", || holder_of_seat(client, 1) == 0);
+    let (_place, view) = join(client, 2);
+    assert_eq!([view.members, first.join().unwrap().1.members], [[0, 2]; 2]);
+}
+
+/// The token of whoever has this number, or 0.
+fn holder_of_seat(client: &mut Client, number: u64) -> u32 {
+    let roster = client.open_table("group/roster").unwrap();
+    client.read(&roster, &[4 + number]).unwrap().get(0, roster.field::<u32>("token").unwrap())
 }

@@ -130,7 +130,7 @@ fn a_part_that_never_comes_is_done_without_and_a_stopped_parent_holds_nobody_up(
     assert_as_good(&expected, modularity(other), &scene.read_by_manifest("out2"));
     // So does a worker that sees a change through while another part drops the tables, and is ended before it can look again.
     let schema = Schema::new().counter("count", Type::U64);
-    common::connect(&scene.cluster).create_table(&format!("{group}/guard-9-0"), &schema, 1).unwrap();
+    common::connect(&scene.cluster).create_table_for(7, &format!("{group}/guard-9-0"), &schema, 1).unwrap();
     send(still.id(), Signal::CONT);
     assert_as_good(&expected, modularity(still), &scene.read_by_manifest("out1"));
     assert_eq!(scene.tables(), [""; 0]);

@@ -15,6 +15,10 @@ use crate::wire::snapshot::Snapshot;
 use std::ops::Range;
 use std::sync::Arc;
 
+/// A result may hold so many times the room that its round has needed, which counts as at least a few words.
+const SLACK_FACTOR: usize = 8;
+const FEW_WORDS: usize = 64;
+
 #[derive(Debug, Default)]
 pub struct Contents {
     /// Each read, with the index of its first entry.
@@ -137,7 +141,7 @@ impl Contents {
             Vec::from_iter(settled.map(|(read, first)| (read.token, first..first + read.places.len())));
         if 2 * settled.iter().map(|(_, entries)| entries.len()).sum::<usize>() > buffer.entries.len() {
             let buffer = Arc::new(Buffer { snapshot, ..self.move_to(shared.spare_buffers.take()) });
-            hand_over(shared, &buffer, settled.into_iter());
+            hand_over(shared, &fitted(&buffer, self.used_words), settled.into_iter());
             shared.spare_buffers.keep(buffer);
             return;
         }
@@ -173,11 +177,21 @@ impl Contents {
         let buffer = Arc::new(Buffer { snapshot, ..std::mem::take(&mut self.buffer) });
         hand_over(
             shared,
-            &buffer,
+            &fitted(&buffer, self.used_words),
             self.reads.drain(..).map(|(read, first)| (read.token, first..first + read.places.len())),
         );
         buffer
     }
+}
+
+/// A result keeps its whole buffer alive. So it gets a copy if it has used little of a spare one.
+fn fitted(buffer: &Arc<Buffer>, used_words: usize) -> Arc<Buffer> {
+    let Buffer { words, entries, snapshot, selection } = &**buffer;
+    if words.capacity() + entries.capacity() <= SLACK_FACTOR * (used_words + entries.len()).max(FEW_WORDS) {
+        return Arc::clone(buffer);
+    }
+    let (words, entries) = (words[..used_words].to_vec(), entries.clone());
+    Arc::new(Buffer { words, entries, snapshot: *snapshot, selection: selection.clone() })
 }
 
 fn lengthen(words: &mut Vec<u64>, least: usize) {

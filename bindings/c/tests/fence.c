@@ -1,0 +1,69 @@
+// A group's fence holds for the threads that share its client, and no other group lifts it.
+
+#include <pthread.h>
+
+#include "rig.h"
+
+// A thread has it while it uses the client.
+static pthread_mutex_t turn = PTHREAD_MUTEX_INITIALIZER;
+
+static FarlineError visit(Bank *bank) {
+    FarlineUpdate *update = farline_update_new();
+    FarlineOutcome outcome;
+    OK(farline_update_add(update, 0, bank->visits, I64(1)));
+    FarlineError error = farline_update(bank->client, update, &outcome);
+    farline_update_free(update);
+    return error;
+}
+
+static void *do_old_work(void *context) {
+    Bank *bank = context;
+    pthread_mutex_lock(&turn);
+    EXPECT(visit(bank) == FARLINE_GROUP_CHANGED);
+    EXPECT(farline_load(bank->client, bank->table, 0, &(Account){.visits = 99}, sizeof(Account)) == FARLINE_GROUP_CHANGED);
+    pthread_mutex_unlock(&turn);
+    return NULL;
+}
+
+static void *do_new_work(void *bank) {
+    OK(visit(bank));
+    return NULL;
+}
+
+void test_fence(Bank *bank) {
+    FarlineClient *client = bank->client;
+    FarlinePlan plan = farline_default_plan(1);
+    FarlineGroup *group, *inner;
+    FarlineView view;
+    OK(farline_group_new(client, "outer", &plan, NULL, &group));
+    OK(farline_group_new(client, "inner", &plan, NULL, &inner));
+
+    for (int leaves = 0; leaves < 2; leaves++) {
+        pthread_t thread;
+        OK(farline_group_join(group, client, &view));
+        pthread_mutex_lock(&turn);
+        EXPECT(!pthread_create(&thread, NULL, do_old_work, bank));
+        OK(leaves ? farline_group_leave(group, client) : farline_group_join(group, client, &view));
+        pthread_mutex_unlock(&turn);
+        EXPECT(!pthread_join(thread, NULL));
+        EXPECT(!pthread_create(&thread, NULL, do_new_work, bank) && !pthread_join(thread, NULL));
+    }
+
+    // A collective call that is refused for an argument ends the generation.
+    OK(farline_group_join(group, client, &view));
+    INVALID(farline_group_all_reduce_i64(group, client, NULL, 1, FARLINE_SUM), "null");
+    EXPECT(farline_group_barrier(group, client) == FARLINE_GROUP_CHANGED);
+
+    OK(farline_group_join(group, client, &view));
+    INVALID(farline_group_join(inner, client, &view), "a client of its own");
+    OK(farline_group_leave(inner, client));
+    OK(farline_group_remove(client, "outer"));
+    EXPECT(visit(bank) == FARLINE_GROUP_CHANGED);
+
+    Account accounts[ACCOUNTS];
+    export_accounts(bank, accounts);
+    EXPECT(accounts[0].visits == 2);
+    OK(farline_group_remove(client, "inner"));
+    farline_group_free(inner);
+    farline_group_free(group);
+}

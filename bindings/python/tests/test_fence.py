@@ -1,0 +1,153 @@
+"""A group's fence holds for all the work of a generation, however that has reached another thread or task."""
+
+import asyncio
+import queue
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from multiprocessing.pool import ThreadPool
+
+import numpy as np
+import pytest
+
+import farline
+
+PATIENCE = 60
+
+
+@pytest.fixture
+def group(client, name):
+    with farline.Group(client, name, silence_seconds=600) as group:
+        yield group
+
+
+def changes(client, graph):
+    total = graph.field("total")
+    return [
+        lambda: client.update(farline.Update().add(0, total, 1)),
+        lambda: client.update_each(farline.Update().add([0, 1], total, 1)),
+        lambda: client.load(graph, 0, np.zeros(5, graph.dtype)),
+        lambda: client.load_scattered(graph, [3], np.zeros(1, graph.dtype)),
+        lambda: client.transact(lambda transaction: transaction.add(0, total, 1)),
+    ]
+
+
+def is_fenced(change):
+    try:
+        change()
+    except farline.GroupChangedError:
+        return True
+    return False
+
+
+@contextmanager
+def new_threads():
+    yield lambda job: threading.Thread(target=job).start()
+
+
+@contextmanager
+def executor():
+    with ThreadPoolExecutor(1) as pool:
+        yield pool.submit
+
+
+@contextmanager
+def thread_pool():
+    with ThreadPool(1) as pool:
+        yield pool.apply_async
+
+
+@contextmanager
+def server(kind=queue.Queue):
+    jobs = kind()
+    threading.Thread(target=lambda: [job() for job in iter(jobs.get, None)], daemon=True).start()
+    yield jobs.put
+    jobs.put(None)
+
+
+def held_back(send, calls):
+    """Hands the calls to another thread. The result lets that make them, and says which were fenced."""
+    gate, answer = threading.Event(), Future()
+    send(lambda: gate.wait(PATIENCE) and answer.set_result({is_fenced(call) for call in calls}))
+    return lambda: gate.set() or answer.result(PATIENCE)
+
+
+@pytest.mark.parametrize("way", [new_threads, executor, thread_pool, server])
+@pytest.mark.parametrize("ending", [["join"], ["join", "join"], ["join", "close"], ["leave"]])
+@pytest.mark.parametrize("is_older_than_group", [False, True])
+def test_old_work_is_fenced_and_new_work_is_not(client, graph, group, way, ending, is_older_than_group):
+    before = client.export(graph)
+    if not is_older_than_group:
+        group.join()
+    with way() as send:
+        group.join()
+        calls = [group.check, group.barrier, group.close, lambda: group.apply(1, farline.Update())]
+        finish_old = held_back(send, [*changes(client, graph), *calls, lambda: group.commit(1)])
+        for call in ending:
+            getattr(group, call)()
+        finish_new = held_back(send, changes(client, graph))
+        assert finish_old() == {True}
+        assert np.array_equal(client.export(graph), before)
+        assert finish_new() == {False}
+    assert not any(map(is_fenced, changes(client, graph)))
+    if ending[-1] == "join":
+        group.commit(1)
+
+
+def test_a_thread_that_gets_its_work_unseen_is_fenced_and_then_serves_again(client, graph, group):
+    with server(queue.SimpleQueue) as send:
+        group.join()
+        finish_old = held_back(send, changes(client, graph))
+        group.join()
+        assert finish_old() == {True}
+        assert is_fenced(group.barrier)
+        assert group.run(lambda _: held_back(send, changes(client, graph))()) == {False}
+
+
+def test_run_gives_up_on_work_that_needs_a_thread_of_an_earlier_generation(client, graph, group):
+    def work(_):
+        answer = Future()
+        send(lambda: answer.set_exception(pytest.raises(farline.Error, changes(client, graph)[0]).value))
+        answer.result(PATIENCE / 6)
+
+    group.join()
+    with server(queue.SimpleQueue) as send, pytest.raises(farline.GroupChangedError, match="start them anew"):
+        group.run(work)
+
+
+def test_the_tasks_of_an_earlier_generation_are_fenced(client, graph, group):
+    awaited, before = farline.AsyncClient(client), client.read(graph, [0, 1])["total"]
+
+    async def add(vertex):
+        return await awaited.update(farline.Update().add(vertex, graph.field("total"), 1))
+
+    async def main():
+        group.join()
+        old = [*map(asyncio.create_task, [add(0), asyncio.to_thread(changes(client, graph)[0])])]
+        group.join()
+        return await asyncio.gather(*old, add(1), return_exceptions=True)
+
+    assert [*map(type, asyncio.run(main()))] == [farline.GroupChangedError] * 2 + [farline.Outcome]
+    assert list(client.read(graph, [0, 1])["total"] - before) == [0, 1]
+
+
+def test_another_group_neither_lifts_nor_replaces_the_fence(client, graph, group, name):
+    group.join()
+    with farline.Group(client, f"{name}-inner") as inner:
+        assert inner.committed() == (0, b"")
+    with pytest.raises(farline.InvalidError, match="a client of its own"):
+        inner.run(lambda _: None)
+    client.drop_table(next(it for it in client.tables() if it.name.startswith(f"{name}/guard")))
+    assert is_fenced(changes(client, graph)[0])
+    assert is_fenced(lambda: client.transact(lambda transaction: transaction.get(0, graph.field("label"))))
+
+
+def test_a_result_counts_if_the_group_was_closed_though_close_has_failed(group, monkeypatch):
+    close = group.close
+
+    def close_unheard():
+        close()
+        raise farline.UnknownError("no answer came")
+
+    monkeypatch.setattr(group, "close", close_unheard)
+    assert group.run(lambda _: 7) == 7

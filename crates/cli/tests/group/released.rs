@@ -1,0 +1,70 @@
+//! A group and a run that an earlier release has left unfinished go on in this one. `released/make.py` has made them.
+
+use std::path::Path;
+use std::process::Command;
+
+use farline::{Client, Update};
+use farline_admin::local::LocalCluster;
+use farline_group::{Applied, Group};
+use farline_transport::Disorder;
+
+use super::common::{self, Sandbox, succeed};
+use super::{addition, counts, plan, table_names};
+
+const USERS_TABLES: [&str; 2] = ["job/results", "job/keys-9"];
+
+fn restored() -> (Sandbox, LocalCluster, Client) {
+    let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
+    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/group/released/disk.tar.gz");
+    succeed(Command::new("tar").arg("-xzf").arg(archive).current_dir(sandbox.path("")));
+    succeed(sandbox.farline("restore --from").arg(sandbox.path("disk")).args(["--cluster", cluster.name()]));
+    let client = common::connect(&cluster);
+    (sandbox, cluster, client)
+}
+
+#[test]
+fn its_group_keeps_its_stage_keys_tasks_and_parcels() {
+    let (_sandbox, _cluster, ref mut client) = restored();
+    let table = client.open_table("job/results").unwrap();
+    let (count, mut large) = (table.field("count").unwrap(), Update::new());
+    (0..1_000_000).for_each(|item| _ = large.add(100 + item % 100, count, 3 - item / 100 % 2));
+    Group::create(client, "job", &plan(2, 1)).unwrap();
+    let ended = Group::open(client, "job", Some(0)).unwrap().run(client, |group, client, view| {
+        assert_eq!((view.stage, &view.state[..]), (1, &b"state"[..]));
+        assert_eq!(group.kept(client, "mail", 1)?.read(client)?.unwrap().next().unwrap().bytes, b"parcel");
+        while let Some(task) = group.claim(client, "tasks", 5)? {
+            group.finish(client, "tasks", task, &addition(1 + task, count))?;
+        }
+        Ok([group.apply(client, "small", &addition(0, count))?, group.apply(client, "large", &large)?])
+    });
+    assert_eq!(ended.unwrap(), Some([Applied::Before, Applied::Now]));
+    assert_eq!(counts(client, &table), [&[1; 6][..], &[0; 94], &[25_000; 100]].concat());
+    assert_eq!(table_names(client, "job/"), [USERS_TABLES, ["job/board", "job/roster"]].concat());
+    Group::remove(client, "job").unwrap();
+    assert_eq!(table_names(client, "job/"), USERS_TABLES);
+}
+
+#[test]
+fn its_group_leaves_nothing_to_a_new_one_if_its_removal_is_cut_short() {
+    let (_sandbox, _cluster, ref mut client) = restored();
+    let first = client.open_table("job/board").unwrap();
+    client.drop_table(&first).unwrap();
+    let ended = Group::new(client, "job", &plan(1, 1))
+        .unwrap()
+        .run(client, |group, client, view| Ok((view.stage, group.apply(client, "small", &Update::new())?)));
+    assert_eq!(ended.unwrap(), Some((0, Applied::Now)));
+    Group::remove(client, "job").unwrap();
+    assert_eq!(table_names(client, "job/"), USERS_TABLES);
+}
+
+#[test]
+fn its_run_goes_on_and_leaves_no_table() {
+    let (sandbox, cluster, ref mut client) = restored();
+    let mut run =
+        sandbox.farline("louvain --vertices 2000 --edges 12000 --seed 1 --workers 2 --run old --out out");
+    let output = run.args(["--cluster", cluster.name()]).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success() && said.contains("going on with 2 of 2 workers"), "{said}");
+    assert_eq!(std::fs::read_to_string(sandbox.path("out")).unwrap().lines().count(), 2000);
+    assert_eq!(table_names(client, "job-"), [""; 0]);
+}

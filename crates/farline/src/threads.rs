@@ -1,0 +1,119 @@
+//! Which threads may still be at work for a guard that has been replaced or lifted.
+//!
+//! The library cannot see how a program passes work to the threads that share a client. So whenever a guard ends, every
+//! other thread that lives is in *doubt*, and its updates are refused. A thread that outlives such a refusal is taken to
+//! serve every generation, as those of a pool do, and is trusted from the next guard on.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+const THREADS: &str = "/proc/self/task";
+/// Where a thread's `stat` has the time of its start, among the words that follow its name.
+const BIRTH_WORD: usize = 19;
+
+/// For the bindings: a thread of this process.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Thread {
+    /// It is 0 if the kernel has not said.
+    id: u32,
+    /// In ticks since the boot. The kernel uses ids again.
+    birth: u64,
+}
+
+impl Thread {
+    /// The one that calls.
+    pub fn current() -> Thread {
+        thread_local!(static CURRENT: Thread = Thread::read("/proc/thread-self/stat").unwrap_or_default());
+        CURRENT.with(|thread| *thread)
+    }
+
+    fn read(stat: &str) -> Option<Thread> {
+        let stat = std::fs::read(stat).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let birth = stat.rsplit_once(')')?.1.split_whitespace().nth(BIRTH_WORD)?;
+        Some(Thread { id: stat.split_once(' ')?.0.parse().ok()?, birth: birth.parse().ok()? })
+    }
+}
+
+/// The threads that lived at one moment.
+#[derive(Debug)]
+struct Census {
+    /// `None` if the kernel has not said. Then the times of birth must do, which are coarse.
+    ids: Option<BTreeSet<u32>>,
+    tick: u64,
+}
+
+impl Census {
+    fn take() -> Census {
+        let ids = std::fs::read_dir(THREADS)
+            .ok()
+            .and_then(|all| all.map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).collect());
+        let ticks = crate::clock::since_boot() * rustix::param::clock_ticks_per_second() as u32;
+        Census { ids, tick: ticks.as_secs() }
+    }
+
+    fn has(&self, thread: Thread) -> bool {
+        thread.birth <= self.tick
+            && self.ids.as_ref().is_none_or(|ids| thread.id == 0 || ids.contains(&thread.id))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Threads {
+    /// From when the last guard ended.
+    doubted: Option<Census>,
+    /// From when the group set its first guard. No work of the group has started these.
+    elders: Option<Census>,
+    /// Those of a group that has finished with this member.
+    freed: Option<Census>,
+    pub are_all_trusted: bool,
+    trusted: BTreeSet<Thread>,
+    refused: BTreeSet<Thread>,
+}
+
+impl Threads {
+    /// A group sets its first guard.
+    pub fn enter(&mut self) {
+        self.refused.clear();
+        self.elders = Some(Census::take());
+        self.trusted.insert(Thread::current());
+    }
+
+    /// A guard ends. If the same members go on, that may be just because a thread was refused, which must not happen for ever.
+    pub fn doubt(&mut self, are_members_the_same: bool) {
+        self.trusted.append(&mut self.refused);
+        if !are_members_the_same {
+            self.trusted.clear();
+        }
+        self.trusted.insert(Thread::current());
+        (self.doubted, self.freed, self.are_all_trusted) = (Some(Census::take()), None, false);
+    }
+
+    /// The group has lifted its guard. The program goes on in the thread that calls, or in the main one.
+    pub fn leave(&mut self, has_finished: bool) {
+        if let Some(elders) = self.elders.take().filter(|_| has_finished) {
+            self.freed = Some(elders);
+        }
+        self.are_all_trusted = false;
+        self.trusted.extend(Thread::read("/proc/self/stat").into_iter().chain([Thread::current()]));
+    }
+
+    pub fn admit(&mut self, thread: impl FnOnce() -> Thread) -> bool {
+        let Some(doubted) = self.doubted.as_ref().filter(|_| !self.are_all_trusted) else { return true };
+        let thread = thread();
+        let is_free = || self.freed.as_ref().is_some_and(|freed| freed.has(thread));
+        let is_admitted = self.trusted.contains(&thread) || is_free() || !doubted.has(thread);
+        if !is_admitted {
+            self.refused.insert(thread);
+        }
+        is_admitted
+    }
+
+    /// Whether what was refused may have been work of the present generation.
+    pub fn has_refused_one_that_lives(&mut self) -> bool {
+        self.refused
+            .retain(|thread| thread.id == 0 || Path::new(THREADS).join(thread.id.to_string()).exists());
+        !self.refused.is_empty()
+    }
+}
