@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod counted_room;
 mod drained_disks;
 mod draining;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
@@ -18,6 +19,7 @@ mod overlapping;
 mod quota;
 mod ranking;
 mod replicas;
+mod restored_snapshots;
 mod restoring;
 mod saving;
 mod scheduled;

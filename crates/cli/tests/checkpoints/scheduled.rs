@@ -2,9 +2,11 @@
 
 use std::fs::File;
 use std::net::TcpListener;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use farline::{Schema, Type};
+use farline_admin::RestoreTable;
+use farline_protocol::timing::STANDSTILL_MAX;
 use serde_json::Value;
 
 use crate::common::{Sandbox, fail, json, succeed, wait_until};
@@ -55,6 +57,56 @@ fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
         take(lab, "");
         assert_eq!(checkpoint_status(lab)["failure"], Value::Null);
     });
+}
+
+#[test]
+fn the_last_with_a_users_table_stays_whatever_that_was_called() {
+    let lab = Lab::new(3);
+    let last = ["job-42/results", "job-42/run", "unfinished-table-1"].map(|name| {
+        succeed(&mut lab.farline(&format!("table create {name} --records 1 label:u64")));
+        let with_it = scheduled(&lab);
+        succeed(&mut lab.farline(&format!("table drop {name}")));
+        with_it
+    });
+    (0..3).for_each(|_| drop(scheduled(&lab)));
+    assert!(listed(&lab).starts_with(&last), "{last:?} are not among {:?}", listed(&lab));
+}
+
+#[test]
+fn one_with_fewer_copies_of_a_dropped_table_does_not_displace_one_with_more() {
+    let lab = Lab::new(3);
+    let is_everywhere = |name: &String| (0..3).all(|node| lab.folders(node).contains(name));
+    let [full, thin] =
+        lab.with_every_member(|| [(); 2].map(|()| scheduled(&lab)), |it| it.iter().all(is_everywhere));
+    (0..2).for_each(|node| std::fs::remove_dir_all(lab.file(node, &thin, "")).unwrap());
+    succeed(&mut lab.farline("table drop wide"));
+    (0..3).for_each(|_| drop(scheduled(&lab)));
+    assert!(is_everywhere(&full));
+}
+
+#[test]
+fn an_empty_mark_on_one_disk_does_not_make_a_scheduled_one_pass_for_one_that_was_asked_for() {
+    let lab = Lab::new(3);
+    let (asked_for, damaged) = (take(&lab, ""), scheduled(&lab));
+    File::create(lab.file(0, &damaged, "confirmed")).unwrap();
+    let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
+    let next = take(&lab, "");
+    assert_eq!(listed(&lab), [asked_for, second, third, next]);
+}
+
+#[test]
+fn a_long_restore_holds_the_schedule_back_to_its_end() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("up --nodes 3 --checkpoint-every 1s"));
+    succeed(&mut lab.farline("table create labels --records 1 label:u64"));
+    wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
+    let wanted = RestoreTable { table: "labels".into(), force: true, ..RestoreTable::default() };
+    // The hold of a command that has gone lapses after a minute, and three further checkpoints would replace the source.
+    let mut delay = Some(STANDSTILL_MAX + Duration::from_secs(8));
+    let restored = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
+        delay.take_if(|_| progress.stage == "creating").into_iter().for_each(std::thread::sleep);
+    });
+    restored.unwrap();
 }
 
 #[test]
