@@ -19,6 +19,7 @@ pub mod local;
 mod catalogue;
 mod checkpoint;
 mod drain;
+mod etcd;
 mod jobs;
 mod remnants;
 mod repair;
@@ -35,6 +36,7 @@ mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
+pub use etcd::{await_handover, staying_nodes};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;

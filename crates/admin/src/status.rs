@@ -4,7 +4,7 @@ use crate::restore::read_configuration;
 use crate::{Activity, CheckpointStatus, Outage, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
-use farline_config::ClusterName;
+use farline_config::{ClusterName, EtcdHealth};
 use farline_protocol::map::{COPIES, Cause, Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
@@ -43,6 +43,8 @@ pub struct Status {
     /// What is wrong with the configuration store, if a member has found that it went back or was emptied, and it has
     /// not been put right. [`repair`](crate::repair()) is the remedy.
     pub store_trouble: Option<String>,
+    /// How the etcd of `farline start` stands. No node can fail over without it.
+    pub etcd: Option<EtcdHealth>,
     /// The last checkpoint, and any failure since.
     pub checkpoint: CheckpointStatus,
     /// What has happened, if the cluster waits for members that have been restarted, as after a power cut.
@@ -246,6 +248,8 @@ pub fn has_served(cluster: &str) -> bool {
 }
 
 pub(crate) fn survey(client: &mut Client) -> Result<Status> {
+    let store = client.config_store();
+    let asking_etcd = store.is_guarded().then(|| thread::Builder::new().spawn(move || store.health()));
     let addresses = |map: &Map| map.members.iter().map(|member| member.address).collect();
     let (description, nodes) = match client.description_or_addresses() {
         Ok(description) => (Some(description.clone()), addresses(&description.map)),
@@ -290,7 +294,16 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
             node.response_ms = 1e3 * observation.response_seconds;
         }
     }
+    let asking_etcd =
+        asking_etcd.transpose().map_err(|error| Error::Failed(format!("cannot ask etcd: {error}")))?;
+    while asking_etcd.as_ref().is_some_and(|it| !it.is_finished()) {
+        client.poll(Duration::ZERO);
+        thread::sleep(POLL_INTERVAL);
+    }
+    let machines =
+        BTreeSet::from_iter(nodes.iter().filter(|it| it.answering && !it.draining).map(|it| &it.machine));
     Ok(Status {
+        etcd: asking_etcd.and_then(|it| it.join().ok()?).map(|it| it.among(machines.len())),
         epoch: map.epoch.0.into(),
         short_shards,
         rebuilding: map.is_rebuilding(),

@@ -1,4 +1,4 @@
-//! `farline drain`: has a node hand its shards over while it serves, and waits until it has left.
+//! `farline drain`: has a node hand its shards over while it serves, and waits until it has left, and etcd needs its machine no more.
 
 use std::net::SocketAddr;
 use std::thread;
@@ -46,6 +46,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             println!(
                 "its copies of checkpoints have not moved, so keep its --data until you have taken a new checkpoint"
             );
+            farline_admin::await_handover(arguments.cluster.required()?, address, || {
+                println!("leave its machine running until it has handed over its member of etcd");
+            })?;
             let short = client.description().map.short_shards();
             if short > 0 {
                 bail!(Error::Partial(format!(

@@ -31,7 +31,9 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let options = || Options { timeout: TIMEOUT, ..Options::default() };
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
-    let print = |status, runs, is_empty| {
+    let store = arguments.cluster.required()?.config_store();
+    let print = |status: Status, runs, is_empty| {
+        let status = Status { etcd: status.etcd.or_else(|| store.health()), ..status };
         arguments.print(&Report { status, runs }, |report| print_table(report, &cluster, is_empty))
     };
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
@@ -72,7 +74,7 @@ fn print_table(Report { status, runs }: &Report, cluster: &str, is_empty: bool) 
         short => format!("{short} shards have fewer than three complete replicas"),
     };
     println!("epoch {}, {} nodes, {health}", status.epoch, status.nodes.len());
-    if let Some(trouble) = &status.store_trouble {
+    for trouble in status.store_trouble.iter().chain(status.etcd.iter().flat_map(|it| &it.trouble)) {
         println!("{trouble}");
     }
     for node in status.nodes.iter().filter(|node| node.cause.is_some()) {

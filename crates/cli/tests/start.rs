@@ -1,6 +1,10 @@
 //! `farline start`, on machines that are loopback addresses with homes of their own. checks/newcomer has the longer stories.
 
 mod common;
+#[path = "start/names.rs"]
+mod names;
+#[path = "start/seats.rs"]
+mod seats;
 
 use std::fs::{self, File};
 use std::ops::Range;
@@ -45,6 +49,42 @@ impl Machines {
                 .stdin(File::open(self.sandbox.path("0").join(SECRET)).unwrap());
         }
         command
+    }
+
+    /// Starts a node that fails with the machine `label`. It founds a cluster, unless it joins that of the machine `via`.
+    fn start_as(&self, machine: usize, label: usize, via: Option<usize>) -> Command {
+        let host = &self.hosts[machine];
+        let place = format!("--address {host} --machine m{label} --metrics {host}:7403");
+        let mut command = self.farline(machine, &format!("start --nodes 3 --agent-threads 1 {place}"));
+        if let Some(via) = via {
+            command
+                .args(["--join", &self.name_of(via..via + 1)])
+                .stdin(File::open(self.secret(via)).unwrap());
+        }
+        command
+    }
+
+    /// A name without a mark, as a user may write it.
+    fn name_of(&self, machines: Range<usize>) -> String {
+        format!("farline://{}:7401/lab", self.hosts[machines].join(":7401,"))
+    }
+
+    fn secret(&self, machine: usize) -> PathBuf {
+        self.sandbox.path(&machine.to_string()).join(SECRET)
+    }
+
+    /// Those of one machine.
+    fn processes_on(&self, machine: usize) -> Vec<u32> {
+        self.processes_with(self.folder(&machine.to_string()).parent().unwrap().to_str().unwrap())
+    }
+
+    fn power_off(&self, machine: usize) {
+        wait_until("the machine is off", || {
+            let pids = self.processes_on(machine);
+            let kill = |pid| _ = rustix::process::kill_process(pid, Signal::KILL);
+            pids.iter().filter_map(|&pid| rustix::process::Pid::from_raw(pid as i32)).for_each(kill);
+            pids.is_empty()
+        });
     }
 
     fn start_together(&self, machines: Range<usize>) {
@@ -128,12 +168,12 @@ fn a_member_of_etcd_whose_data_is_damaged_is_made_anew() {
 fn nobody_gets_into_etcd_without_the_secret() {
     let machines = Machines::new(2);
     let (printed, home) = (succeed(&mut machines.start(0)), machines.sandbox.path("0"));
-    assert!(
-        printed.contains(&format!(
-            "\n  farline start --join {} --agent-threads 1 --nodes 3\n",
-            machines.cluster()
-        ))
-    );
+    let secret = hex::FromHex::from_hex(fs::read_to_string(home.join(SECRET)).unwrap().trim()).unwrap();
+    let mark = farline_config::Mark::of(&secret);
+    assert!(printed.contains(&format!(
+        "\n  farline start --join {}@{mark} --agent-threads 1 --nodes 3\n",
+        machines.cluster()
+    )));
     assert!(!printed.contains(fs::read_to_string(home.join(SECRET)).unwrap().trim()));
 
     // Another cluster's member stands for a stranger with a certificate of the same kind.

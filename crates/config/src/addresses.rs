@@ -7,18 +7,21 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use crate::{ClusterName, write_private};
+use crate::{ClusterName, Past, write_private};
 
 impl ClusterName {
     /// What [`remember_addresses`](Self::remember_addresses) last kept on this machine, if anything.
     pub fn remembered_addresses(&self) -> Vec<SocketAddr> {
-        self.recall("nodes", &self.to_string()).iter().filter_map(|line| line.parse().ok()).collect()
+        self.recall("nodes", &self.with_mark(None).to_string())
+            .iter()
+            .filter_map(|line| line.parse().ok())
+            .collect()
     }
 
     /// Keeps these for a cluster in etcd, unless neither folder can be written.
     pub fn remember_addresses(&self, addresses: &[SocketAddr]) {
         if self.remembered_addresses() != addresses {
-            self.remember("nodes", &self.to_string(), addresses, |path, text| {
+            self.remember("nodes", &self.with_mark(None).to_string(), addresses, |path, text| {
                 let mut draft = tempfile::NamedTempFile::new_in(path.parent()?).ok()?;
                 io::Write::write_all(&mut draft, text.as_bytes()).ok()?;
                 draft.persist(path).ok().map(drop)
@@ -26,18 +29,24 @@ impl ClusterName {
         }
     }
 
-    /// Where to ask etcd. The members of a guarded one may have changed since its name was written down.
+    /// Where to ask etcd. The members of a guarded one may have changed since its name was written down. But those
+    /// that this machine remembers are of its secret's cluster, so they count only once the name is [known](Self::identified) to mean that.
     pub fn endpoints(&self) -> Vec<String> {
-        let Self::Etcd { endpoints: named, .. } = self else { return Vec::new() };
-        let known = self.remembered_endpoints();
+        let named = self.named_endpoints();
+        let known = if self.mark().is_some() { self.remembered_endpoints() } else { Vec::new() };
         known.iter().chain(named.iter().filter(|it| !known.contains(it))).cloned().collect()
     }
 
     /// The same cluster, by all the members that its etcd is known to have. That name needs no one machine.
     pub fn in_full(&self) -> ClusterName {
         match self.remembered_endpoints() {
-            endpoints if endpoints.is_empty() => self.clone(),
-            endpoints => Self::Etcd { endpoints, name: self.name_on_links().into(), is_guarded: true },
+            endpoints if endpoints.is_empty() || self.mark().is_none() => self.clone(),
+            endpoints => Self::Etcd {
+                endpoints,
+                name: self.name_on_links().into(),
+                is_guarded: true,
+                mark: self.mark(),
+            },
         }
     }
 
@@ -53,6 +62,20 @@ impl ClusterName {
     /// What [`remember_endpoints`](Self::remember_endpoints) last kept on this machine, if anything.
     pub fn remembered_endpoints(&self) -> Vec<String> {
         if self.is_guarded() { self.recall("etcd", self.name_on_links()) } else { Vec::new() }
+    }
+
+    /// Keeps the past of a guarded etcd, under the name's mark.
+    pub fn remember_past(&self, past: &Past) {
+        if let Some(mark) = self.mark().filter(|_| self.remembered_past().as_ref() != Some(past)) {
+            self.remember("past", &mark.to_string(), &[serde_json::json!(past)], |path, text| {
+                write_private(path, text).ok()
+            });
+        }
+    }
+
+    /// What [`remember_past`](Self::remember_past) last kept on this machine, if anything.
+    pub(crate) fn remembered_past(&self) -> Option<Past> {
+        serde_json::from_str(self.recall("past", &self.mark()?.to_string()).first()?).ok()
     }
 
     /// The lines of the latest file of this kind that has this heading.

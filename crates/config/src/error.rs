@@ -57,6 +57,32 @@ pub enum Error {
     /// The secret's file holds something else.
     #[error("{0} does not hold a cluster's secret, which is 64 hexadecimal digits")]
     BadSecret(PathBuf),
+    /// The secret's file is that of another cluster with the same last word in its name.
+    #[error(
+        "the secret at {path} is of another cluster than {name}; copy that one's secret to another file, and name it in \
+         {SECRET_FILE_VARIABLE}"
+    )]
+    OtherSecret {
+        /// The name as it was given.
+        name: String,
+        /// The secret's file.
+        path: PathBuf,
+    },
+    /// A name without a mark cannot be shown to mean the cluster whose secret this machine has.
+    #[error(
+        "{name} may be another cluster than the one whose secret is at {path}, since {reason}. If you mean that one, call \
+         it {own}. Otherwise name the other cluster's secret in {SECRET_FILE_VARIABLE}"
+    )]
+    DoubtfulName {
+        /// The name as it was given.
+        name: String,
+        /// The secret's file.
+        path: PathBuf,
+        /// What was found at its addresses.
+        reason: String,
+        /// The name of the secret's cluster.
+        own: String,
+    },
     /// A secret is never replaced, since that would lock out the running cluster.
     #[error("there is already a secret at {0}")]
     SecretExists(PathBuf),

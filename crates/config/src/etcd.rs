@@ -11,7 +11,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
-use crate::members::{Answer, Members};
+use crate::members::{Answer, Members, number};
 use crate::{ClusterName, Error, HEADING_BYTES, Version, compression, parity};
 
 /// How often a value is written, while it arrives damaged.
@@ -21,6 +21,7 @@ pub const LARGE_VALUE_BYTES: usize = 24 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Etcd {
+    pub cluster: ClusterName,
     pub members: Members,
     /// In base64, as the gateway wants all bytes.
     key: String,
@@ -55,6 +56,7 @@ impl Etcd {
             .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
         let [range, whole_range] = [&parity_key, &end].map(|end| json!({ "key": key, "range_end": end }));
         Self {
+            cluster: cluster.clone(),
             members: Members::new(cluster),
             key,
             checksum_key,
@@ -158,7 +160,7 @@ impl Etcd {
         let request = json!({ "compare": compare, "success": [{ "request_txn": writing }] });
         // At most one copy succeeds, and it need not be the first to be answered.
         let scout = json!({ "key": self.key, "count_only": true });
-        let Answer { mut body, mut other_copies } = self.members.ask("txn", request, Some(scout))?;
+        let Answer { mut body, mut other_copies, .. } = self.members.ask("txn", request, Some(scout))?;
         while body["responses"][0]["response_txn"]["succeeded"] != true {
             match other_copies.next_answer() {
                 Some(next) => body = next,
@@ -211,8 +213,6 @@ fn damaged() -> Error {
     Error::Etcd("the cluster's map was damaged on its way to or from etcd".into())
 }
 
-/// The gateway writes 64-bit numbers as strings.
-fn revision(number: &Value) -> Result<u64, Error> {
-    let parsed = number.as_str().and_then(|text| text.parse().ok());
-    parsed.ok_or_else(|| Error::Etcd(format!("{number} is not a revision")))
+fn revision(text: &Value) -> Result<u64, Error> {
+    number(text).ok_or_else(|| Error::Etcd(format!("{text} is not a revision")))
 }

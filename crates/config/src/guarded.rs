@@ -1,15 +1,14 @@
 //! The etcd that `farline start` runs, which only holders of the cluster's secret can use, and whose members may change.
 //!
 //! Its authority's key is derived from the secret. So whoever has the secret issues a certificate to itself, and none is
-//! ever copied. Each such etcd has a secret of its own, so whatever answers under that authority is the same etcd.
+//! ever copied. Each such etcd has a secret of its own, so whatever answers under that authority is the same etcd, or
+//! a member that has been started from an old copy of its data.
 
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use serde_json::{Value, json};
 
-use crate::members::Members;
 use crate::{ClusterName, Error};
 
 /// What comes before the seed of an Ed25519 key, in PKCS #8 (RFC 8410).
@@ -44,6 +43,9 @@ fn issue(secret: &[u8], hosts: Vec<String>) -> Result<Credentials, rcgen::Error>
     let (signing_key, key) = (key_of(blake3::derive_key(KEY_CONTEXT, secret))?, key_of(seed)?);
     let (mut authority, mut holder) = (CertificateParams::default(), CertificateParams::new(hosts)?);
     authority.distinguished_name.push(DnType::CommonName, "farline authority");
+    // A machine whose clock has lost its battery begins there.
+    let first_day = rcgen::date_time_ymd(1970, 1, 1);
+    (authority.not_before, holder.not_before) = (first_day, first_day);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     holder.distinguished_name.push(DnType::CommonName, "farline");
     Ok(Credentials {
@@ -59,7 +61,7 @@ fn issue(secret: &[u8], hosts: Vec<String>) -> Result<Credentials, rcgen::Error>
 pub(crate) struct Follower {
     cluster: ClusterName,
     read: Instant,
-    reading: Option<Receiver<Vec<String>>>,
+    reading: Option<Receiver<(Vec<String>, bool)>>,
 }
 
 impl Follower {
@@ -71,74 +73,17 @@ impl Follower {
         })
     }
 
-    /// The endpoints, if they have been read since the last call.
-    pub(crate) fn news(&mut self) -> Option<Vec<String>> {
+    /// The endpoints, and whether etcd has had three members, if that has been read since the last call.
+    pub(crate) fn news(&mut self) -> Option<(Vec<String>, bool)> {
         let mut wait = Duration::ZERO;
         if self.reading.is_none() && self.read.elapsed() > REREADING_INTERVAL {
             let (cluster, (sender, reading)) = (self.cluster.clone(), channel());
             std::thread::Builder::new()
                 .name("etcd".into())
-                .spawn(move || sender.send(cluster.endpoints()))
+                .spawn(move || sender.send((cluster.endpoints(), cluster.has_grown())))
                 .ok()?;
             (self.read, self.reading, wait) = (Instant::now(), Some(reading), READING_WAIT);
         }
         self.reading.as_ref()?.recv_timeout(wait).ok().inspect(|_| self.reading = None)
-    }
-}
-
-/// A member of etcd.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct EtcdMember {
-    /// It is never used again.
-    pub id: u64,
-    /// Where the other members reach it, as `host:port`.
-    pub peer: String,
-    /// Whether it only catches up, and has no vote yet.
-    pub is_learner: bool,
-}
-
-/// Lists and changes the members of a cluster's etcd. After an error, a change may or may not have been made.
-#[derive(Debug)]
-pub struct EtcdRoster(Members);
-
-impl EtcdRoster {
-    /// Nothing is asked until it is used.
-    pub fn of(cluster: &ClusterName) -> EtcdRoster {
-        EtcdRoster(Members::new(cluster))
-    }
-
-    /// Fails without a quorum.
-    pub fn list(&mut self) -> Result<Vec<EtcdMember>, Error> {
-        // Any member answers from what it knows. But the one that has just served a read is asked first, and is up to date.
-        self.0.ask("range", json!({ "key": "AA==", "count_only": true }), None)?;
-        self.ask("cluster/member/list", json!({}))
-    }
-
-    /// Returns the members that there are afterwards. It fails while another is a learner.
-    pub fn add_learner(&mut self, peer: &str) -> Result<Vec<EtcdMember>, Error> {
-        self.ask("cluster/member/add", json!({ "peerURLs": [format!("https://{peer}")], "isLearner": true }))
-    }
-
-    /// Fails until the learner has caught up.
-    pub fn promote(&mut self, member: &EtcdMember) -> Result<(), Error> {
-        self.ask("cluster/member/promote", json!({ "ID": member.id.to_string() })).map(drop)
-    }
-
-    /// The member then ends, if it runs.
-    pub fn remove(&mut self, member: &EtcdMember) -> Result<(), Error> {
-        self.ask("cluster/member/remove", json!({ "ID": member.id.to_string() })).map(drop)
-    }
-
-    fn ask(&mut self, call: &'static str, request: Value) -> Result<Vec<EtcdMember>, Error> {
-        let parse = |member: &Value| {
-            Some(EtcdMember {
-                id: member["ID"].as_str()?.parse().ok()?,
-                peer: member["peerURLs"][0].as_str()?.strip_prefix("https://")?.into(),
-                is_learner: member["isLearner"] == true,
-            })
-        };
-        let body = self.0.ask(call, request, None)?.body;
-        let members: Option<_> = body["members"].as_array().into_iter().flatten().map(parse).collect();
-        members.ok_or_else(|| Error::Etcd(format!("{} is no list of members", body["members"])))
     }
 }

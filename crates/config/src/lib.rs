@@ -10,11 +10,15 @@ mod error;
 mod etcd;
 mod generation;
 mod guarded;
+mod health;
+mod identity;
+mod ledger;
 mod members;
 mod name;
 mod parity;
 mod place;
 mod presence;
+mod roster;
 mod scouting;
 mod secret;
 mod signpost;
@@ -24,10 +28,14 @@ pub use compression::as_in_etcd;
 pub use error::Error;
 pub use etcd::LARGE_VALUE_BYTES;
 pub use generation::Generation;
-pub use guarded::{Credentials, EtcdMember, EtcdRoster};
+pub use guarded::Credentials;
+pub use health::{EtcdHealth, SEATS, Voter, spare_machines};
+pub use identity::{Mark, Past};
+pub use ledger::{Ledger, Seat, Service};
 pub use name::ClusterName;
 pub use place::{PLACE_FILE, is_copy, record_place};
 pub use presence::Presence;
+pub use roster::{EtcdMember, EtcdRoster, Finding, Roll};
 pub use secret::{SECRET_FILE_VARIABLE, write_private};
 pub use signpost::{Signpost, Visit, Visitors};
 pub use tls::TLS_VARIABLE;
@@ -75,6 +83,17 @@ impl ConfigStore {
             return Ok(heading);
         }
         Ok(self.read()?.into_iter().flat_map(|(_, value)| value).take(HEADING_BYTES).collect())
+    }
+
+    /// Whether it is in an etcd that `farline start` runs.
+    pub fn is_guarded(&self) -> bool {
+        matches!(&self.0, Backend::Etcd(etcd) if etcd.cluster.is_guarded())
+    }
+
+    /// Asks each member of etcd, if it is in one.
+    pub fn health(&self) -> Option<EtcdHealth> {
+        let Backend::Etcd(etcd) = &self.0 else { return None };
+        Some(EtcdRoster::of(&etcd.cluster).health())
     }
 
     /// For one of the many processes on which no failover waits. They spread over etcd's members, and the longer a request

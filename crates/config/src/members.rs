@@ -13,12 +13,12 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use ureq::http::StatusCode;
 
 use crate::guarded::Follower;
 use crate::scouting::Scouting;
-use crate::{ClusterName, Error, tls};
+use crate::{ClusterName, Error, identity, tls};
 
 /// While none answers, every member is asked once in this time.
 const ROUND: Duration = Duration::from_millis(500);
@@ -36,6 +36,12 @@ pub(crate) struct Members {
     /// Or what is wrong with the certificates.
     uses_tls: Result<bool, String>,
     endpoints: Vec<String>,
+    /// The voters, as etcd itself has last listed them. This machine may remember others, or none.
+    listed: Vec<String>,
+    /// A guarded cluster's name, until it is known to mean the cluster of this machine's secret.
+    unidentified: Option<ClusterName>,
+    /// Whether this etcd has had three members. One that is alone has then been started from an old copy of its data.
+    has_grown: bool,
     /// If they may change.
     follower: Option<Follower>,
     /// The member to ask next. After a response, it is the one that gave it.
@@ -50,6 +56,8 @@ pub(crate) struct Members {
 /// The first response to a request.
 pub(crate) struct Answer {
     pub body: Value,
+    /// That of the member which gave it.
+    pub endpoint: String,
     pub other_copies: OtherCopies,
 }
 
@@ -68,9 +76,83 @@ struct Reply {
     result: Result<Value, Failure>,
 }
 
-struct Failure {
-    reason: String,
+/// The way to one member.
+pub(crate) struct Line {
+    http: ureq::Agent,
+    url: String,
+    timeout: Duration,
+}
+
+pub(crate) struct Failure {
+    pub reason: String,
     was_never_sent: bool,
+    /// Whether what answers there has its certificate from another authority.
+    pub is_foreign: bool,
+}
+
+impl Failure {
+    fn in_doubt(reason: String) -> Failure {
+        Failure { reason, was_never_sent: false, is_foreign: false }
+    }
+
+    /// The request has reached something else than this etcd.
+    fn astray(reason: &str) -> Failure {
+        Failure { was_never_sent: true, ..Failure::in_doubt(reason.into()) }
+    }
+}
+
+impl Line {
+    pub(crate) fn ask(&self, call: &str, request: &Value) -> Result<Value, Failure> {
+        let url = format!("{}/{}{call}", self.url, if call.contains('/') { "" } else { "kv/" });
+        let response =
+            self.http.post(url).config().timeout_global(Some(self.timeout)).build().send_json(request);
+        match response.and_then(|mut it| Ok((it.status(), it.body_mut().read_to_vec()?))) {
+            Ok((status, body)) => interpret(status, &body),
+            Err(error) => Err(Failure {
+                reason: error.to_string(),
+                was_never_sent: was_never_sent(&error) || is_foreign(&error),
+                is_foreign: is_foreign(&error),
+            }),
+        }
+    }
+
+    /// The smallest read that a member answers only while it is in touch with a quorum.
+    pub(crate) fn read(&self) -> Result<Value, Failure> {
+        self.ask("range", &json!({ "key": "AA==", "count_only": true }))
+    }
+
+    /// The same from its own data, which needs no other member.
+    pub(crate) fn read_locally(&self) -> Result<Value, Failure> {
+        self.ask("range", &json!({ "key": "AA==", "count_only": true, "serializable": true }))
+    }
+
+    /// The members that it knows of.
+    pub(crate) fn list(&self) -> Result<Value, Failure> {
+        self.ask("cluster/member/list", &json!({}))
+    }
+
+    /// Whether it knows of no other.
+    pub(crate) fn is_alone(&self) -> Result<bool, Failure> {
+        Ok(self.list()?["members"].get(1).is_none())
+    }
+}
+
+/// Does `work` for all `items` at once, so that silent members cost one wait together.
+pub(crate) fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    thread::scope(|scope| {
+        let (work, builder) = (&work, || thread::Builder::new().name("etcd".into()));
+        let threads = Vec::from_iter(items.iter().map(|it| builder().spawn_scoped(scope, move || work(it))));
+        let results = threads.into_iter().zip(items).map(|(thread, item)| match thread {
+            Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Err(_) => work(item),
+        });
+        results.collect()
+    })
+}
+
+/// The gateway writes 64-bit numbers as strings.
+pub(crate) fn number(text: &Value) -> Option<u64> {
+    text.as_str()?.parse().ok()
 }
 
 impl Members {
@@ -88,6 +170,9 @@ impl Members {
             http,
             uses_tls,
             endpoints: cluster.endpoints(),
+            listed: Vec::new(),
+            unidentified: (cluster.is_guarded() && cluster.mark().is_none()).then(|| cluster.clone()),
+            has_grown: cluster.has_grown(),
             follower: Follower::of(cluster),
             next: 0,
             term: 0,
@@ -111,10 +196,7 @@ impl Members {
         scout: Option<Value>,
     ) -> Result<Answer, Error> {
         let uses_tls = self.uses_tls.clone().map_err(Error::Tls)?;
-        if let Some(endpoints) = self.follower.as_mut().and_then(Follower::news) {
-            (self.next, self.endpoints) = (self.next % endpoints.len(), endpoints);
-        }
-        let scheme = if uses_tls { "https" } else { "http" };
+        self.follow()?;
         let (request, scout) = (Arc::new(request), scout.map(Arc::new));
         let ((reply_to, replies), stagger) = (channel(), ROUND / self.endpoints.len().max(1) as u32);
         let (mut failures, mut in_doubt) = (vec![None; self.endpoints.len()], 0);
@@ -122,10 +204,8 @@ impl Members {
         let (mut scouting, mut next_turn) = (None::<Scouting>, began);
         // A patient one that has lately waited long expects to do so again.
         let least_pause = if self.is_patient && timeout > TIMEOUT { timeout / 4 } else { stagger };
-        let send = |this: &Self, member: usize, path: &str, body: &Arc<Value>, scouted_at| {
-            let service = if path.contains('/') { "" } else { "kv/" };
-            let url = format!("{scheme}://{}/v3/{service}{path}", this.endpoints[member]);
-            this.send(member, url, Arc::clone(body), scouted_at, timeout, reply_to.clone())
+        let send = |this: &Self, member: usize, path: &'static str, body: &Arc<Value>, scouted_at| {
+            this.send(member, path, Arc::clone(body), scouted_at, timeout, reply_to.clone())
         };
         while failures.contains(&None) && began.elapsed() < timeout {
             let now = Instant::now();
@@ -153,8 +233,7 @@ impl Members {
             };
             match result {
                 Ok(body) => {
-                    let term = body["header"]["raft_term"].as_str().and_then(|text| text.parse().ok());
-                    self.term = term.unwrap_or_default();
+                    self.term = number(&body["header"]["raft_term"]).unwrap_or_default();
                     if let (Some(sent), Some(scouting)) = (scouted_at, &mut scouting) {
                         scouting.on_return(member, sent, self.term);
                         continue;
@@ -162,7 +241,7 @@ impl Members {
                     self.next = member;
                     self.timeouts.insert(call, (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX));
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
-                    return Ok(Answer { body, other_copies });
+                    return Ok(Answer { body, endpoint: self.endpoints[member].clone(), other_copies });
                 }
                 Err(failure) => {
                     in_doubt -= usize::from(failure.was_never_sent && scouted_at.is_none());
@@ -183,24 +262,56 @@ impl Members {
         )))
     }
 
+    /// Takes up what this machine has come to know of the members.
+    fn follow(&mut self) -> Result<(), Error> {
+        let mut news = self.follower.as_mut().and_then(Follower::news);
+        let identified = self.unidentified.as_ref().map(ClusterName::identified).transpose()?;
+        if let Some(cluster) = identified.filter(|it| it.mark().is_some()) {
+            (self.unidentified, self.follower) = (None, Follower::of(&cluster));
+            news = Some((cluster.endpoints(), cluster.has_grown()));
+        }
+        if let Some((endpoints, has_grown)) = news {
+            (self.endpoints, self.has_grown) = (endpoints, self.has_grown || has_grown);
+        }
+        let further = Vec::from_iter(self.listed.iter().filter(|it| !self.endpoints.contains(it)).cloned());
+        self.endpoints.extend(further);
+        self.next %= self.endpoints.len().max(1);
+        Ok(())
+    }
+
+    /// Asks these too from now on.
+    pub(crate) fn learn(&mut self, voters: Vec<String>) {
+        self.listed = voters;
+    }
+
+    /// Gives the way to the one member at an endpoint, with a limit for each request.
+    pub(crate) fn lines(&self) -> impl Fn(&str, Duration) -> Line + Sync + use<> {
+        let (http, scheme) = (self.http.clone(), if self.uses_tls == Ok(false) { "http" } else { "https" });
+        move |endpoint, timeout| Line {
+            http: http.clone(),
+            url: format!("{scheme}://{endpoint}/v3"),
+            timeout,
+        }
+    }
+
     fn send(
         &self,
         member: usize,
-        url: String,
+        call: &'static str,
         request: Arc<Value>,
         scouted_at: Option<Instant>,
         timeout: Duration,
         reply_to: Sender<Reply>,
     ) -> Result<(), Error> {
-        let http = self.http.clone();
+        let (line, has_grown) = (self.lines()(&self.endpoints[member], timeout), self.has_grown);
         let send = move || {
-            let response = http.post(url).config().timeout_global(Some(timeout)).build().send_json(&*request);
-            let result = match response.and_then(|mut it| Ok((it.status(), it.body_mut().read_to_vec()?))) {
-                Ok((status, body)) => interpret(status, &body),
-                Err(error) => {
-                    Err(Failure { reason: error.to_string(), was_never_sent: was_never_sent(&error) })
+            let result = line.ask(call, &request).and_then(|body| {
+                // Only the first member has ever been alone, so the others are spared the question.
+                if has_grown && identity::is_from_first_member(&body) && line.is_alone()? {
+                    return Err(Failure::astray("it has been started from an old copy of its data"));
                 }
-            };
+                Ok(body)
+            });
             let _asker_may_be_gone = reply_to.send(Reply { member, scouted_at, result });
         };
         let spawned = thread::Builder::new().name("etcd".into()).spawn(send);
@@ -236,7 +347,7 @@ fn interpret(status: StatusCode, body: &[u8]) -> Result<Value, Failure> {
     let reason = match json {
         Ok(answer) if status.is_success() && answer.get("header").is_some() => return Ok(answer),
         Ok(_) if status.is_success() => {
-            return Err(Failure { reason: "what answers there is not etcd".into(), was_never_sent: true });
+            return Err(Failure::astray("what answers there is not etcd"));
         }
         Err(error) if status.is_success() => format!("its answer is malformed: {error}"),
         _ if status == StatusCode::NOT_FOUND => format!(
@@ -251,7 +362,7 @@ fn interpret(status: StatusCode, body: &[u8]) -> Result<Value, Failure> {
             format!("it refuses, with {status}: {words}")
         }
     };
-    Err(Failure { reason, was_never_sent: false })
+    Err(Failure::in_doubt(reason))
 }
 
 fn was_never_sent(error: &ureq::Error) -> bool {
@@ -259,4 +370,15 @@ fn was_never_sent(error: &ureq::Error) -> bool {
         ureq::Error::Io(cause) => cause.kind() == ErrorKind::ConnectionRefused,
         other => matches!(other, ureq::Error::HostNotFound),
     }
+}
+
+fn is_foreign(error: &ureq::Error) -> bool {
+    use rustls::CertificateError::{BadSignature, UnknownIssuer};
+
+    let cause = match error {
+        ureq::Error::Rustls(cause) => Some(cause),
+        ureq::Error::Io(cause) => cause.get_ref().and_then(|it| it.downcast_ref()),
+        _ => None,
+    };
+    matches!(cause, Some(rustls::Error::InvalidCertificate(BadSignature | UnknownIssuer)))
 }

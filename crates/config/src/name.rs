@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use crate::directory::Directory;
 use crate::etcd::Etcd;
-use crate::{Backend, ConfigStore, Error};
+use crate::{Backend, ConfigStore, Error, Mark};
 
 /// Where a cluster keeps its map.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub enum ClusterName {
         name: String,
         /// Whether it is one that `farline start` runs for holders of the secret. It is then written `farline://`.
         is_guarded: bool,
+        /// Tells a guarded cluster from others with the same name and addresses. It is written last, after an `@`.
+        mark: Option<Mark>,
     },
 }
 
@@ -47,18 +49,30 @@ impl ClusterName {
         }
     }
 
+    /// The members of etcd that are written in it, each as `host:port`.
+    pub fn named_endpoints(&self) -> &[String] {
+        match self {
+            Self::Directory(_) => &[],
+            Self::Etcd { endpoints, .. } => endpoints,
+        }
+    }
+
     fn parse(text: &str) -> Result<Self, String> {
         match text.split_once("://") {
             // Absolute, so that the name means the same to a child process and after a change of directory.
             None => std::path::absolute(text).map(Self::Directory).map_err(|error| error.to_string()),
             Some((scheme @ ("etcd" | "farline"), rest)) => {
                 let (endpoints, name) = rest.split_once('/').unwrap_or((rest, ""));
+                let (name, mark) = match name.split_once('@').filter(|_| scheme == "farline") {
+                    Some((name, mark)) => (name, Some(mark.parse()?)),
+                    None => (name, None),
+                };
                 let allowed = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
                 if name.is_empty() || !name.chars().all(allowed) {
                     return Err("it must end in a name of letters, digits, '-', '_' and '.'".into());
                 }
                 let endpoints = endpoints.split(',').map(parse_endpoint).collect::<Result<_, _>>()?;
-                Ok(Self::Etcd { endpoints, name: name.into(), is_guarded: scheme == "farline" })
+                Ok(Self::Etcd { endpoints, name: name.into(), is_guarded: scheme == "farline", mark })
             }
             Some((scheme, _)) => Err(format!("{scheme}:// is unknown")),
         }
@@ -84,12 +98,11 @@ impl fmt::Display for ClusterName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Directory(path) => path.display().fmt(formatter),
-            Self::Etcd { endpoints, name, is_guarded } => write!(
-                formatter,
-                "{}://{}/{name}",
-                if *is_guarded { "farline" } else { "etcd" },
-                endpoints.join(",")
-            ),
+            Self::Etcd { endpoints, name, is_guarded, mark } => {
+                let scheme = if *is_guarded { "farline" } else { "etcd" };
+                write!(formatter, "{scheme}://{}/{name}", endpoints.join(","))?;
+                mark.iter().try_for_each(|mark| write!(formatter, "@{mark}"))
+            }
         }
     }
 }

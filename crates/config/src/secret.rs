@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use crate::{ClusterName, DRAFT_PREFIX, Error};
+use crate::{ClusterName, DRAFT_PREFIX, Error, Mark};
 
 // It lets a service or a job keep the secret outside a home directory. It is unset because one user's programs all
 // find the usual place. Set it when nodes and clients share no home. It changes no speed, and nothing was measured;
@@ -32,7 +32,7 @@ impl ClusterName {
         }
     }
 
-    /// Reads the secret. A file that is open to other users is refused.
+    /// Reads the secret. A file that is open to other users is refused, and so is a secret that does not fit the name's mark.
     pub fn secret(&self) -> Result<[u8; 32], Error> {
         let path = self.secret_path()?;
         let failed = |cause| Error::file(&path, cause);
@@ -47,7 +47,11 @@ impl ClusterName {
         }
         let mut text = Vec::new();
         file.take(FILE_BYTES_MAX).read_to_end(&mut text).map_err(failed)?;
-        hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| Error::BadSecret(path))
+        let secret = hex::FromHex::from_hex(text.trim_ascii()).map_err(|_| Error::BadSecret(path.clone()))?;
+        if self.mark().is_some_and(|mark| mark != Mark::of(&secret)) {
+            return Err(Error::OtherSecret { name: self.to_string(), path });
+        }
+        Ok(secret)
     }
 
     /// Makes a new secret and returns it. One that exists is never replaced. A directory cluster's

@@ -40,7 +40,8 @@ impl Signpost {
     /// `None` for a directory, which is as quick to read, and where the secret cannot be read.
     pub fn of(cluster: &ClusterName, protocol: u32) -> Option<Signpost> {
         let secret = cluster.secret().ok().filter(|_| !matches!(cluster, ClusterName::Directory(_)))?;
-        let name = format!("farline-cluster-{protocol}-{}", blake3::hash(cluster.to_string().as_bytes()));
+        let hash = blake3::hash(cluster.with_mark(None).to_string().as_bytes());
+        let name = format!("farline-cluster-{protocol}-{hash}");
         let key = blake3::derive_key("farline signpost", &[&secret, name.as_bytes()].concat());
         Some(Signpost { name, key })
     }

@@ -125,7 +125,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
     };
     let _presence = Presence::show(me.id.0).context("cannot show this machine that the node runs")?;
-    let mut metrics = options.metrics.map(Metrics::start).transpose()?;
+    let mut metrics = options.metrics.map(|listen| Metrics::start(listen, &options.cluster)).transpose()?;
     if let Some(metrics) = metrics.as_mut().filter(|metrics| metrics.address.ip().is_unspecified()) {
         metrics.address.set_ip(address.ip());
     }

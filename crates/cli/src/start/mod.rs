@@ -1,14 +1,17 @@
-//! `farline start`: makes this machine part of a cluster, with a node, and with a member of etcd while there are fewer than five.
+//! `farline start`: makes this machine part of a cluster, with a node, and with a member of etcd if that needs one.
 //!
 //! This command settles the `plan`, and leaves a `supervisor` running. That keeps the node and the `etcd_member` going, as
-//! `children`, and tells of the cluster's `arrival`, in which it also brings back the records of a clean stop.
+//! `children`, and tells of the cluster's `arrival`, in which it also brings back the records of a clean stop. Its `keeper`
+//! changes etcd's members, as `seats` decides.
 
 mod address;
 mod arrival;
 pub mod children;
 mod etcd_member;
+mod keeper;
 mod plan;
 mod seats;
+mod secret_input;
 pub mod supervisor;
 
 use std::fs::File;
@@ -35,9 +38,9 @@ pub struct Arguments {
     /// standard input
     #[arg(long, value_name = "CLUSTER", conflicts_with_all = ["name", "etcd"])]
     join: Option<ClusterName>,
-    /// The name of the cluster, on the first machine
-    #[arg(long, value_name = "NAME", default_value = "lab")]
-    name: String,
+    /// The name of the cluster, on the first machine [default: lab]
+    #[arg(long, value_name = "NAME")]
+    name: Option<String>,
     // It saves five processes, and keeps the map off the nodes' machines. It is unset because somebody must run and guard
     // that etcd. Give it where one is there already. It has no gain to measure (journal/starting.md).
     /// Use an etcd of your own, and run no member

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
-use std::io::{ErrorKind, IsTerminal, Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -16,13 +16,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Args, CommandFactory};
 use farline_admin::Parting;
-use farline_config::{ClusterName, host_name, write_private};
+use farline_config::{ClusterName, Mark, SECRET_FILE_VARIABLE, host_name, write_private};
 use farline_workers::println;
 use serde::{Deserialize, Serialize};
 
-use super::{Arguments, address, etcd_member};
+use super::{Arguments, address, etcd_member, secret_input};
 use crate::node;
 
+const NAME: &str = "lab";
 const PORT: u16 = 7400;
 /// How long a supervisor may take to end after its node has, and a killed node to let go of its port.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(20);
@@ -56,19 +57,23 @@ impl Plan {
 
     /// Returns the plan and the lock on its folder, unless this machine has been started already.
     pub fn settle(arguments: &Arguments) -> Result<Option<(Plan, File)>> {
-        let Arguments { join, name, etcd, .. } = arguments;
+        let Arguments { join, etcd, .. } = arguments;
+        let name = arguments.name.as_deref().unwrap_or(NAME);
         let own_etcd =
             etcd.as_ref().map(|endpoints| format!("etcd://{endpoints}/{name}").parse()).transpose()?;
         let named: Option<ClusterName> = join.clone().or(own_etcd);
-        let name = named.as_ref().map_or(name.as_str(), ClusterName::name_on_links);
+        let name = named.as_ref().map_or(name, ClusterName::name_on_links);
         let founded_at = |endpoint: SocketAddr| format!("farline://{endpoint}/{name}").parse::<ClusterName>();
         // The name becomes part of a path.
-        founded_at(([0; 4], 0).into())?;
+        ensure!(founded_at(([0; 4], 0).into())?.mark().is_none(), "a --name cannot have an '@' in it");
         if named.as_ref().is_none_or(ClusterName::is_guarded) {
             etcd_member::help()?;
         }
         let data = std::path::absolute(arguments.data.clone().map_or_else(|| default_data(name), Ok)?)?;
         let earlier = Plan::read(&data)?;
+        if let Some(earlier) = earlier.as_ref().filter(|_| arguments.name.is_some() && etcd.is_none()) {
+            ensure!(earlier.cluster().name_on_links() == name, earlier.is_of_another_cluster());
+        }
         let named = named.clone().or(earlier.as_ref().map(Plan::cluster));
         let others = named.iter().filter(|_| etcd.is_none()).flat_map(ClusterName::endpoints);
         let address = arguments.address.or(earlier.as_ref().map(|it| it.address));
@@ -84,7 +89,7 @@ impl Plan {
         let mut plan = Plan {
             format: Plan::FORMAT,
             data,
-            cluster: cluster.to_string(),
+            cluster: cluster.with_mark(None).to_string(),
             fingerprint: earlier.as_ref().and_then(|it| it.fingerprint.clone()),
             is_founding,
             is_first: join.is_none() && earlier.as_ref().is_none_or(|it| it.is_first),
@@ -93,7 +98,12 @@ impl Plan {
             options: earlier.iter().flat_map(|it| it.options.clone()).chain(given_options()).collect(),
             earlier_options: earlier.iter().flat_map(|it| it.options.clone()).collect(),
         };
-        let moved = earlier.filter(|it| it.endpoint(0) != plan.endpoint(0) && etcd_member::has_data(it));
+        // The same command as before means the same cluster, though none of the machines that it names may be left.
+        let is_repeated =
+            |it: &&ClusterName| earlier.as_ref().is_some_and(|earlier| earlier.cluster == it.to_string());
+        let to_join = join.as_ref().filter(|it| !is_repeated(it));
+        let moved =
+            earlier.clone().filter(|it| it.endpoint(0) != plan.endpoint(0) && etcd_member::has_data(it));
         if let Some(earlier) = moved.as_ref().filter(|_| !is_founding) {
             bail!(
                 "{} is that of the node at {}; give each its own --data",
@@ -103,15 +113,27 @@ impl Plan {
         }
         let Some(lock) = plan.lock()? else {
             ensure!(!arguments.foreground, "a node is running already, with {}", plan.data.display());
+            let running = Plan::read(&plan.data)?.unwrap_or(plan.clone());
+            let kind = |it: &Plan| (it.cluster().is_guarded(), it.cluster().name_on_links().to_owned());
+            let mark = to_join.map(ClusterName::identified).transpose()?.map(|it| it.mark());
+            let offered = join.as_ref().and_then(|_| secret_input::offered());
+            ensure!(
+                kind(&running) == kind(&plan)
+                    && mark.is_none_or(|it| it == running.cluster().mark())
+                    && offered.is_none_or(|it| Some(Mark::fingerprint(&it)) == running.fingerprint),
+                "process {} is running, and {}",
+                plan.pid(),
+                running.is_of_another_cluster()
+            );
             println!(
                 "this machine has been started already, as process {}, and stays as it is:\n  export FARLINE_CLUSTER={}",
                 plan.pid(),
-                cluster.in_full()
+                running.cluster().in_full()
             );
             return Ok(None);
         };
         plan.await_ports()?;
-        plan.settle_secret()?;
+        plan.settle_secret(join.is_some(), to_join)?;
         moved.iter().try_for_each(etcd_member::remove_data)?;
         plan.write()?;
         Ok(Some((plan, lock)))
@@ -154,8 +176,24 @@ impl Plan {
         fs::read_to_string(self.pid_path()).unwrap_or("unknown".into())
     }
 
+    /// It has the mark of the secret with which this machine was started.
     pub fn cluster(&self) -> ClusterName {
-        self.cluster.parse().expect("it has been parsed before")
+        let cluster: ClusterName = self.cluster.parse().expect("it has been parsed before");
+        cluster.with_mark(self.fingerprint.as_deref().and_then(Mark::in_fingerprint))
+    }
+
+    fn is_of_another_cluster(&self) -> String {
+        format!(
+            "{} is of another cluster, {}. Give another --data. Or, if this machine is to leave that cluster, end what runs \
+             of it here and remove that folder, which holds no records",
+            self.folder().display(),
+            self.cluster().in_full()
+        )
+    }
+
+    /// The machine that its node and its member of etcd fail with.
+    pub fn machine(&self) -> String {
+        self.options.get("machine").cloned().unwrap_or_else(host_name)
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -247,39 +285,49 @@ impl Plan {
     }
 
     /// Makes the secret on the first machine, and takes it from standard input on another that lacks it.
-    fn settle_secret(&mut self) -> Result<()> {
-        let (cluster, path) = (self.cluster(), self.cluster().secret_path()?);
+    fn settle_secret(&mut self, is_joining: bool, to_join: Option<&ClusterName>) -> Result<()> {
+        let (cluster, path) = (self.cluster().with_mark(None), self.cluster().secret_path()?);
         let is_missing = matches!(cluster.secret(), Err(farline_config::Error::NoSecret(_)));
         if is_missing && self.is_first && !etcd_member::has_data(self) {
             let mut secret = [0; 32];
             getrandom::fill(&mut secret).map_err(anyhow::Error::msg)?;
-            (self.is_founding, self.fingerprint) = (cluster.is_guarded(), Some(fingerprint_of(&secret)));
+            (self.is_founding, self.fingerprint) = (cluster.is_guarded(), Some(Mark::fingerprint(&secret)));
             self.write()?;
             cluster.keep_secret(secret)?;
             cluster.remember_endpoints(&[]);
         } else if is_missing {
-            let (mut text, input) = (String::new(), std::io::stdin());
-            if !input.is_terminal() {
-                input.take(LAST_WORDS_BYTES).read_to_string(&mut text)?;
-            }
-            ensure!(
-                !text.is_empty(),
-                "this machine lacks the cluster's secret: copy {} from another, or give that file as standard input",
-                path.display()
-            );
-            let secret = hex::FromHex::from_hex(text.trim())
-                .ok()
-                .context("standard input does not hold a cluster's secret")?;
+            let secret = secret_input::awaited()?.with_context(|| {
+                format!(
+                    "this machine lacks the cluster's secret: copy {} from another, or give that file as standard input",
+                    path.display()
+                )
+            })?;
             cluster.keep_secret(secret)?;
+            // Those were of an earlier secret's cluster.
+            cluster.remember_endpoints(&[]);
+        } else if is_joining && let Some(offered) = secret_input::offered() {
+            ensure!(
+                offered == cluster.secret()?,
+                "the secret on standard input is of another cluster than the one in {0}. If this machine is to leave that \
+                 one, remove {0} and the folder {1}, which holds no records. Otherwise name another file in \
+                 {SECRET_FILE_VARIABLE}, and give another --data and --port",
+                path.display(),
+                self.folder().display()
+            );
         }
         // One that was mistaken must not stand in the way of the right one.
-        self.check_secret().inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
+        self.check_secret(to_join).inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
     }
 
-    fn check_secret(&mut self) -> Result<()> {
-        let (cluster, path) = (self.cluster(), self.cluster().secret_path()?);
+    fn check_secret(&mut self, to_join: Option<&ClusterName>) -> Result<()> {
+        let (cluster, path) = (self.cluster().with_mark(None), self.cluster().secret_path()?);
         cluster.uses_tls()?;
-        let fingerprint = fingerprint_of(&cluster.secret()?);
+        let out_of_reach = || format!("cannot reach {cluster} with the secret in {}", path.display());
+        if let Some(named) = to_join.filter(|it| it.is_guarded()) {
+            named.secret()?;
+            retry(REACHING_TIMEOUT, || named.identified()?.mark().with_context(out_of_reach))?;
+        }
+        let fingerprint = Mark::fingerprint(&cluster.secret()?);
         if self.fingerprint.replace(fingerprint.clone()) == Some(fingerprint) {
             return Ok(());
         }
@@ -291,20 +339,16 @@ impl Plan {
             self.folder().display(),
             path.display()
         );
-        let mut store = cluster.config_store();
+        let mut store = self.cluster().config_store();
         retry(REACHING_TIMEOUT, || store.read()).map(drop).with_context(|| match self.is_first && cluster.is_guarded() {
             true => format!(
                 "{} is the secret of an earlier cluster, which does not answer: give the --data that this machine had, or \
                  start the other machines first and --join them, or begin a new cluster under another --name",
                 path.display()
             ),
-            false => format!("cannot reach {cluster} with the secret in {}", path.display()),
+            false => out_of_reach(),
         })
     }
-}
-
-fn fingerprint_of(secret: &[u8]) -> String {
-    hex::encode(&blake3::derive_key("farline plan 1", secret)[..8])
 }
 
 /// Home directories are often shared.

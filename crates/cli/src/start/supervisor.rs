@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use farline_admin::Parting;
 
-use super::etcd_member::Keeper;
+use super::keeper::Keeper;
 use super::plan::Plan;
 use super::{arrival, children};
 use crate::node;
@@ -23,7 +23,7 @@ pub const ARRIVED: &str = "";
 pub const NOT_READY: &str = "this machine runs, but the cluster is not ready";
 
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);
-/// Every machine looks at etcd's members so often, which makes 400 requests a second among a thousand.
+/// A machine without a member looks at etcd's members so often, which makes 400 requests a second among a thousand.
 const RESTING_INTERVAL: Duration = Duration::from_secs(5);
 /// A node that keeps failing is started at gaps that double, from the first of these to the second.
 const RESTART_GAPS: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(16)];
@@ -125,29 +125,31 @@ fn keep_node(machine: &Machine) {
 
 fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
     let (mut keeper, mut next_step) = (Keeper::new(machine.plan.clone()), Instant::now());
-    let parting = loop {
+    let is_stopped = || {
+        let parting = farline_admin::parting(&machine.plan.cluster(), machine.plan.endpoint(0));
+        parting.is_ok_and(|it| it == Parting::Stopped)
+    };
+    // A drained machine stays for as long as etcd counts on it.
+    while !keeper.is_leaving || (keeper.has_member() && !is_stopped()) {
         match keeper.keep_running() {
             Err(error) if machine.plan.is_founding => machine.fail(error),
             // It may have been removed while it was away.
             Err(error) => tracing::warn!("{error:#}"),
             Ok(()) => {}
         }
-        if (Instant::now() >= next_step || keeper.is_broken())
+        if (Instant::now() >= next_step || keeper.is_in_a_hurry())
             && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
         {
             machine.is_seated.store(true, Relaxed);
             next_step =
-                Instant::now() + if keeper.has_free_seats { RESTING_INTERVAL / 10 } else { RESTING_INTERVAL };
+                Instant::now() + if keeper.is_alert { RESTING_INTERVAL / 10 } else { RESTING_INTERVAL };
         }
         match parted.recv_timeout(BUSY_INTERVAL) {
+            Ok(Parting::Left) => keeper.is_leaving = true,
             Err(RecvTimeoutError::Timeout) => {}
-            other => break other,
+            Err(RecvTimeoutError::Disconnected) if keeper.is_leaving => thread::sleep(BUSY_INTERVAL),
+            _ => break,
         }
-    };
-    if parting == Ok(Parting::Left)
-        && let Err(error) = keeper.leave()
-    {
-        tracing::warn!("etcd may still count on this machine: {error:#}");
     }
     keeper.end();
 }

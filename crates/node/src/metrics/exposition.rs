@@ -1,6 +1,7 @@
 //! A report as Prometheus metrics. `docs/operations/watching.md` says which to watch.
 
 use crate::log_queue;
+use farline_config::EtcdHealth;
 use farline_protocol::map::Cause;
 use farline_protocol::model::activity::{Activity, Eviction, Observation, Waits};
 use farline_protocol::wire::message::Report;
@@ -15,9 +16,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(report: &Report, healthy: bool) -> String {
+pub fn render(report: &Report, etcd: Option<EtcdHealth>, healthy: bool) -> String {
     let (mut registry, mut text) = (Registry::with_prefix("farline"), String::new());
-    registry.register_collector(Box::new(Scrape { report: report.clone(), healthy }));
+    registry.register_collector(Box::new(Scrape { report: report.clone(), etcd, healthy }));
     text::encode(&mut text, &registry).expect("a string takes anything");
     text
 }
@@ -25,6 +26,7 @@ pub fn render(report: &Report, healthy: bool) -> String {
 #[derive(Debug)]
 struct Scrape {
     report: Report,
+    etcd: Option<EtcdHealth>,
     healthy: bool,
 }
 
@@ -84,6 +86,7 @@ impl Collector for Scrape {
         let evictions = Eviction::ALL.map(Eviction::name).into_iter().zip(totals.evictions);
         family(encoder, "evictions", "Writers evicted.", "reason", evictions)?;
         trailing(encoder, activity)?;
+        self.etcd.iter().try_for_each(|health| etcd(encoder, health))?;
         histogram(encoder, "cut_seconds", "From the making of a cut to its closing.", &totals.cuts)?;
         histogram(
             encoder,
@@ -92,6 +95,19 @@ impl Collector for Scrape {
             &totals.commits,
         )
     }
+}
+
+fn etcd(encoder: &mut DescriptorEncoder, health: &EtcdHealth) -> fmt::Result {
+    let serving = health.members.iter().filter(|it| it.serving).count();
+    for (name, help, value) in [
+        ("etcd_quorum", "Whether etcd answers this node with a quorum.", health.has_quorum.into()),
+        ("etcd_members", "The members of etcd.", health.members.len()),
+        ("etcd_members_serving", "Those of them that serve this node.", serving),
+        ("etcd_spare_machines", "How many further machines etcd can lose.", health.spare_machines),
+    ] {
+        single(encoder, name, help, ConstGauge::new(value as i64))?;
+    }
+    Ok(())
 }
 
 /// A node that is frozen cannot be scraped, so the sequencer speaks of every member.

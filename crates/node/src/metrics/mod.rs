@@ -3,11 +3,13 @@
 //! The node's thread leaves a report here a few times a second, and never waits for a reader. A report
 //! that has grown old shows that the thread is stuck.
 
+mod etcd;
 mod exposition;
 mod http;
 
 use crate::predecessor;
 use anyhow::Context;
+use farline_config::{ClusterName, EtcdHealth};
 use farline_protocol::wire::message::Report;
 use http::Response;
 use std::net::SocketAddr;
@@ -28,14 +30,14 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn start(listen: SocketAddr) -> anyhow::Result<Metrics> {
+    pub fn start(listen: SocketAddr, cluster: &ClusterName) -> anyhow::Result<Metrics> {
         let listener =
             predecessor::listen(listen).with_context(|| format!("cannot serve metrics on {listen}"))?;
         listener.set_nonblocking(true)?;
         let (address, published) =
             (listener.local_addr()?, Arc::new(Mutex::new((Instant::now(), Arc::default()))));
-        let source = Arc::clone(&published);
-        let serve = move || http::serve(&listener, |path| respond(&source, path));
+        let (source, etcd) = (Arc::clone(&published), etcd::Watch::start(cluster)?);
+        let serve = move || http::serve(&listener, |path| respond(&source, etcd.latest(), path));
         std::thread::Builder::new().name("metrics".into()).spawn(serve)?;
         Ok(Metrics { address, published, next_report: Duration::ZERO })
     }
@@ -52,15 +54,19 @@ impl Metrics {
     }
 }
 
-fn respond(published: &Published, path: &str) -> Response {
+fn respond(published: &Published, etcd: Option<EtcdHealth>, path: &str) -> Response {
     let (moment, report) = published.lock().expect("nobody panics with this lock").clone();
-    match (path, ailment(moment.elapsed(), &report)) {
+    let trouble = etcd.as_ref().and_then(|it| it.trouble.clone());
+    let lack_of_quorum = trouble.clone().filter(|_| etcd.as_ref().is_some_and(|it| !it.has_quorum));
+    match (path, ailment(moment.elapsed(), &report).or(lack_of_quorum)) {
         ("/metrics", ailment) => Response {
             status: "200 OK",
             content_type: exposition::CONTENT_TYPE,
-            body: exposition::render(report.as_ref(), ailment.is_none()),
+            body: exposition::render(report.as_ref(), etcd, ailment.is_none()),
         },
-        ("/health", None) => Response::text("200 OK", "serving"),
+        ("/health", None) => {
+            Response::text("200 OK", &trouble.map_or("serving".into(), |it| format!("serving, but {it}")))
+        }
         ("/health", Some(ailment)) => Response::text("503 Service Unavailable", &ailment),
         _ => Response::text("404 Not Found", "there are /metrics and /health"),
     }

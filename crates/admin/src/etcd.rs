@@ -1,0 +1,49 @@
+//! Where the nodes meet the members of the etcd that `farline start` runs beside them.
+
+use crate::restore::read_configuration;
+use farline::{Error, Result};
+use farline_config::{ClusterName, EtcdRoster, Service};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// How long etcd's voters may stay as they are. A handover first waits a minute for any member that does not serve.
+const IDLE_LIMIT: Duration = Duration::from_secs(100);
+
+/// The nodes that are active and are not being drained, or else the founders, each with its machine.
+pub fn staying_nodes(cluster: &ClusterName) -> Result<BTreeMap<SocketAddr, String>> {
+    let (_, configuration) = read_configuration(&mut cluster.config_store())?;
+    let active =
+        configuration.map().into_iter().flat_map(|map| map.active().map(|it| &map.members[it.index()]));
+    let staying = active.chain(&configuration.founders).filter(|it| !it.draining);
+    Ok(staying.map(|it| (it.address, it.machine.clone())).collect())
+}
+
+/// Waits until the machine of a `node` that has been drained may be switched off, since etcd has no member there that
+/// serves. It calls `announce` first if there is one.
+pub fn await_handover(cluster: &ClusterName, node: SocketAddr, announce: impl FnOnce()) -> Result<()> {
+    if !cluster.is_guarded() {
+        return Ok(());
+    }
+    let (mut roster, mut announce) = (EtcdRoster::of(cluster), Some(announce));
+    let (mut voters, mut changed) = (Vec::new(), Instant::now());
+    while changed.elapsed() < IDLE_LIMIT {
+        if let Ok(roll) = roster.call_roll() {
+            let seat = roll.voters().find(|it| it.node() == node).map(|it| roll.seat(it));
+            if seat.is_none_or(|it| it.service == Service::Gone) {
+                return Ok(());
+            }
+            if !roll.voters().eq(&voters) {
+                (voters, changed) = (roll.voters().cloned().collect(), Instant::now());
+            }
+            announce.take().into_iter().for_each(|announce| announce());
+        }
+        std::thread::sleep(LOOK_INTERVAL);
+    }
+    Err(Error::Partial(format!(
+        "etcd may still need the machine of {node}, so leave that running until its supervisor has ended. etcd keeps members \
+         on at least three machines that run `farline start`. {}",
+        roster.health().trouble.unwrap_or_default()
+    )))
+}

@@ -1,0 +1,250 @@
+//! Finds out how etcd's members stand, and makes the changes that `seats` gives to this machine.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use farline::Options;
+use farline_config::{EtcdMember, EtcdRoster, Finding, Roll, SEATS, Service};
+
+use super::etcd_member::Member;
+use super::plan::Plan;
+use super::seats::{Own, Scene, Step, notes};
+
+/// How long after the last change of voters a machine without a vote is still expected to ask for one. Its node may have
+/// no supervisor, or its etcd may be unable to start.
+const SUCCESSION_MAX: Duration = Duration::from_secs(30);
+/// A machine whose members keep failing waits before the next, for times that double up to this.
+const JOINING_GAP_MAX: Duration = Duration::from_secs(60);
+/// How often a machine that reaches no quorum looks for members that it has not heard of.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
+const OWN_NODE_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Keeper {
+    plan: Plan,
+    machine: String,
+    member: Member,
+    roster: EtcdRoster,
+    /// When this supervisor first saw each entry of silence, by the member's id and the entry's revision.
+    silences: BTreeMap<(u64, u64), Instant>,
+    /// The voters' ids with whether each is leaving, and since when that has been so.
+    voters: (Vec<(u64, bool)>, Instant),
+    next_joining: Instant,
+    joining_gap: Duration,
+    next_search: Instant,
+    /// Whether the node has been drained.
+    pub is_leaving: bool,
+    /// Whether something may fall to this machine at any moment.
+    pub is_alert: bool,
+}
+
+impl Keeper {
+    pub fn new(plan: Plan) -> Keeper {
+        let now = Instant::now();
+        Keeper {
+            machine: plan.machine(),
+            member: Member::new(plan.clone()),
+            roster: EtcdRoster::of(&plan.cluster()),
+            plan,
+            silences: BTreeMap::new(),
+            voters: (Vec::new(), now),
+            next_joining: now,
+            joining_gap: Duration::ZERO,
+            next_search: now + SEARCH_INTERVAL,
+            is_leaving: false,
+            is_alert: true,
+        }
+    }
+
+    /// Starts the member if it has ended. This fails if it had.
+    pub fn keep_running(&mut self) -> Result<()> {
+        self.member.keep_running(self.plan.is_founding)
+    }
+
+    pub fn has_member(&self) -> bool {
+        self.member.exists()
+    }
+
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.is_leaving || self.member.is_broken()
+    }
+
+    pub fn end(&mut self) {
+        self.member.end();
+    }
+
+    /// Makes the next change of members that falls to this machine. Returns whether there was none.
+    pub fn take_step(&mut self) -> Result<bool> {
+        let mut roll = self.roster.call_roll().inspect_err(|_| self.search())?;
+        self.next_search = Instant::now() + SEARCH_INTERVAL;
+        if self.is_superseded(&roll) {
+            tracing::warn!("this machine's member of etcd is from an old copy of its data, and is made anew");
+            self.end_founding()?;
+            self.plan.cluster().remember_endpoints(&roll.ledger.superseded_by);
+            return self.member.forget().map(|()| false);
+        }
+        let mut endpoints = Vec::from_iter(roll.voters().map(EtcdMember::endpoint));
+        endpoints.sort();
+        self.plan.cluster().remember_endpoints(&endpoints);
+        let is_unsettled =
+            roll.voters().count() < SEATS || roll.ledger.seats.values().any(|it| it.is_leaving);
+        self.is_alert = self.has_member() || is_unsettled;
+
+        // The many machines without a member go by the ledger, until they are about to act on another's member.
+        let mut findings = if self.has_member() { self.roster.examine(&roll) } else { Vec::new() };
+        self.take_notes(&mut roll, &findings)?;
+        let mut step = self.decide(&roll, &findings, &[]);
+        if matches!(step, Step::Remove(_)) || (matches!(step, Step::Promote(_)) && findings.is_empty()) {
+            let expected = self.expected(&roll)?;
+            findings = self.roster.examine(&roll);
+            step = self.decide(&roll, &findings, &expected);
+        }
+        match &step {
+            Step::Rest | Step::Wait => {
+                if self.has_member() {
+                    self.roster.recall_first_member(&roll);
+                }
+                return Ok(step == Step::Rest);
+            }
+            Step::Join => self.join()?,
+            Step::Promote(member) => self.roster.promote(member)?,
+            Step::Remove(member) => self.remove(roll, &findings, member)?,
+            Step::Forget => {
+                self.hold_back();
+                self.member.forget()?;
+            }
+        }
+        tracing::info!(?step, "the members of etcd have changed");
+        Ok(false)
+    }
+
+    fn own(&self) -> Own<'_> {
+        Own {
+            peer: self.plan.endpoint(2),
+            machine: &self.machine,
+            has_member: self.has_member(),
+            is_broken: self.member.is_broken(),
+            is_leaving: self.is_leaving,
+            may_join: Instant::now() >= self.next_joining,
+        }
+    }
+
+    fn decide(&self, roll: &Roll, findings: &[Finding], expected: &[String]) -> Step {
+        let mut own = self.own();
+        own.is_broken |= roll.members.iter().zip(findings).any(|(member, &finding)| {
+            let hangs = self.member.is_steady() && roll.seat(member).service == Service::Gone;
+            member.peer == own.peer && (finding == Finding::Alone || (finding == Finding::Silent && hangs))
+        });
+        scene(roll, findings, expected).next_step(&own)
+    }
+
+    fn take_notes(&mut self, roll: &mut Roll, findings: &[Finding]) -> Result<()> {
+        let silence = |member: &EtcdMember| match roll.seat(member).service {
+            Service::Silent(since) => Some((member.id, since)),
+            _ => None,
+        };
+        let first_seen = |entry| (entry, self.silences.get(&entry).copied().unwrap_or_else(Instant::now));
+        self.silences = roll.members.iter().filter_map(silence).map(first_seen).collect();
+        let voters = Vec::from_iter(roll.voters().map(|it| (it.id, roll.seat(it).is_leaving)));
+        if voters != self.voters.0 {
+            self.voters = (voters, Instant::now());
+        }
+        if self.member.is_steady() {
+            self.joining_gap = Duration::ZERO;
+        }
+        let silent_for =
+            |it: &EtcdMember| silence(it).map_or(Duration::ZERO, |entry| self.silences[&entry].elapsed());
+        let (cluster, mut ledger) =
+            (self.plan.cluster(), notes::noted(roll, &self.own(), findings, silent_for));
+        ledger.past.is_whole |= self.plan.is_founding;
+        if !ledger.past.is_whole {
+            ledger.past.endpoints.extend(cluster.named_endpoints().iter().cloned());
+        }
+        if ledger != roll.ledger {
+            self.roster.record(roll, ledger)?;
+        }
+        cluster.remember_past(&roll.ledger.past);
+        self.end_founding()
+    }
+
+    fn end_founding(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.plan.is_founding) {
+            self.plan.write().inspect_err(|_| self.plan.is_founding = true)?;
+        }
+        Ok(())
+    }
+
+    /// See [`EtcdRoster::recall_first_member`]. An etcd under which a cluster has served is never given up for another.
+    fn is_superseded(&self, roll: &Roll) -> bool {
+        matches!(&roll.members[..], [only] if only.peer == self.plan.endpoint(2))
+            && !self.roster.serving_among(&roll.ledger.superseded_by).is_empty()
+            && !farline_admin::has_served(&self.plan.cluster().to_string())
+    }
+
+    /// See [`Scene::expected`].
+    fn expected(&self, roll: &Roll) -> Result<Vec<String>> {
+        if self.voters.1.elapsed() > SUCCESSION_MAX {
+            return Ok(Vec::new());
+        }
+        let mut nodes = farline_admin::staying_nodes(&self.plan.cluster())?;
+        nodes.retain(|&node, _| roll.voters().all(|it| it.node() != node));
+        Ok(nodes.into_values().collect())
+    }
+
+    fn join(&mut self) -> Result<()> {
+        self.member.certify().inspect_err(|_| self.hold_back())?;
+        let members = self.roster.add_learner(self.plan.endpoint(2))?;
+        // The others judge the learner by its machine.
+        let _is_tried_again = self.roster.call_roll().map(|mut roll| self.take_notes(&mut roll, &[]));
+        self.member.start(&Vec::from_iter(members.into_iter().map(|it| it.peer)), "existing")
+    }
+
+    fn remove(&mut self, mut roll: Roll, findings: &[Finding], member: &EtcdMember) -> Result<()> {
+        let heir = scene(&roll, findings, &[]).heir(member).context("no other member serves")?.clone();
+        let mut ledger = roll.ledger.clone();
+        if !std::mem::replace(&mut ledger.seats.entry(member.id).or_default().is_dismissed, true) {
+            self.roster.record(&mut roll, ledger)?;
+        }
+        if member.peer == self.plan.endpoint(2) && !self.has_member() {
+            self.hold_back();
+        }
+        Ok(self.roster.remove(member, &heir)?)
+    }
+
+    fn hold_back(&mut self) {
+        self.next_joining = Instant::now() + self.joining_gap;
+        self.joining_gap = (2 * self.joining_gap).clamp(Duration::from_secs(1), JOINING_GAP_MAX);
+    }
+
+    /// All the members that this machine knows of may have been replaced since its last look. Its node still knows the
+    /// other nodes, and any member is beside one of those.
+    fn search(&mut self) {
+        if Instant::now() < self.next_search {
+            return;
+        }
+        let (cluster, options) =
+            (self.plan.cluster(), Options { timeout: OWN_NODE_TIMEOUT, ..Options::default() });
+        let _has_the_nodes_remembered = farline::rpc::open(&cluster.to_string(), options);
+        let (known, nodes) = (cluster.endpoints(), cluster.remembered_addresses());
+        let mut others = Vec::from_iter(nodes.into_iter().map(EtcdMember::endpoint_beside));
+        others.retain(|it| !known.contains(it));
+        let found = self.roster.serving_among(&fastrand::choose_multiple(others, 2 * SEATS));
+        if !found.is_empty() {
+            cluster.remember_endpoints(&[found, cluster.remembered_endpoints()].concat());
+        }
+        self.next_search = Instant::now() + SEARCH_INTERVAL;
+    }
+}
+
+/// Without `findings`, it goes by the ledger.
+fn scene<'a>(roll: &'a Roll, findings: &[Finding], expected: &'a [String]) -> Scene<'a> {
+    let serves = |&(index, member): &(usize, &EtcdMember)| match findings.get(index) {
+        Some(&finding) => finding == Finding::Serves,
+        None => roll.seat(member).service == Service::Serving,
+    };
+    Scene {
+        roll,
+        serving: roll.members.iter().enumerate().filter(serves).map(|(_, it)| it.id).collect(),
+        expected,
+    }
+}
