@@ -2,7 +2,11 @@
 
 use crate::restore::read_configuration;
 use farline::{Error, Result};
-use farline_config::{ClusterName, EtcdRoster, Service};
+use farline_config::{ClusterName, EtcdRoster, Service, Signpost};
+use farline_protocol::timing::SILENCE_LIMIT;
+use farline_protocol::wire::directions::Directions;
+use farline_protocol::wire::message::decode;
+use farline_protocol::wire::version::PROTOCOL;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,6 +22,12 @@ pub fn staying_nodes(cluster: &ClusterName) -> Result<BTreeMap<SocketAddr, Strin
         configuration.map().into_iter().flat_map(|map| map.active().map(|it| &map.members[it.index()]));
     let staying = active.chain(&configuration.founders).filter(|it| !it.draining);
     Ok(staying.map(|it| (it.address, it.machine.clone())).collect())
+}
+
+/// The members of the last map, as the node on this machine has it. This needs no etcd.
+pub fn nodes_known_here(cluster: &ClusterName) -> Option<Vec<SocketAddr>> {
+    let words = Signpost::of_last_resort(cluster, PROTOCOL)?.visit().ok()?.hear(SILENCE_LIMIT).ok()?;
+    Some(decode::<Directions>(&words).ok()?.members.iter().map(|it| it.address).collect())
 }
 
 /// Waits until the machine of a `node` that has been drained may be switched off, since etcd has no member there that

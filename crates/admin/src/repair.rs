@@ -1,16 +1,20 @@
 //! Puts right a configuration store that went back or was emptied, where the members cannot safely do so themselves.
 //!
-//! They have written their map to the store by then, so the operator's word is one swap, and needs no node.
+//! They have written their map to the store by then, so the operator's word is one swap.
 
 use crate::restore::{read_configuration, swap};
-use farline::rpc::draw_random;
-use farline::{Error, Result};
+use farline::rpc::{self, Rpc, draw_random};
+use farline::{Error, Options, Result};
 use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::{Configuration, Opened};
-use farline_protocol::model::ids::Epoch;
+use farline_protocol::model::ids::{Epoch, NodeId};
+use farline_protocol::wire::message::{Request, Response};
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
+
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
 
 /// What an operator knows, and the members cannot find out.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,14 +40,28 @@ pub struct StoreState {
 /// No node gives up a record for it.
 pub fn repair(cluster: &str, repair: Repair) -> Result<StoreState> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
-    let repaired = repair_in(&mut name.config_store(), repair)?;
+    let repaired = repair_in(&mut name.config_store(), repair, |node| id_at(cluster, node))?;
     Ok(StoreState { members: repaired.addresses(), store_trouble: repaired.trouble() })
 }
 
-fn repair_in(store: &mut ConfigStore, repair: Repair) -> Result<Configuration> {
+/// That of the process which answers at this address.
+fn id_at(cluster: &str, node: SocketAddr) -> Option<NodeId> {
+    let mut client = rpc::open(cluster, Options::default()).ok()?;
+    match client.ask_each_within(ANSWER_WAIT, [(node, Request::Report)]).remove(0) {
+        Ok(Response::Reported(report)) => Some(report.node),
+        _ => None,
+    }
+}
+
+fn repair_in(
+    store: &mut ConfigStore,
+    repair: Repair,
+    id_at: impl Fn(SocketAddr) -> Option<NodeId>,
+) -> Result<Configuration> {
     loop {
         let (version, found) = read_configuration(store)?;
-        let mut repaired = repair.keep.map_or(Ok(found.clone()), |node| keeping(&found, node))?;
+        let mut repaired =
+            repair.keep.map_or(Ok(found.clone()), |node| keeping(&found, node, || id_at(node)))?;
         if repair.confirm_ended && repaired.is_in_doubt {
             repaired = repaired.trusted(draw_random() as u32);
         }
@@ -54,11 +72,26 @@ fn repair_in(store: &mut ConfigStore, repair: Repair) -> Result<Configuration> {
     }
 }
 
-fn keeping(found: &Configuration, node: SocketAddr) -> Result<Configuration> {
+fn keeping(
+    found: &Configuration,
+    node: SocketAddr,
+    ask_id: impl Fn() -> Option<NodeId>,
+) -> Result<Configuration> {
     let has_node = |opened: &&Arc<Opened>| opened.map.members.iter().any(|member| member.address == node);
     let is_active =
         |opened: &Arc<Opened>| opened.map.active().any(|it| opened.map.members[it.index()].address == node);
-    let named = Vec::from_iter(found.opened.iter().chain(&found.displaced).filter(has_node));
+    let mut named = Vec::from_iter(found.opened.iter().chain(&found.displaced).filter(has_node));
+    // Two clusters may have had the same address, and only the process that is there can say which it is of.
+    let id_in = |opened: &Opened| opened.map.members.iter().find(|it| it.address == node).map(|it| it.id);
+    if matches!(named[..], [first, second] if id_in(first) != id_in(second)) {
+        let id = ask_id();
+        named.retain(|opened| id_in(opened) == id);
+        if named.is_empty() {
+            return Err(Error::Invalid(format!(
+                "both maps have a node at {node}, and neither answers: name another"
+            )));
+        }
+    }
     // Two histories of one cluster list the same members, but each has its own active.
     let kept = match named[..] {
         [only] => only,

@@ -5,7 +5,7 @@ use crate::{Activity, CheckpointStatus, Outage, jobs, salvage};
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_config::{ClusterName, EtcdHealth};
-use farline_protocol::map::{COPIES, Cause, Map, Member};
+use farline_protocol::map::{COPIES, Cause, Configuration, Map, Member};
 use farline_protocol::model::ids::{MemberIndex, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::message::{ClientMetadata, Report, Request, Response};
@@ -113,6 +113,8 @@ struct Survey {
     reports: BTreeMap<SocketAddr, Result<Response>>,
     /// Then it is not waited for again.
     has_store_failed: bool,
+    /// What the nodes have recorded in the store as wrong with it.
+    store_trouble: Option<String>,
 }
 
 impl Survey {
@@ -189,11 +191,20 @@ impl Survey {
         };
         match known {
             Some(map) if self.has_store_failed => Ok(map),
-            _ => stored_map(client).or_else(|error| {
+            _ => stored(client).and_then(|it| self.map_in(&it)).or_else(|error| {
                 self.has_store_failed = true;
                 known.ok_or(error)
             }),
         }
+    }
+
+    /// Where two sets of nodes claim the store, this is the map of the set that answers.
+    fn map_in(&mut self, configuration: &Configuration) -> Result<Arc<Map>> {
+        self.store_trouble = configuration.trouble();
+        let answers = |member: &Member| matches!(self.reports.get(&member.address), Some(Ok(Response::Reported(it))) if it.node == member.id);
+        let mut maps = configuration.opened.iter().chain(&configuration.displaced).map(|it| &it.map);
+        let map = maps.find(|map| map.members.iter().any(answers)).or(configuration.map());
+        map.cloned().ok_or_else(|| Error::Failed("the cluster is being bootstrapped anew".into()))
     }
 
     /// Nodes that have been left behind know of nothing newer either. But a later map needs one of the `active` members.
@@ -219,14 +230,15 @@ impl Survey {
 }
 
 /// The store has a timeout of its own, which may be longer than the client's, and longer than the client may stay away.
-fn stored_map(client: &mut Client) -> Result<Arc<Map>> {
-    let (mut store, (sender, result), began) = (client.config_store(), mpsc::channel(), Instant::now());
-    if thread::Builder::new().spawn(move || _ = sender.send(salvage::map_in(&mut store))).is_err() {
-        return salvage::opened_map(client).map(Arc::new);
+fn stored(client: &mut Client) -> Result<Configuration> {
+    let read = |mut store| read_configuration(&mut store).map(|(_, configuration)| configuration);
+    let (store, (sender, result), began) = (client.config_store(), mpsc::channel(), Instant::now());
+    if thread::Builder::new().spawn(move || _ = sender.send(read(store))).is_err() {
+        return read(client.config_store());
     }
     loop {
-        if let Ok(map) = result.recv_timeout(POLL_INTERVAL) {
-            return map.map(Arc::new);
+        if let Ok(configuration) = result.recv_timeout(POLL_INTERVAL) {
+            return configuration;
         }
         client.poll(Duration::ZERO);
         if began.elapsed() >= client.timeout() || client.is_interrupted() {
@@ -273,6 +285,11 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     };
     let mut reports = Vec::from_iter(map.members.iter().map(report));
     let (checkpoint, outage) = (CheckpointStatus::of(&map, &reports), Outage::of(&map, &reports));
+    // A process that serves under another map has not been restarted, and has lost nothing.
+    let serves_another = |(member, report): (&Member, &Option<Report>)| {
+        report.as_ref().is_some_and(|it| it.node != member.id && it.activity.epoch.is_some())
+    };
+    let outage = outage.filter(|_| !map.members.iter().zip(&reports).any(serves_another));
     let describe = |index: MemberIndex| {
         let (member, report) = (&map.members[index.index()], &mut reports[index.index()]);
         let own = report.take_if(|report| report.node == member.id);
@@ -307,7 +324,10 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         epoch: map.epoch.0.into(),
         short_shards,
         rebuilding: map.is_rebuilding(),
-        store_trouble: nodes.iter().find_map(|node| node.activity.store_trouble.clone()),
+        store_trouble: nodes
+            .iter()
+            .find_map(|node| node.activity.store_trouble.clone())
+            .or(survey.store_trouble),
         nodes,
         checkpoint,
         outage,

@@ -119,6 +119,10 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
     if let ClusterName::Directory(path) = &cluster {
         end_with_directory(path, log)?;
     }
+    arguments.data.iter().try_for_each(|data| {
+        farline_config::make_own_folder(data)
+            .with_context(|| format!("cannot use {} as the data directory", data.display()))
+    })?;
     let scheduling = Scheduling {
         interval: settings.tuning.checkpoint_every,
         take: farline_admin::take_scheduled_checkpoint,

@@ -6,8 +6,9 @@ mod names;
 #[path = "start/seats.rs"]
 mod seats;
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::ops::Range;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
@@ -202,4 +203,20 @@ fn without_etcd_it_says_how_to_get_that_and_leaves_nothing() {
     let machines = Machines::new(1);
     fail(machines.start(0).env("PATH", "/nowhere"), "conda install");
     machines.sandbox.assert_empty();
+}
+
+#[test]
+fn a_folder_in_which_others_can_write_is_refused_and_no_link_there_is_followed() {
+    let machines = Machines::new(1);
+    let (folder, notes) = (machines.folder("0"), machines.sandbox.path("notes"));
+    fs::create_dir_all(&folder).and_then(|()| fs::write(&notes, "mine")).unwrap();
+    symlink(&notes, folder.join("pid")).unwrap();
+    for open in [&folder, folder.parent().unwrap()] {
+        fs::set_permissions(open, Permissions::from_mode(0o777)).unwrap();
+        let refusal = format!("{} is not safe to use", open.display());
+        fail(&mut machines.start(0), &refusal);
+        fail(machines.farline(0, "up --cluster").arg(open.join("local")), &refusal);
+        fs::set_permissions(open, Permissions::from_mode(0o755)).unwrap();
+    }
+    assert_eq!(fs::read_to_string(notes).unwrap(), "mine");
 }

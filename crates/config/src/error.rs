@@ -29,6 +29,14 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// Another user controls a folder, or the way to it.
+    #[error("{path} is not safe to use, since {reason}")]
+    ForeignFolder {
+        /// The folder, or something in it or above it.
+        path: PathBuf,
+        /// What is wrong with that.
+        reason: &'static str,
+    },
     /// No endpoint of etcd gave a usable response.
     #[error("no response from etcd: {0}")]
     Etcd(String),

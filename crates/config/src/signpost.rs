@@ -46,6 +46,11 @@ impl Signpost {
         Some(Signpost { name, key })
     }
 
+    /// The one that is visited only by a client that can neither reach etcd nor remembers any node.
+    pub fn of_last_resort(cluster: &ClusterName, protocol: u32) -> Option<Signpost> {
+        Signpost::of(cluster, protocol).map(|it| Signpost { name: it.name + "-last", ..it })
+    }
+
     /// It fails while another node of this machine holds it.
     pub fn hold(&self) -> io::Result<Visitors> {
         let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&self.name)?)?;

@@ -67,8 +67,14 @@ impl Lookup {
         std::thread::Builder::new().name("lookup".into()).spawn(move || {
             let mut config_store = name.config_store();
             config_store.set_patient(true);
-            let mut look =
-                || ask_own_node(&name, &response).unwrap_or_else(|| find(&name, &mut config_store));
+            let mut look = || {
+                let found = ask_own_node(Signpost::of(&name, PROTOCOL), &name, &response)
+                    .unwrap_or_else(|| find(&name, &mut config_store));
+                if matches!(found, Found::Unreadable(_)) && name.remembered_addresses().is_empty() {
+                    ask_own_node(Signpost::of_last_resort(&name, PROTOCOL), &name, &response);
+                }
+                found
+            };
             while response.send(look()).is_ok() && asked.recv().is_ok() {}
         })?;
         Ok(Lookup { requests, responses })
@@ -86,8 +92,12 @@ impl Lookup {
 }
 
 /// `None` if no node answers, or if its map is not the store's.
-fn ask_own_node(name: &ClusterName, response: &SyncSender<Found>) -> Option<Found> {
-    let mut visit = Signpost::of(name, PROTOCOL)?.visit().ok()?;
+fn ask_own_node(
+    signpost: Option<Signpost>,
+    name: &ClusterName,
+    response: &SyncSender<Found>,
+) -> Option<Found> {
+    let mut visit = signpost?.visit().ok()?;
     let Directions { cluster, members } = decode(&visit.hear(SILENCE_LIMIT).ok()?).ok()?;
     let mut nodes = Nodes::remember(name, &members);
     nodes.own = members.iter().find(|member| member.machine == nodes.machine).map(|member| member.address);

@@ -58,7 +58,7 @@ impl ClusterDirectory {
 
     fn lay_out(&self) -> Result<File> {
         let made = !self.path.exists();
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+        farline_config::make_own_folder(&self.path)?;
         let lock = File::open(&self.path)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("it is in use by another farline command"),

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use farline::Options;
 use farline_config::{EtcdMember, EtcdRoster, Finding, Roll, SEATS, Service};
 
 use super::etcd_member::Member;
@@ -18,7 +17,6 @@ const SUCCESSION_MAX: Duration = Duration::from_secs(30);
 const JOINING_GAP_MAX: Duration = Duration::from_secs(60);
 /// How often a machine that reaches no quorum looks for members that it has not heard of.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(5);
-const OWN_NODE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Keeper {
     plan: Plan,
@@ -222,10 +220,10 @@ impl Keeper {
         if Instant::now() < self.next_search {
             return;
         }
-        let (cluster, options) =
-            (self.plan.cluster(), Options { timeout: OWN_NODE_TIMEOUT, ..Options::default() });
-        let _has_the_nodes_remembered = farline::rpc::open(&cluster.to_string(), options);
-        let (known, nodes) = (cluster.endpoints(), cluster.remembered_addresses());
+        let cluster = self.plan.cluster();
+        let nodes =
+            farline_admin::nodes_known_here(&cluster).unwrap_or_else(|| cluster.remembered_addresses());
+        let known = cluster.endpoints();
         let mut others = Vec::from_iter(nodes.into_iter().map(EtcdMember::endpoint_beside));
         others.retain(|it| !known.contains(it));
         let found = self.roster.serving_among(&fastrand::choose_multiple(others, 2 * SEATS));

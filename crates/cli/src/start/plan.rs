@@ -5,10 +5,10 @@
 //! one, which the other machines would take for theirs.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::net::{IpAddr, SocketAddr, TcpListener};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Args, CommandFactory};
 use farline_admin::Parting;
-use farline_config::{ClusterName, Mark, SECRET_FILE_VARIABLE, host_name, write_private};
+use farline_config::{
+    ClusterName, Mark, SECRET_FILE_VARIABLE, host_name, make_own_folder, require_own_folder, write_private,
+};
 use farline_workers::println;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +72,7 @@ impl Plan {
             etcd_member::help()?;
         }
         let data = std::path::absolute(arguments.data.clone().map_or_else(|| default_data(name), Ok)?)?;
+        [&data, &data.join("start")].into_iter().try_for_each(|it| require_own_folder(it))?;
         let earlier = Plan::read(&data)?;
         if let Some(earlier) = earlier.as_ref().filter(|_| arguments.name.is_some() && etcd.is_none()) {
             ensure!(earlier.cluster().name_on_links() == name, earlier.is_of_another_cluster());
@@ -255,11 +258,7 @@ impl Plan {
                 self.address
             )
         })?;
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&folder)
-            .with_context(|| format!("cannot make {}", folder.display()))?;
+        [&self.data, &folder].into_iter().try_for_each(|it| make_own_folder(it))?;
         let lock = File::create(folder.join("lock"))?;
         let is_stopped =
             || farline_admin::parting(&self.cluster(), node).is_ok_and(|it| it == Parting::Stopped);

@@ -147,6 +147,35 @@ fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
 }
 
 #[test]
+fn nodes_keep_their_records_when_etcd_goes_back_to_an_earlier_cluster_at_their_addresses() {
+    let mut lab = Lab::start(3);
+    let (earlier, snapshot) = (map(&lab.name), lab.outdated_snapshot());
+    lab.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
+    lab.etcd.empty();
+    for member in &earlier.members {
+        let place = format!("--machine {} --listen {}", member.machine, member.address);
+        let mut node = lab.farline(&format!("node --agent-threads 1 --nodes 3 {place}"));
+        lab.nodes.push(node.stderr(Stdio::null()).spawn().unwrap());
+    }
+    succeed(&mut lab.farline("table create t --records 1 x:u64"));
+    succeed(&mut lab.farline("update t 0.x=7"));
+    lab.etcd.restore(&snapshot);
+    lab.await_trouble("farline repair --keep");
+    let said = String::from_utf8(lab.farline("status").output().unwrap().stdout).unwrap();
+    assert!(said.contains("farline repair --keep") && !said.contains("restarted"), "{said}");
+    succeed(&mut lab.farline(&format!("repair --keep {}", earlier.members[0].address)));
+    lab.assert_has_the_record();
+}
+
+#[test]
+fn a_client_that_remembers_no_node_asks_the_one_on_its_machine_while_etcd_is_down() {
+    let lab = Lab::start(3);
+    lab.etcd.silence();
+    fs::remove_file(lab.sandbox.path(".config/farline/lab.secret.nodes")).unwrap();
+    assert!(succeed(&mut lab.farline("get t 0")).contains("x=7"));
+}
+
+#[test]
 fn a_directory_whose_store_was_removed_gets_it_back() {
     let cluster = cluster(Disorder::Mild);
     let (name, mut client) = (cluster.name().to_string(), connect(&cluster));

@@ -170,3 +170,16 @@ fn a_first_machine_that_boots_from_an_early_copy_of_its_disk_joins_the_others() 
     wait_until("it has a vote again", || machines.status_on(0)["etcd"]["spare_machines"] == 1);
     assert_eq!(succeed(&mut machines.farline(0, "get graph 7")), "7: label=42\n");
 }
+
+#[test]
+fn a_supervisor_that_has_missed_the_replacement_of_all_members_finds_the_new_ones() {
+    let machines = Machines::new(11);
+    machines.found(0..11, 42);
+    let on_the_last = machines.processes_on(10);
+    let sleeper =
+        machines.processes_with("\0supervisor\0").into_iter().find(|it| on_the_last.contains(it)).unwrap();
+    stop(sleeper);
+    machines.drain_together(0..5, 7);
+    signal(sleeper, Signal::CONT);
+    wait_until("it knows them", || machines.voters(10) == [5, 6, 7, 8, 9]);
+}
