@@ -1,0 +1,19 @@
+# Bug 166: a machine that booted from an old disk ran a second etcd with the same secret
+
+A model that tested 1839ed06 found it.
+
+**How it showed.** The first machine booted from a copy that was made before the others had joined. It never joined, and commands on the other machines said that the store had no map.
+
+**Cause.** Its data named one member, which elected itself. It had the right ids and the right certificate, and clients took the first answer.
+
+**Fix.** An etcd that has had three members never has only one again. So a machine that remembers three asks the first member, after each of its answers, whether it is alone, and passes it over if so.
+The copy knows of no other machine. The other supervisors therefore write into its etcd where they are. Its supervisor makes sure that they serve, and that no cluster has served under its own etcd, and then joins them.
+
+The finder proposed to refuse a revision lower than one that was seen. But a new command has seen none, the copy's revisions grow too, and an etcd whose machines have all gone back would be refused for ever.
+
+**Test.** `a_first_machine_that_boots_from_an_early_copy_of_its_disk_joins_the_others` in `cli/tests/start/seats.rs`.
+
+**Cost.** A request that the first member answers takes a second round trip.
+
+**What is left.** If a majority of some early set of members all boot from copies of that time, as the first two could, they have a quorum and are not alone. Nothing tells them apart yet.
+A machine that only runs workers remembers nothing, so it can get the copy's answer in the seconds before that is called back.
