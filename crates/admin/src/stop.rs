@@ -9,7 +9,7 @@ use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, Room, StateId};
+use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, StateId};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -59,7 +59,7 @@ fn carry_out(
     keep: NonZeroUsize,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
-    if let Some((node, _)) = uncounted::list(client)?.rooms.iter().find(|it| it.1 == Room::Nowhere) {
+    if let Some((node, _)) = uncounted::list(client)?.disks.iter().find(|it| it.1.is_none()) {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
     let attempt = JobId(draw_random());
@@ -188,7 +188,10 @@ fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Parting {
     /// Its cluster has been stopped.
-    Stopped,
+    Stopped {
+        /// Whether there were any tables to save.
+        has_checkpoint: bool,
+    },
     /// Its cluster has gone on without it.
     Left,
     /// Neither, so far.
@@ -200,7 +203,9 @@ pub fn parting(cluster: &ClusterName, node: SocketAddr) -> Result<Parting> {
     let (_, configuration) = bootstrap::read_configuration(&mut cluster.config_store())?;
     Ok(match configuration.map() {
         _ if configuration.founders.iter().any(|founder| founder.address == node) => Parting::Pending,
-        None if configuration.stopped.is_some() => Parting::Stopped,
+        None if let Some(it) = &configuration.stopped => {
+            Parting::Stopped { has_checkpoint: it.checkpoint.is_some() }
+        }
         Some(_) if !configuration.addresses().contains(&node) => Parting::Left,
         _ => Parting::Pending,
     })
