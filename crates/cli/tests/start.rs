@@ -225,5 +225,7 @@ fn a_folder_in_which_others_can_write_is_refused_and_no_link_there_is_followed()
 fn the_nodes_unit_can_read_the_device_that_tells_a_copied_machine() {
     let unit = include_str!("../../../deploy/systemd/farline-node.service");
     assert!(!unit.contains("\nPrivateDevices=") && unit.contains("\nDeviceAllow=/dev/vmclock0 r\n"));
-    assert!(include_str!("../../../deploy/systemd/60-farline.rules").contains(r#""vmclock0", GROUP="farline""#));
+    assert!(
+        include_str!("../../../deploy/systemd/60-farline.rules").contains(r#""vmclock0", GROUP="farline""#)
+    );
 }

@@ -45,7 +45,8 @@ impl Connection {
             cluster: cluster.into(),
             reason: reason.to_string(),
         };
-        let name: ClusterName = cluster.parse().map_err(|error| fail(&error))?;
+        let name =
+            cluster.parse().and_then(|it: ClusterName| it.identified()).map_err(|error| fail(&error))?;
         let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
             .with_protocol(PROTOCOL)
             .with_cluster(name.name_on_links())

@@ -39,8 +39,6 @@ impl Opening {
         options: &Options,
         interrupt: &mut Option<Interrupt>,
     ) -> Result<Opening, String> {
-        // Neither a wait nor the remembered nodes can help a name that may mean another cluster.
-        name.identified().map_err(|error| error.to_string())?;
         let mut known = Nodes::remembered(name);
         let (mut reason, mut asked) = ("the configuration store has not answered".to_owned(), clock.now());
         let (mut took, mut last_turn) = (Duration::ZERO, asked);

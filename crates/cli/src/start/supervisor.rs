@@ -128,7 +128,7 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
     let (mut keeper, mut next_step) = (Keeper::new(machine.plan.clone()), Instant::now());
     let is_stopped = || {
         let parting = farline_admin::parting(&machine.plan.cluster(), machine.plan.endpoint(0));
-        parting.is_ok_and(|it| it == Parting::Stopped)
+        matches!(parting, Ok(Parting::Stopped { .. }))
     };
     // A drained machine stays for as long as etcd counts on it.
     while !keeper.is_leaving || (keeper.has_member() && !is_stopped()) {
