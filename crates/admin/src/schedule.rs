@@ -88,7 +88,8 @@ pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Resul
         let copies = Some(listing.copies(state));
         let is_news = |table: &&TableSpec| {
             let most = most_copies.entry(table.nonce).or_default();
-            std::mem::replace(most, copies.max(*most)) < copies && !is_passing(&table.name)
+            // farline makes its own tables in order to drop them, and a run does so at every level.
+            std::mem::replace(most, copies.max(*most)) < copies && farline::owner_of(table).is_none()
         };
         if tables_of(client, listing, state)?.is_none_or(|tables| tables.iter().filter(is_news).count() > 0) {
             last.push(state);
@@ -96,11 +97,6 @@ pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Resul
     }
     last.truncate(KEPT_FOR_TABLES_MAX);
     Ok(last)
-}
-
-/// Whether a table is one that farline's own commands make in order to drop it. A run does so at every level.
-fn is_passing(name: &str) -> bool {
-    (name.starts_with("job-") && name.contains('/')) || name.starts_with(crate::restore::table::PREFIX)
 }
 
 fn tables_of(client: &mut Client, listing: &Listing, state: StateId) -> Result<Option<Vec<TableSpec>>> {

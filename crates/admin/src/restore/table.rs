@@ -15,7 +15,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::PathBuf;
 
 /// How the name of a table begins until it is whole.
-pub const PREFIX: &str = "unfinished-table-";
+const PREFIX: &str = "unfinished-table-";
 
 /// Which table to restore, and how.
 #[derive(Clone, Debug, Default)]
@@ -74,7 +74,7 @@ fn carry_out(
     tables.iter().filter(|table| table.name().starts_with(&stem)).try_for_each(|it| client.drop_table(it))?;
     observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
     let passing = format!("{stem}{:016x}", draw_random());
-    let table = client.create_table(&passing, &spec.schema, spec.record_count)?;
+    let table = client.create_table_for(draw_random() as u32, &passing, &spec.schema, spec.record_count)?;
     let id = table.shape().table;
     load(client, std::mem::take(&mut sources.parts), &[passing], observe)
         .inspect_err(|_| _ = client.drop_table(&table))?;

@@ -32,7 +32,7 @@ fn checkpoint_status(lab: &Lab) -> Value {
 fn each_kind_replaces_only_its_own_and_the_last_with_a_dropped_table_stays() {
     let lab = Lab::new(3);
     let asked_for = take(&lab, "");
-    succeed(&mut lab.farline("table create job-1/level --records 1 label:u64"));
+    lab.client().create_table_for(1, "job-1/level", &Schema::new().plain("label", Type::U64), 1).unwrap();
     scheduled(&lab);
     succeed(&mut lab.farline("table drop job-1/level"));
     let with_wide = scheduled(&lab);
