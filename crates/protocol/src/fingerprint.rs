@@ -108,6 +108,7 @@ const FINGERPRINTS: &[&str] = &[
     "cd68ac63991bd7f7",
     "a8168f914867db49",
     "86bca9b6af143751",
+    "2b308685e77f7e21",
 ];
 
 #[test]
