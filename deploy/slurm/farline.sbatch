@@ -126,23 +126,19 @@ try_to_stop() {
   while is_running $! && is_running "${node_steps[@]}"; do sleep 0.2 || true; done
   ! is_running $! && wait $! && cat "$folder/stop.out"
 }
-fail_unsaved() {
-  cat "$folder/stop.log" >&2
-  fail "the tables were not saved; any earlier checkpoint is in $folder/data"
-}
 
-# A machine that is lost meanwhile may fail one attempt.
+# A machine that is lost meanwhile may fail one attempt. A signal only asks for the save that is under way.
 : >"$folder/stop.log"
-trap fail_unsaved TERM INT
 attempts=0
 until is_stopped; do
   if ! is_running "${node_steps[@]}" || ((++attempts > 3)); then
-    is_stopped || fail_unsaved
+    ! is_stopped || break
+    cat "$folder/stop.log" >&2
+    fail "the tables were not saved; any earlier checkpoint is in $folder/data"
   elif try_to_stop; then
     break
   fi
 done
-trap 'exit 143' TERM INT
 ! grep -q 'is confirmed' "$folder/stop.out" ||
   echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
 

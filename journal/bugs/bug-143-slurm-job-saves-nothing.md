@@ -6,7 +6,7 @@ Two models that tested 1839ed06 found it, one with the steps ended during the st
 
 **Cause.** The script took "no step runs any more" for a stop by the job's own command, and any confirmed checkpoint for that stop's.
 
-**Fix.** The tables count as saved only if the script's own `farline stop` has succeeded, or a supervisor has printed that the cluster was stopped, which it learns from the configuration store. The same evidence says whether there is a checkpoint, so a job that has dropped its tables no longer recommends a restore. A signal during the stop now gives status 1 and not 143, which means that the tables were saved.
+**Fix.** The tables count as saved only if the script's own `farline stop` has succeeded, or a supervisor has printed that the cluster was stopped, which it learns from the configuration store. The same evidence says whether there is a checkpoint, so a job that has dropped its tables no longer recommends a restore.
 
 **What was rejected.** The finders proposed to require that some step has ended with status 0. A drained machine's step does that too. To require it of all steps but two would fail a good job that had lost three machines over its life.
 

@@ -11,3 +11,5 @@ One model that tested 1839ed06 listed it as a lead, and another showed it.
 **Test.** `one_with_fewer_copies_of_a_dropped_table_does_not_displace_one_with_more` in `crates/cli/tests/checkpoints/scheduled.rs`, which failed without the fix.
 
 **Cost.** Up to three more checkpoints may be kept for one drop.
+
+**The finder's script** still exits 1, because it runs a plain `restore --table`. That refuses the later checkpoint, which has lost shards with the machine, and lists the earlier one. It is right not to go back unasked, so the script would need `--checkpoint`.
