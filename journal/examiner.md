@@ -34,6 +34,22 @@ The audit's own recorders ran beside it, and found all three runs legal.
 **Its check of the fence is not shown to be sharp.** It catches a late update that is planted in a record. But it reported nothing in three more runs against a store with less of the fence:
 two without the guard's check at a new join, and one in which no update depended on the guard. Longer pauses, with an update unsent, did not help, and the reason was not found.
 
+It was made sharp later, with `tests/fence.rs`, which stops two members for 2.5 s in each round of 13 s. The old member was run there first:
+
+| Without | The old member | The new member |
+|---|---|---|
+| R14, the eviction at a drop | Nothing in 100 s | Caught |
+| G1, the guard on each update | Caught in the first round | Caught |
+| G2, the look at the guard in a new session | Caught in the first round | Caught |
+| G3 and G4, the refusal of earlier work and threads | It has no such work | Caught |
+
+So the judge was sound, and few updates reached the fence. A member is lost only when it has been silent for so long that it has lost its session anyway, which hides the lack of R14. The new member
+gives up its place while it lives. For G1 and G2 the audit's faults are too thin: by its odds, a run of 25 s stops a member for long enough about twice. Whether that alone explains the three runs above
+is not known. Both parts lie in the client, which the audit builds apart from the store, so a changed store alone would have left them in.
+
+A sixth part was tried, the dropping of the guard. Without it no late update showed in two minutes. That drop is also what ends the members' barriers, so by the code no generation follows. The test of the
+whole fence requires progress, and so that part has no switch.
+
 ## A wrong answer in deferred batches
 
 The first form of the batches that overtake a slow member's reported refused updates as committed, on 7 pages in two runs. That design is not in the store.

@@ -8,6 +8,7 @@ use crate::{Client, Error, Field, Handover, Result, Table, Thread, Update};
 use farline_protocol::Time;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{STEPS_MAX, Step};
+use farline_verbs::rules::Rule;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -55,7 +56,7 @@ impl Guard {
         let is_past = |began: Time| {
             self.past_terms.iter().rev().take_while(|term| began < term.end).any(|term| term.start <= began)
         };
-        !handed_over.is_some_and(is_past)
+        !handed_over.filter(|_| Rule::G3.holds()).is_some_and(is_past)
             && match self.origin {
                 Some(Origin::Began(work)) => !is_past(work.at),
                 Some(Origin::Thread(thread)) => self.threads.admit(|| thread),
@@ -71,7 +72,7 @@ impl Guard {
 
     #[inline]
     pub fn place(&self) -> Option<Place> {
-        self.step.map(|step| step.place)
+        self.step.filter(|_| Rule::G1.holds()).map(|step| step.place)
     }
 
     /// Whether the next update should be signed.

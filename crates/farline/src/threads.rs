@@ -4,6 +4,7 @@
 //! other thread that lives is in *doubt*, and its updates are refused. A thread that outlives such a refusal is taken to
 //! serve every generation, as those of a pool do, and is trusted from the next guard on.
 
+use farline_verbs::rules::Rule;
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -100,7 +101,10 @@ impl Threads {
     }
 
     pub fn admit(&mut self, thread: impl FnOnce() -> Thread) -> bool {
-        let Some(doubted) = self.doubted.as_ref().filter(|_| !self.are_all_trusted) else { return true };
+        let Some(doubted) = self.doubted.as_ref().filter(|_| !self.are_all_trusted && Rule::G4.holds())
+        else {
+            return true;
+        };
         let thread = thread();
         let is_free = || self.freed.as_ref().is_some_and(|freed| freed.has(thread));
         let is_admitted = self.trusted.contains(&thread) || is_free() || !doubted.has(thread);

@@ -86,6 +86,14 @@ pub enum Rule {
     B6,
     /// A batch's entries for one record are applied in the order of their updates.
     B7,
+    /// Every update of a group's member depends on the guard of its generation.
+    G1,
+    /// A writer that joins again sends no update whose guard has gone.
+    G2,
+    /// Work that was handed over under one guard gets no later one.
+    G3,
+    /// Nor does a thread that was alive when the guard was replaced.
+    G4,
 }
 
 impl Rule {
@@ -111,7 +119,7 @@ mod sabotage {
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
             R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
-            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7,
+            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

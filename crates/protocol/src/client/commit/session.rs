@@ -139,7 +139,8 @@ impl Writer {
             // Dropping a table or losing records evicts every writer, so this is the only moment to look.
             self.locking.releases.retain_unsent(|place| view.unusable(std::iter::once(place)).is_none());
             self.queues.retain_unsent(|pending| {
-                let failure = view.unusable(pending.guard.into_iter().chain(pending.places.iter().copied()));
+                let guard = pending.guard.filter(|_| farline_verbs::rules::Rule::G2.holds());
+                let failure = view.unusable(guard.into_iter().chain(pending.places.iter().copied()));
                 failure
                     .map(|failure| shared.done.push_back(Done::Update(pending.token, Err(failure))))
                     .is_none()
