@@ -53,9 +53,12 @@ impl SideDoor {
         }
     }
 
-    /// Ends the array's updates as their deadline would, and no others.
-    pub fn abandon(&self, array: &UpdateArray) {
-        self.submitted.interrupt_updates(array.tags());
+    /// Ends the arrays' updates as their deadline would, and no others.
+    pub fn abandon<'a>(&self, arrays: impl IntoIterator<Item = &'a UpdateArray>) {
+        let tags = arrays.into_iter().map(UpdateArray::tags).filter(|tags| !tags.is_empty());
+        let ends = BTreeMap::from_iter(tags.map(|tags| (tags.start, tags.end)));
+        self.submitted
+            .interrupt_updates(|tag| ends.range(..=tag).next_back().is_some_and(|(_, &end)| tag < end));
         self.collect();
     }
 }

@@ -180,7 +180,7 @@ impl Client {
     /// Ends all that is in flight, or only `array` if another thread has the client.
     fn abandon(&self, python: Python<'_>, array: &UpdateArray) -> PyResult<()> {
         let has_ended_aside = || {
-            self.side_door.abandon(array);
+            self.side_door.abandon([array]);
             array.is_over()
         };
         let abandon = |flights: &mut Flights, _| {
@@ -190,12 +190,22 @@ impl Client {
         self.flights.with_unless(python, has_ended_aside, abandon).map(drop)
     }
 
-    /// Ends the rows of `array` as their deadline would, and lets no more be submitted. It needs no turn.
-    fn call_off(&self, python: Python<'_>, array: &UpdateArray) {
-        python.detach(|| {
-            array.call_off();
-            self.side_door.abandon(array);
-        });
+    /// Ends the rows of `arrays` that are in flight as their deadline would. It needs no turn.
+    fn end_rows(&self, python: Python<'_>, arrays: Vec<Py<UpdateArray>>) {
+        python.detach(|| self.side_door.abandon(arrays.iter().map(Py::get)));
+    }
+
+    /// Whether `outcome` would answer at once. Otherwise it fails as that does, once the caller has waited for the timeout.
+    fn is_decided(&self, python: Python<'_>, update: &UpdateId, waited_seconds: f64) -> PyResult<bool> {
+        let (Knowledge::Lacking(update), waited) = (&update.0, duration(waited_seconds)?) else {
+            return Ok(true);
+        };
+        self.call(python, |client| match client.is_decided(*update) {
+            false if waited >= client.timeout() => {
+                Err(Error::Unknown { reason: "the cluster has not said".into(), update: Some(*update) })
+            }
+            is_decided => Ok(is_decided),
+        })
     }
 
     fn collect(&self, python: Python<'_>) {

@@ -11,6 +11,15 @@ pub enum Kept {
     Each(Vec<Receipt<Untyped>>),
 }
 
+impl Kept {
+    fn receipts(&self) -> Vec<Receipt<Untyped>> {
+        match self {
+            Kept::Column(column) => (0..).map_while(|item| column.of(item)).collect(),
+            Kept::Each(each) => each.clone(),
+        }
+    }
+}
+
 #[pyclass(frozen, module = "farline._native")]
 pub struct Fetch(pub Mutex<Kept>);
 
@@ -21,12 +30,16 @@ impl Fetch {
         Fetch(Mutex::new(Kept::Each(Vec::new())))
     }
 
+    /// For a call that may end before its update is built.
+    fn blank(&self) {
+        let mut kept = self.0.lock();
+        let last = kept.receipts();
+        *kept = Kept::Each(last.first().map_or_else(Vec::new, |first| vec![first.blank_twin(); last.len()]));
+    }
+
     /// The values' bytes, and for each whether it is blank.
     fn values<'py>(&self, python: Python<'py>) -> (Bound<'py, PyArray1<u8>>, Bound<'py, PyArray1<bool>>) {
-        let receipts = match &*self.0.lock() {
-            Kept::Column(column) => (0..).map_while(|item| column.of(item)).collect(),
-            Kept::Each(each) => each.clone(),
-        };
+        let receipts = self.0.lock().receipts();
         let (mut bytes, mut are_blank) = (Vec::new(), Vec::new());
         for receipt in receipts {
             are_blank.push(receipt.bytes().map(|value| bytes.extend(value)).is_none());

@@ -101,10 +101,6 @@ impl UpdateArray {
         outcomes.record(row, result);
     }
 
-    pub fn call_off(&self) {
-        self.0.lock().is_called_off = true;
-    }
-
     /// Those of its rows.
     pub fn tags(&self) -> Range<u64> {
         self.0.lock().tags.clone()
@@ -159,6 +155,10 @@ impl UpdateArray {
 
     pub fn is_over(&self) -> bool {
         self.0.lock().in_flight == 0
+    }
+
+    fn call_off(&self) {
+        self.0.lock().is_called_off = true;
     }
 
     fn has_begun(&self) -> bool {

@@ -69,14 +69,32 @@ impl Group {
         })
     }
 
-    fn reduce<'py, T: Reducible + Element>(
+    fn reduce<'py>(
+        &self,
+        values: &Bound<'py, PyAny>,
+        operation: &str,
+        may_differ: bool,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let operation = choose("operation", &OPERATIONS, operation)?;
+        match (values.extract::<PyReadonlyArray1<i64>>(), values.extract::<PyReadonlyArray1<u64>>()) {
+            (Ok(signed), _) => self.reduce_as(&signed, operation, may_differ),
+            (_, Ok(unsigned)) => self.reduce_as(&unsigned, operation, may_differ),
+            _ => self.reduce_as(&values.extract::<PyReadonlyArray1<f64>>()?, operation, may_differ),
+        }
+    }
+
+    fn reduce_as<'py, T: Reducible + Element>(
         &self,
         values: &PyReadonlyArray1<'py, T>,
         operation: Operation,
-    ) -> PyResult<Bound<'py, PyAny>> {
+        may_differ: bool,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
         let (python, values) = (values.py(), values.as_slice()?);
-        let result = self.call(python, |group, client| group.all_reduce(client, values, operation))?;
-        Ok(PyArray1::from_vec(python, result).into_any())
+        let result = self.call(python, |group, client| match may_differ {
+            true => group.all_reduce_if_alike(client, values, operation),
+            false => group.all_reduce(client, values, operation).map(Some),
+        })?;
+        Ok(result.map(|result| PyArray1::from_vec(python, result).into_any()))
     }
 }
 
@@ -159,37 +177,29 @@ impl Group {
         self.call(python, |group, client| group.committed(client))
     }
 
-    fn all_reduce<'py>(&self, values: &Bound<'py, PyAny>, operation: &str) -> PyResult<Bound<'py, PyAny>> {
-        let operation = choose("operation", &OPERATIONS, operation)?;
-        match (values.extract::<PyReadonlyArray1<i64>>(), values.extract::<PyReadonlyArray1<u64>>()) {
-            (Ok(signed), _) => self.reduce(&signed, operation),
-            (_, Ok(unsigned)) => self.reduce(&unsigned, operation),
-            _ => self.reduce(&values.extract::<PyReadonlyArray1<f64>>()?, operation),
-        }
+    fn all_reduce<'py>(
+        &self,
+        values: &Bound<'py, PyAny>,
+        operation: &str,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        self.reduce(values, operation, false)
     }
 
-    /// The same for the bits of numbers of this NumPy `kind`. All get `None` unless they have asked alike.
+    /// All get `None` unless they have asked alike.
     fn all_reduce_if_alike<'py>(
         &self,
-        words: PyReadonlyArray1<'py, u64>,
-        kind: char,
+        values: &Bound<'py, PyAny>,
         operation: &str,
-    ) -> PyResult<Option<Bound<'py, PyArray1<u64>>>> {
-        let (python, words, operation) =
-            (words.py(), words.as_slice()?, choose("operation", &OPERATIONS, operation)?);
-        let asked = (kind, operation as u8, words.len());
-        let combine = |(one, other): (u64, u64)| match kind {
-            'f' => operation.combine(f64::from_bits(one), f64::from_bits(other)).to_bits(),
-            'i' => operation.combine(one.cast_signed(), other.cast_signed()).cast_unsigned(),
-            _ => operation.combine(one, other),
-        };
-        let all = self.call(python, |group, client| {
-            group.all_reduce_with(client, Some((asked, words.to_vec())), |one, other| {
-                let (one, other) = one.zip(other).filter(|(one, other)| [one.0, other.0] == [asked; 2])?;
-                Some((asked, one.1.into_iter().zip(other.1).map(combine).collect()))
-            })
-        })?;
-        Ok(all.map(|(_, words)| PyArray1::from_vec(python, words)))
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        self.reduce(values, operation, true)
+    }
+
+    fn differ(&self, python: Python<'_>) -> PyResult<()> {
+        self.call(python, |group, client| group.differ(client))
+    }
+
+    fn has_marks(&self, python: Python<'_>) -> PyResult<bool> {
+        self.call(python, |group, _| Ok(group.has_marks()))
     }
 
     fn gather(&self, python: Python<'_>, value: Vec<u8>) -> PyResult<Vec<Vec<u8>>> {

@@ -1,6 +1,7 @@
 """Reads and updates under asyncio."""
 
 import asyncio
+import time
 
 import numpy as np
 import pytest
@@ -104,10 +105,51 @@ def test_a_fetch_that_is_cancelled_when_it_has_committed_gives_its_value(client,
     async def main():
         task = asyncio.create_task(account(farline.AsyncClient(client).fetch_add(0, table.field("next"), 2)))
         await asyncio.sleep(0)
-        # The loop stands still, so the task does not hear of the end. A later update of the client ends later.
+        # The loop stands still, so the task does not hear of its update's end.
         wait_until(lambda: client.fetch_add(0, table.field("next"), 0) == 42)
         client.fetch_add(0, table.field("next"), 0)
         task.cancel()
         return await task
 
     assert asyncio.run(main()).result == 40
+
+
+def test_the_receipt_of_an_update_that_is_cancelled_unsent_is_blank(client, name):
+    awaited, update = farline.AsyncClient(client), farline.Update()
+    receipt = update.fetch_add(
+        0, client.create_table(name, [("next", "u8")], 1, bounded=["next"]).field("next"), 1
+    )
+    assert client.update(update) and receipt.value() == 0
+
+    async def main():
+        task = asyncio.create_task(account(awaited.update(update)))
+        await asyncio.sleep(0)
+        task.cancel()
+        return await task
+
+    # The transaction has the client, so the update waits for its turn.
+    ending, value = client.transact(lambda _: (asyncio.run(main()), receipt.value()))
+    assert isinstance(ending, farline.TimedOutError) and value is None
+
+
+def test_many_updates_are_cancelled_together_and_an_inquiry_holds_no_other_call_up(cluster, client, graph):
+    awaited, update = farline.AsyncClient(client), farline.Update().add(0, graph.field("total"), 1)
+    client.set_timeout(600)
+
+    async def main():
+        await awaited.update(update)
+        with stopped(cluster):
+            tasks = [asyncio.create_task(account(awaited.update(update))) for _ in range(50_000)]
+            await asyncio.sleep(0)
+            wait_until(awaited._carrier._waiting.empty)
+            began = time.thread_time()
+            assert all(task.cancel() for task in tasks)
+            first, *_ = await asyncio.gather(*tasks)
+            assert time.thread_time() - began < 8
+            inquiry = asyncio.create_task(has_happened(awaited, first))
+            await asyncio.sleep(0.2)
+            await asyncio.wait_for(asyncio.to_thread(client.counters), 30)
+        return await inquiry
+
+    before = client.read(graph, 0)["total"]
+    assert asyncio.run(main()) <= client.read(graph, 0)["total"] - before

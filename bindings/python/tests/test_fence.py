@@ -65,10 +65,22 @@ def server(kind=queue.Queue):
     jobs.put(None)
 
 
+def submit(send, job):
+    def run():
+        try:
+            answer.set_result(job())
+        except Exception as error:
+            answer.set_exception(error)
+
+    answer = Future()
+    send(run)
+    return answer
+
+
 def held_back(send, calls):
     """Hands the calls to another thread. The result lets that make them, and says which were fenced."""
-    gate, answer = threading.Event(), Future()
-    send(lambda: gate.wait(PATIENCE) and answer.set_result({is_fenced(call) for call in calls}))
+    gate = threading.Event()
+    answer = submit(send, lambda: gate.wait(PATIENCE) and {is_fenced(call) for call in calls})
     return lambda: gate.set() or answer.result(PATIENCE)
 
 
@@ -105,14 +117,9 @@ def test_a_thread_that_gets_its_work_unseen_is_fenced_and_then_serves_again(clie
 
 
 def test_run_gives_up_on_work_that_needs_a_thread_of_an_earlier_generation(client, graph, group):
-    def work(_):
-        answer = Future()
-        send(lambda: answer.set_exception(pytest.raises(farline.Error, changes(client, graph)[0]).value))
-        answer.result(PATIENCE / 6)
-
     group.join()
     with server(queue.SimpleQueue) as send, pytest.raises(farline.GroupChangedError, match="start them anew"):
-        group.run(work)
+        group.run(lambda _: submit(send, changes(client, graph)[0]).result(PATIENCE))
 
 
 def test_the_tasks_of_an_earlier_generation_are_fenced(client, graph, group):

@@ -146,7 +146,7 @@ def test_each_kind_of_update_is_fenced_and_run_starts_again(cluster, client, nam
 def test_keys_of_different_kinds_are_different_and_bad_input_is_refused(client, name, graph):
     with farline.Group(client, name, 2) as group:
         group.join()
-        keys = [1, "1", (1,), (1, 2), (12,), ("1", 2), ((1,), 2), ()]
+        keys = [1, "1", (1,), (1, 2), (12,), ("1", 2), ((1,), 2), (), b"\xff1", (b"\xff1",), b"\xff("]
         assert all(group.apply(key, farline.Update()).now for key in keys)
         assert all(group.apply(key, farline.Update()).before for key in [np.int8(1), b"1", (np.uint64(1), 2)])
         refused = group.apply("other", farline.Update().require(0, graph.field("label"), "==", 9))
@@ -186,7 +186,6 @@ def test_a_collective_call_that_is_refused_for_its_argument_ends_the_generation(
         for mistake in [
             lambda: group.all_reduce(None),
             lambda: group.all_reduce(1, "mean"),
-            lambda: group.all_reduce(masked),
             lambda: group.all_reduce([masked, masked]),
             lambda: group.all_reduce([2**63, -1]),
             lambda: group.all_reduce([[1], [2, 3]]),
@@ -210,8 +209,24 @@ def test_integers_are_combined_exactly_or_not_at_all(cluster, name):
         assert group.all_reduce([large, 5]).tolist() == [2**61 + 2, 10]
         assert group.all_reduce([np.array([large]), [-5]]).tolist() == [[2**61 + 2], [-10]]
         assert group.all_reduce(large if view.rank else -2) == 2**60 - 1
+        masked = np.ma.array([7 + view.rank, view.rank, 0], mask=[False, view.rank == 0, True])
+        assert group.all_reduce(masked, "min").tolist() == [7, 1, None]
+        assert group.all_reduce([1, 2, 3] if view.rank else masked + 9).tolist() == [17, 2, 3]
+        # The second member makes the call of Rust and C.
+        assert (group._group if view.rank else group).all_reduce(np.array([1]), "sum").tolist() == [2]
 
     together(cluster, name, 2, work)
     with pytest.raises((farline.InvalidError, farline.FailedError)):
         values = [-1, np.uint64(2**63)]
         together(cluster, name + "-2", 2, lambda it, _, view: it.all_reduce(values[view.rank]), policy="end")
+
+
+def test_run_ends_if_the_cluster_serves_reads_but_takes_no_change():
+    with farline.LocalCluster(3) as cluster, farline.Client(cluster) as client, ThreadPoolExecutor() as pool:
+        group = farline.Group(client, "job")
+        os.kill(cluster.pids()[2], signal.SIGKILL)
+        client.set_timeout(5)
+        try:
+            assert isinstance(pool.submit(group.run, print).exception(60), farline.TimedOutError)
+        finally:
+            cluster.close()

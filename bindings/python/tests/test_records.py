@@ -1,10 +1,9 @@
 """Tables, reads, updates, snapshots and transactions."""
 
 import operator
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import os
 from pathlib import Path
 
 import numpy as np

@@ -187,7 +187,7 @@ impl Client {
     /// Queues an update. Unless this fails, one [`Completion`] with `tag` will follow.
     #[inline]
     pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
-        let token = self.token(tag)?;
+        let token = self.token(tag).inspect_err(|_| update.blank_receipts())?;
         self.start_update(token, None, &update).map(|()| self.untaken += 1)
     }
 
@@ -195,7 +195,7 @@ impl Client {
     /// if the client has been paused for too long at any time since `handover`.
     #[inline]
     pub fn submit_part(&mut self, handover: Handover, tag: u64, update: Update) -> Result<()> {
-        let token = self.token(tag)?;
+        let token = self.token(tag).inspect_err(|_| update.blank_receipts())?;
         self.start_update(token, Some(handover), &update).map(|()| self.untaken += 1)
     }
 

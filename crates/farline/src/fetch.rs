@@ -32,6 +32,12 @@ impl<T: Number> Receipt<T> {
 }
 
 impl Receipt<Untyped> {
+    /// For the bindings: one of the same size that stays blank.
+    #[doc(hidden)]
+    pub fn blank_twin(&self) -> Self {
+        Receipt { inner: bounded::Receipt::first_of(1), ..*self }
+    }
+
     /// The size of the value.
     pub fn value_bytes(&self) -> usize {
         self.bytes
@@ -83,6 +89,15 @@ impl<T: Number> Receipts<T> {
     #[inline]
     pub fn get(&self, item: usize) -> Option<T> {
         self.of(item)?.get()
+    }
+}
+
+impl Update {
+    /// For a call that may end before the engine has the update. Its receipts must not speak of an earlier call.
+    #[doc(hidden)]
+    #[cold]
+    pub fn blank_receipts(&self) {
+        self.receipts.iter().for_each(|receipt| receipt.set(None));
     }
 }
 

@@ -161,8 +161,10 @@ impl Client {
         update: &Update,
     ) -> Result<()> {
         let lifetime = self.lifetime(is_awaited(token));
-        self.check_update(update)?;
-        self.take_in(lifetime, handover, |intake| intake.take_steps(token, &update.steps, &update.receipts))
+        let give = |intake: &mut Intake| intake.take_steps(token, &update.steps, &update.receipts);
+        self.check_update(update)
+            .and_then(|()| self.take_in(lifetime, handover, give))
+            .inspect_err(|_| update.blank_receipts())
     }
 
     /// For the bindings: the part of submitting an update that may have to ask the cluster.

@@ -3,7 +3,6 @@
 use crate::results::is_awaited;
 use crate::shared::Shared;
 use crate::{Client, Completion};
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
@@ -33,13 +32,13 @@ impl Submitted {
         over.into_iter().filter_map(|done| Completion::of(done, explain).ok()).collect()
     }
 
-    /// As [`Client::interrupt`], but only for the submitted updates that have these tags.
-    pub fn interrupt_updates(&self, tags: Range<u64>) {
+    /// As [`Client::interrupt`], but only for the submitted updates whose tags are chosen. It looks at all that are in flight.
+    pub fn interrupt_updates(&self, is_chosen: impl Fn(u64) -> bool) {
         if let Some(shared) = self.0.upgrade() {
             shared
                 .lock_in_line()
                 .engine
-                .interrupt_updates(|token| !is_awaited(token) && tags.contains(&token.tag));
+                .interrupt_updates(|token| !is_awaited(token) && is_chosen(token.tag));
         }
     }
 }

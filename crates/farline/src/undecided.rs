@@ -43,6 +43,13 @@ impl Client {
         }
     }
 
+    /// For the bindings: whether [`outcome`](Self::outcome) has its answer. It does not wait.
+    #[doc(hidden)]
+    pub fn is_decided(&mut self, update: UpdateId) -> bool {
+        self.connection.poll(std::time::Duration::ZERO, |_| false);
+        self.filed().results.is_decided(update)
+    }
+
     /// Turns the `error` of one step into that of the whole call. The step may itself be a call of many.
     #[doc(hidden)]
     pub fn widen(&mut self, error: Error, others: OtherSteps) -> Error {
@@ -62,10 +69,14 @@ impl Client {
 }
 
 impl Results {
+    fn is_decided(&self, id: UpdateId) -> bool {
+        let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
+        further.chain([&id]).all(|step| self.late.contains_key(step))
+    }
+
     /// `None` while any step of the call is undecided.
     fn take_outcome(&mut self, id: UpdateId) -> Option<Result<Option<Outcome>>> {
-        let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
-        if !further.chain([&id]).all(|step| self.late.contains_key(step)) {
+        if !self.is_decided(id) {
             return None;
         }
         let RestOfCall { decided, undecided } = self.rests_of_calls.remove(&id).unwrap_or_default();

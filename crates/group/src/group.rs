@@ -120,6 +120,12 @@ impl Group {
         Tables::remove(client, name)
     }
 
+    /// For the bindings: whether its tables have marks, as all but those of older checkpoints do.
+    #[doc(hidden)]
+    pub fn has_marks(&self) -> bool {
+        self.tables.board.owner().is_some()
+    }
+
     /// What it was made with.
     pub fn plan(&self) -> &Plan {
         &self.tables.plan

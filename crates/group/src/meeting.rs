@@ -25,6 +25,9 @@ use crate::tables::insist;
 /// So much mail travels in the update with which its sender arrives.
 const CARRIED_BYTES_MAX: usize = 32 << 10;
 
+pub const DIFFERENT_CALLS: &str =
+    "the members of the group made different calls, or gave them different arguments";
+
 /// Names a collective call, so that members which make different ones are told so.
 pub fn call(name: &str, arguments: impl Hash) -> u64 {
     let mut hasher = XxHash3_64::new();
@@ -108,9 +111,7 @@ impl Session {
         let [_, calls, words] = [0, 1, 2].map(|index| now[index].wrapping_sub(before[index]));
         *before = now;
         if calls != call.wrapping_mul(size) {
-            return Err(Error::Invalid(
-                "the members of the group made different calls, or gave them different arguments".into(),
-            ));
+            return Err(Error::Invalid(DIFFERENT_CALLS.into()));
         }
         Ok(words)
     }

@@ -45,6 +45,8 @@ pub struct Queue {
     /// Open tasks from its last read. It tries the last first.
     candidates: Vec<Entry>,
     held: Option<Entry>,
+    /// Whether the last `finish` has ended with an error.
+    has_failed: bool,
 }
 
 impl Queue {
@@ -167,6 +169,7 @@ impl Group {
     /// Takes one of the tasks from 0 to below `count` of this queue, which no other member has and none has finished.
     ///
     /// If all are taken it waits, since a member may be lost. It returns `None` once all are finished. A member holds one task of a queue at a time.
+    /// After an error of [`finish`](Self::finish), it is given that task again, unless that has been finished after all.
     pub fn claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
         check_name("a queue", queue)?;
         // A claim in doubt would be nobody's task until the next generation.
@@ -183,8 +186,16 @@ impl Group {
             let start =
                 |rank: usize| (u128::from(count) * rank as u128 / session.generation.size() as u128) as u64;
             let (first, own_count) = (start(session.rank), start(session.rank + 1) - start(session.rank));
-            let known =
-                Queue { ledger, count, first, own_count, passed: 0, candidates: Vec::new(), held: None };
+            let known = Queue {
+                ledger,
+                count,
+                first,
+                own_count,
+                passed: 0,
+                candidates: Vec::new(),
+                held: None,
+                has_failed: false,
+            };
             session.queues.insert(queue.into(), known);
         }
         let (generation, known) =
@@ -193,16 +204,19 @@ impl Group {
             return Err(Error::Invalid(format!("queue {queue:?} has {} tasks, not {count}", known.count)));
         }
         let guard = generation.record_of(session.rank);
-        // Its `finish` may have ended as unknown.
-        if let Some(held) = known.held
-            && !known.ledger.read(client, guard, held.id)?.is_done()
-        {
-            return Err(Error::Invalid(format!(
-                "finish task {} of queue {queue:?} before claiming another",
-                held.id
-            )));
+        if let Some(held) = known.held {
+            if !known.has_failed {
+                return Err(Error::Invalid(format!(
+                    "finish task {} of queue {queue:?} before claiming another",
+                    held.id
+                )));
+            }
+            if !known.ledger.read(client, guard, held.id)?.is_done() {
+                known.has_failed = false;
+                return Ok(Some(held.id));
+            }
         }
-        known.held = None;
+        (known.held, known.has_failed) = (None, false);
         known.claim(client, generation.layout.generation, generation.size(), guard)
     }
 
@@ -216,10 +230,11 @@ impl Group {
         task: u64,
         update: &Update,
     ) -> Result<Applied> {
+        update.blank_receipts();
         let (work, session) = (client.take_on(), self.session(client)?);
         let guard = session.generation.record_of(session.rank);
         let known = session.queues.get_mut(queue);
-        let Some(Queue { ledger, count, held, .. }) =
+        let Some(Queue { ledger, count, held, has_failed, .. }) =
             known.filter(|known| known.held.is_some_and(|held| held.id == task))
         else {
             return Err(Error::Invalid(format!("this member does not hold task {task} of queue {queue:?}")));
@@ -227,8 +242,9 @@ impl Group {
         let mut finally = Update::new();
         finally.add(*count, ledger.finished, 1);
         let once = Once { handover: work.handover(), guard, key: Key::default(), update, finally: &finally };
-        let applied =
-            ledger.carry_out(client, held.as_mut().expect("it is held"), &once)?.expect("a task has no key");
+        let applied = ledger.carry_out(client, held.as_mut().expect("it is held"), &once);
+        *has_failed = applied.is_err();
+        let applied = applied?.expect("a task has no key");
         if !matches!(applied, Applied::Refused { .. }) {
             *held = None;
         }

@@ -1,11 +1,11 @@
 //! Combining a value of each member into one that all get. Large groups do it in a tree, so that nobody reads everybody's.
 
-use farline::{Client, Result};
+use farline::{Client, Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Group;
-use crate::meeting::{Session, call};
+use crate::meeting::{DIFFERENT_CALLS, Session, call};
 use crate::pages::{decode, encode};
 
 /// Every member combines the last few values by itself, which saves a meeting.
@@ -66,10 +66,26 @@ impl Group {
         values: &[T],
         operation: Operation,
     ) -> Result<Vec<T>> {
-        let call = call("all_reduce", (T::NAME, values.len(), operation));
-        let combine =
-            |one: Vec<T>, other| one.into_iter().zip(other).map(|(a, b)| operation.combine(a, b)).collect();
-        self.together(client, |session, client| session.reduce(client, call, values.to_vec(), combine))
+        self.together(client, |session, client| session.reduce_numbers(client, values, operation))
+    }
+
+    /// For the bindings: as [`all_reduce`](Self::all_reduce), but if the members' calls differ, all get `None` and stay in step.
+    #[doc(hidden)]
+    pub fn all_reduce_if_alike<T: Reducible>(
+        &mut self,
+        client: &mut Client,
+        values: &[T],
+        operation: Operation,
+    ) -> Result<Option<Vec<T>>> {
+        self.together(client, |session, client| if_alike(session.reduce_numbers(client, values, operation)))
+    }
+
+    /// For the bindings: has the others' [`all_reduce_if_alike`](Self::all_reduce_if_alike) return `None`.
+    #[doc(hidden)]
+    pub fn differ(&mut self, client: &mut Client) -> Result<()> {
+        self.together(client, |session, client| {
+            if_alike(session.barrier(client, call("differ", ()))).map(drop)
+        })
     }
 
     /// As [`all_reduce`](Self::all_reduce), for any value. `combine` must be associative, and is given the lower ranks' first.
@@ -94,7 +110,26 @@ impl Group {
     }
 }
 
+fn if_alike<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Invalid(reason)) if reason == DIFFERENT_CALLS => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 impl Session {
+    fn reduce_numbers<T: Reducible>(
+        &mut self,
+        client: &mut Client,
+        values: &[T],
+        operation: Operation,
+    ) -> Result<Vec<T>> {
+        let call = call("all_reduce", (T::NAME, values.len(), operation));
+        let combine =
+            |one: Vec<T>, other| one.into_iter().zip(other).map(|(a, b)| operation.combine(a, b)).collect();
+        self.reduce(client, call, values.to_vec(), combine)
+    }
+
     pub fn gather<T: Serialize + DeserializeOwned>(
         &mut self,
         client: &mut Client,

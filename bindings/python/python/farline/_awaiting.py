@@ -1,8 +1,10 @@
 """Reads and updates for asyncio."""
 
 import asyncio
+import time
+from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 
 from numpy.typing import ArrayLike
@@ -18,6 +20,8 @@ from ._update import Update, lone_fetch
 from .errors import Error, FinishedError, TimedOutError
 
 T = TypeVar("T")
+
+INQUIRY_SECONDS = 0.005
 
 
 def account_of_one(pending: PendingUpdates, finish: Callable[[int], object]) -> Error:
@@ -41,6 +45,7 @@ class AsyncClient:
         self._native = client._client
         self._carrier = Carrier(self._native)
         self._inquiries: dict[_native.UpdateId, asyncio.Future[Outcome | None]] = {}
+        self._cancelled = deque[_native.UpdateArray]()
 
     async def read(
         self, table: Table, ids: ArrayLike, fields: Sequence[str] | None = None, *, at: Snapshot | None = None
@@ -73,10 +78,25 @@ class AsyncClient:
         """As `Client.outcome`. If this is cancelled, the next call still gets the answer."""
         if update not in self._inquiries:
             loop = asyncio.get_running_loop()
-            self._inquiries[update] = loop.run_in_executor(None, self.client.outcome, update)
+            self._inquiries[update] = loop.run_in_executor(None, self._inquire, update, time.monotonic())
         inquiry = self._inquiries[update]
         await asyncio.wait([inquiry])
         return self._inquiries.pop(update, inquiry).result()
+
+    def _inquire(self, update: _native.UpdateId, began: float) -> Outcome | None:
+        """It leaves the client to the other tasks while it waits."""
+        while not self._native.is_decided(update, time.monotonic() - began):
+            time.sleep(INQUIRY_SECONDS)
+        return self.client.outcome(update)
+
+    def _end_cancelled(self) -> None:
+        """That looks at every update in flight, so it is done for all that were cancelled together."""
+        arrays = []
+        with suppress(IndexError):
+            while True:
+                arrays.append(self._cancelled.popleft())
+        if arrays:
+            self._native.end_rows(arrays)
 
     async def _read(
         self, parts: Sequence[tuple[Table, ArrayLike]], fields: Sequence[str] | None, at: Snapshot | None
@@ -96,6 +116,9 @@ class AsyncClient:
         self, update: Update, is_whole: bool, account: Callable[[PendingUpdates], Error]
     ) -> PendingUpdates:
         pending, steps = PendingUpdates(self._native, 1 if is_whole else update._rows()), list(update._steps)
+        for action, *_ in steps:
+            if isinstance(action, _native.Fetch):
+                action.blank()
 
         def submit() -> PendingUpdates:
             self._native.submit_prepared(call, pending._array, steps, is_whole)
@@ -106,7 +129,11 @@ class AsyncClient:
             try:
                 return await self._carrier.carry(_work.bound(submit))
             except asyncio.CancelledError as cancelled:
-                self._native.call_off(pending._array)
-                while not pending.is_over():
+                pending._array.call_off()
+                self._cancelled.append(pending._array)
+                asyncio.get_running_loop().call_soon(self._end_cancelled)
+                is_over = pending._has_ended()
+                while not is_over:
                     await asyncio.sleep(POLL_SECONDS)
+                    is_over = pending._has_ended() or pending.is_over()
                 raise cancelled from account(pending)

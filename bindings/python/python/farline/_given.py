@@ -68,7 +68,7 @@ def is_bare_buffer(given: Any) -> bool:
 
 
 def numbers(given: ArrayLike, what: str) -> Array:
-    """Numbers in any shape. Integers become floats only if there are floats among them."""
+    """Numbers in any shape, or a masked array. Integers become floats only if there are floats among them."""
     try:
         array = np.asanyarray(given)
         if not isinstance(given, np.ndarray) and array.dtype.kind in "biuf":
@@ -79,7 +79,7 @@ def numbers(given: ArrayLike, what: str) -> Array:
         raise InvalidError(f"{what} must be numbers of up to 64 bits, with no gaps: {error}") from error
     if array.dtype.kind not in "biuf":
         raise InvalidError(f"{what} must be numbers of up to 64 bits, not {array.dtype}")
-    return unmasked(array, what)
+    return array
 
 
 def leaves(given: Any, what: str) -> list[Array]:

@@ -13,7 +13,8 @@ from numpy.typing import ArrayLike
 
 from . import _native, _work
 from ._client import Client
-from ._given import Array, numbers, unmasked
+from ._given import Array, unmasked
+from ._reducing import reduce
 from ._update import Update
 from .errors import (
     Error,
@@ -33,6 +34,9 @@ Contents: TypeAlias = bytes | bytearray | memoryview | Array
 # As in src/group.rs and the crate farline-group.
 NOW, BEFORE = -1, -2
 PARCEL_OVERHEAD_BYTES = 12
+
+KEY_PREFIX = bytes.fromhex("ff6d1c93e05ab7428fd1360ce9a47b25c8")
+"""No text begins with it, and bytes do so as seldom as two keys have the same hash."""
 
 LATE_WORK = (
     "this generation stands, but its work relies on a thread, a task or a client of one that has ended; "
@@ -100,22 +104,15 @@ def _bytes(contents: Contents) -> bytes:
     return bytes(contents)
 
 
-def _widened(array: Array, to_floats: bool, to_unsigned: bool) -> Array:
-    return np.array(array, "f8" if to_floats else "u8" if to_unsigned else "i8", order="C").reshape(-1)
-
-
-def _are_any_huge(array: Array) -> bool:
-    return array.dtype == np.uint64 and bool((array.view(np.int64) < 0).any())
-
-
-def _key(key: object) -> bytes:
-    """Text and bytes are as in Rust and C. The other kinds begin with a byte that no text has."""
+def _key(key: object, prefix: bytes) -> bytes:
+    """Text and bytes are as in Rust and C. The other kinds begin with the `prefix`."""
     if isinstance(key, str | bytes):
         return key.encode() if isinstance(key, str) else key
     if isinstance(key, tuple):
-        return b"\xff(" + b"".join(b"%d:%b" % (len(part), part) for part in map(_key, key))
+        parts = [_key(part, prefix) for part in key]
+        return prefix + b"(" + b"".join(b"%d:%b" % (len(part), part) for part in parts)
     if isinstance(key, int | np.integer):
-        return b"\xff%d" % key
+        return prefix + b"%d" % key
     raise InvalidError(f"a key is text, bytes, a whole number or a tuple of those, not {key!r}")
 
 
@@ -157,6 +154,8 @@ class Group:
         number = None if number is None else _whole(number, "a member's number")
         self._client = client._client
         self._group = _native.Group(client._client, name, settings, number)
+        # A group from an older checkpoint remembers its keys with the first byte of the prefix alone.
+        self._key_prefix = KEY_PREFIX if self._group.has_marks() else KEY_PREFIX[:1]
 
     def __enter__(self) -> Group:
         return self
@@ -235,27 +234,10 @@ class Group:
         """Combines the members' numbers, or their arrays place by place. All get the same result.
 
         That has 64 bits, and is a float if any member brought one. Integers wrap around.
+        Masked items are left out, and a place that all members have masked is masked in the result.
         """
         with self._collective_call():
-            array = numbers(values, "the values")
-            result = self._reduce(array, operation)
-        return result.reshape(array.shape) if array.ndim else result.item()
-
-    def _reduce(self, array: Array, operation: str) -> Array:
-        own = _widened(array, array.dtype.kind == "f", array.dtype == np.uint64)
-        words = self._group.all_reduce_if_alike(own.view(np.uint64), own.dtype.kind, operation)
-        if words is not None:
-            return words.view(own.dtype)
-        # A member with no partition has the sum 0 where the others have floats.
-        kinds = [own.dtype.kind == "f", own.dtype.kind == "u", (own < 0).any(), _are_any_huge(own)]
-        has_floats, has_unsigned, has_negatives, has_huge = self._group.all_reduce(
-            np.array(kinds, "i8"), "max"
-        )
-        if has_negatives and has_huge and not has_floats:
-            raise InvalidError("no type of 64 bits holds both negative integers and ones from 2**63 on")
-        return self._group.all_reduce(
-            _widened(array, has_floats, has_unsigned and not has_negatives), operation
-        )
+            return reduce(self._group, values, operation)
 
     def gather(self, contents: Contents) -> list[bytes]:
         """Every member's bytes, by rank. In a large group they should be few."""
@@ -314,7 +296,7 @@ class Group:
         It may be of any size. Up to 131,056 conditions and changes, it is one step. If a member is lost in
         the midst of a larger one, the next call with the key completes it, and must bring the same changes.
         """
-        return _applied(self._group.apply(_key(key), _steps(update)))
+        return _applied(self._group.apply(_key(key, self._key_prefix), _steps(update)))
 
     def claim(self, queue: str, count: int) -> int | None:
         """Takes one of the queue's tasks, from 0 to below `count`, which nobody has or has finished.

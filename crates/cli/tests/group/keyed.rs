@@ -37,7 +37,8 @@ fn bounded_counters(client: &mut Client, count: u64) -> (Table, Field<u64>) {
     (table, field)
 }
 
-/// The error of a `call` whose first update is ready just as all nodes stall, until its deadline has passed.
+/// The error of a `call` whose first update is ready just as all nodes stall, until its deadline has passed. The
+/// member holds the task of the queue `held`.
 fn stalled<T: std::fmt::Debug>(
     cluster: &LocalCluster,
     call: impl FnOnce(&mut Group, &mut Client) -> farline::Result<T>,
@@ -46,6 +47,7 @@ fn stalled<T: std::fmt::Debug>(
     let stall = move || nodes.iter().copied().for_each(common::stop);
     let (mut client, fuse) = striking_at(cluster.name(), CommitStep::Ready, stall);
     let mut group = join_alone(&mut client);
+    group.claim(&mut client, "held", 1).unwrap();
     fuse.store(1, SeqCst);
     client.set_timeout(Duration::from_secs(3));
     let error = call(&mut group, &mut client).unwrap_err();
@@ -84,6 +86,29 @@ fn a_late_refusal_names_the_callers_condition() {
     });
     let answer = outcome(client, error);
     assert!(matches!(answer, Ok(None | Some(Outcome::Refused { condition: 0 }))), "{answer:?}");
+}
+
+#[test]
+fn a_task_whose_finish_was_in_doubt_is_held_only_if_it_is_unfinished() {
+    let cluster = common::cluster(Disorder::Mild);
+    let (mut group, ref mut client, error) =
+        stalled(&cluster, |group, client| group.finish(client, "held", 0, &Update::new()));
+    let is_finished = outcome(client, error).unwrap().is_some();
+    assert_eq!(group.claim(client, "held", 1).unwrap().is_none(), is_finished);
+}
+
+#[test]
+fn a_receipt_does_not_keep_the_value_of_an_earlier_call() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, count), mut group, mut update) =
+        (bounded_counters(client, 1), join_alone(client), Update::new());
+    let receipt = update.fetch_add(0, count, 1);
+    let mut apply = || (group.apply(client, "key", &update).unwrap(), receipt.get());
+    assert_eq!([apply(), apply()], [(Applied::Now, Some(0)), (Applied::Before, None)]);
+    assert!(client.update(update.clone()).is_ok());
+    client.drop_table(&table).unwrap();
+    assert!(client.update(update).is_err() && receipt.get().is_none());
 }
 
 #[test]
@@ -146,6 +171,7 @@ fn pauser() {
     let finished = group.finish(client, "tasks", 0, &addition(0, count));
     assert!(matches!([applied, finished], [Err(Error::Paused), Err(Error::Paused)]));
     assert_eq!(group.apply(client, "key", &addition(1, count)).unwrap(), Applied::Now);
+    assert_eq!(group.claim(client, "tasks", 1).unwrap(), Some(0));
     assert_eq!(group.finish(client, "tasks", 0, &addition(1, count)).unwrap(), Applied::Now);
 }
 

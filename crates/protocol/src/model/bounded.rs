@@ -195,8 +195,9 @@ impl Receipt {
         *self.sheet[self.index].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// With `None`, it is blank again.
     #[inline]
-    pub(crate) fn set(&self, value: Option<u64>) {
+    pub fn set(&self, value: Option<u64>) {
         *self.sheet[self.index].lock().unwrap_or_else(PoisonError::into_inner) = value;
     }
 }

@@ -12,9 +12,8 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-import numpy as np
-
 import farline
+import numpy as np
 
 COMMAND, ITEMS = sys.argv[1], np.arange(1_000_000)
 RUN = ["louvain", "--vertices", "2000", "--edges", "12000", "--seed", "1", "--workers", "2", "--run", "old"]
