@@ -146,6 +146,11 @@ def test_another_group_neither_lifts_nor_replaces_the_fence(client, graph, group
         inner.run(lambda _: None)
     client.drop_table(next(it for it in client.tables() if it.name.startswith(f"{name}/guard")))
     assert is_fenced(changes(client, graph)[0])
+
+
+def test_a_transaction_that_only_reads_is_fenced_too(client, graph, group, name):
+    group.join()
+    farline.Group.remove(client, name)
     assert is_fenced(lambda: client.transact(lambda transaction: transaction.get(0, graph.field("label"))))
 
 
