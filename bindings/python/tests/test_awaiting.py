@@ -1,7 +1,7 @@
 """Reads and updates under asyncio."""
 
 import asyncio
-import time
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -139,13 +139,14 @@ def test_many_updates_are_cancelled_together_and_an_inquiry_holds_no_other_call_
     async def main():
         await awaited.update(update)
         with stopped(cluster):
-            tasks = [asyncio.create_task(account(awaited.update(update))) for _ in range(50_000)]
+            tasks = [asyncio.create_task(account(awaited.update(update))) for _ in range(2000)]
             await asyncio.sleep(0)
             wait_until(awaited._carrier._waiting.empty)
-            began = time.thread_time()
+            awaited._native = Mock(wraps=awaited._native)
             assert all(task.cancel() for task in tasks)
             first, *_ = await asyncio.gather(*tasks)
-            assert time.thread_time() - began < 8
+            # Each such call looks at every update in flight.
+            assert awaited._native.end_rows.call_count == 1
             inquiry = asyncio.create_task(has_happened(awaited, first))
             await asyncio.sleep(0.2)
             await asyncio.wait_for(asyncio.to_thread(client.counters), 30)
