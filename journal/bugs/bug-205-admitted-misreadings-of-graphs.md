@@ -11,7 +11,8 @@ Among rows with weights, a row of two fields is in doubt if single spaces would 
 
 **Tests.** `an_index_is_noticed_wherever_it_begins_and_however_it_is_shuffled` and `a_row_that_lacks_a_field_is_no_edge`, in `crates/cli/tests/louvain/vertices.rs`.
 
-**Cost.** A list with no header in which no source repeats, and whose weights are as many and as large as its ids, needs `--columns 1,2,3`.
+**Cost.** A list with no header in which no source repeats, and whose weights are as many and as large as its ids, needs `--columns 1,2,3`. Of over 400 ordinary graphs from NetworkX, cut into up to five files,
+seven that 1839ed06 reads were at first refused. Three were paths that lead downwards, and two had first rows that only another file's first row bore out. Those kinds are read again. A star, and weights of three decimals between semicolons, are not.
 
 **What is left.** A plain list that was cut between lines or within its last field, gzip files that were cut at a joint, and pandas' header `0,1` above rows that it fits. Each is, byte for byte, an ordinary whole
 list of another graph: a list of the karate club begins with `0,1`. To refuse one is to refuse the other, so the second and the last still draw only a warning.

@@ -98,6 +98,7 @@ fn an_index_is_noticed_wherever_it_begins_and_however_it_is_shuffled() {
 fn a_point_that_may_set_off_thousands_is_refused() {
     let scene = Scene::new();
     refuse(&scene, "", "from;to;weight\n1;2;900\n2;3;1.200\n", "line 3: \"1.200\" may have a fraction");
+    refuse(&scene, "", &("1\t2\t1.200\n".repeat(2000) + "2\t3\t900\n"), "line 2001: the weight \"900\"");
     assert_read_as(&scene, "", "1;2;0.5\n2;3;1.200\n", "1 2 0.5\n2 3 1.2\n", 0, "");
 }
 

@@ -27,6 +27,8 @@ pub struct Dialect {
     pub may_have_weights: bool,
     /// Whether most rows have a weight.
     pub expects_weights: bool,
+    /// Whether a weight such as `1.200` is taken for a fraction only because every weight has a point.
+    pub expects_points: bool,
     /// Whether the user has said that every name is what it is written as.
     pub has_literal_names: bool,
     /// Whether the names are such as `NA` is for Namibia.
@@ -74,6 +76,7 @@ impl Dialect {
             seems_numbered: false,
             may_have_weights: true,
             expects_weights: false,
+            expects_points: false,
             has_literal_names: layout.has_literal_names,
             has_codes: false,
             has_blanks_in_names: false,
@@ -88,6 +91,9 @@ impl Dialect {
         if let Some(column) = self.columns.weight {
             let weights = || rows.iter().map(|row| row.get(column));
             self.decimal_mark = DecimalMark::among(weights(), self.separator);
+            let beside_a_bare_one = DecimalMark::among(weights().chain([&b"1"[..]]), self.separator);
+            self.expects_points = beside_a_bare_one != self.decimal_mark
+                && weights().any(|word| beside_a_bare_one.standardize(word).is_err());
             self.expects_weights = 2 * weights().filter(|word| !word.is_empty()).count() > rows.len();
         }
     }

@@ -110,7 +110,8 @@ impl Doubts {
         layout: Layout,
         elsewhere: Option<&NameSet>,
     ) -> Result<Vec<String>> {
-        let is_in_the_rest = |name: &[u8]| survey.rest.has(name) || elsewhere.is_some_and(|it| it.contains(name));
+        let is_in_the_rest =
+            |name: &[u8]| survey.rest.has(name) || elsewhere.is_some_and(|it| it.contains(name));
         let Self { files, rows } = &mut self;
         let sure_edges = files.first_rows.iter().filter(|it| it.witnesses().into_iter().any(is_in_the_rest));
         let their_ends = BTreeSet::from_iter(sure_edges.flat_map(FirstRow::ends));

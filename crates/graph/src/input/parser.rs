@@ -124,6 +124,12 @@ impl Parser {
             (Some(column), None) => Some(row.get(column)).filter(|word| !word.is_empty()),
         };
         let weight = word.map(|word| {
+            ensure!(
+                !dialect.expects_points || word.len() > 3 || !word.iter().all(u8::is_ascii_digit),
+                "the weight {} has no point, so those of the first rows may have one between thousands; write thousands \
+                 with no mark",
+                quote(word)
+            );
             let standard = dialect.decimal_mark.standardize(word)?;
             parse_weight(&standard).map_err(|error| explain_weight(error, dialect, row, attributes.is_some()))
         });

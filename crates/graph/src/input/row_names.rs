@@ -73,7 +73,7 @@ pub fn begin_bare_rows(rows: &[&Row]) -> Result<bool> {
             from.iter().zip(to).filter(|(from, to)| to.checked_sub(**from) != Some(1)).count() <= 1
         };
         let are_next = |one: &[u64], other: &[u64]| leads(one, other) || leads(other, one);
-let is_path = are_next(&first, &second) && !are_next(&second, &third);
+        let is_path = are_next(&first, &second) && !are_next(&second, &third);
         let ((sources, top_source), (targets, top_target)) = (spread(&second), spread(&third));
         // After rows were sorted, sampled or left out, an index still names each once.
         let is_shuffled = are_distinct && (rows.len() >= SHUFFLED_ROWS_MIN || top < rows.len() as u64);
