@@ -1,15 +1,15 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
 use crate::jobs::{self, Progress, Results};
-use crate::room::{self, Shortage};
-use crate::scan::{Scanned, lacks_room, scan};
+use crate::room;
+use crate::scan::{Scanned, scan};
 use crate::schedule;
 use crate::uncounted::{self, Listing};
-use farline::rpc::Rpc;
+use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::Cause;
-use farline_protocol::model::ids::NodeId;
-use farline_protocol::model::job::{Job, NO_TABLES, Retention};
+use farline_protocol::model::ids::{JobId, NodeId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_TABLES, RESTORING, Retention};
 use farline_protocol::timing::{LOST_AFTER, PROBE_INTERVAL, SILENCE_LIMIT};
 use farline_protocol::wire::message::Request;
 use serde::Serialize;
@@ -87,6 +87,23 @@ pub(crate) fn checkpoint(
     client: &mut Client,
     kind: Kind,
     keep: NonZeroUsize,
+    observe: impl FnMut(Progress),
+) -> Result<Checkpoint> {
+    take(client, kind, keep, observe).inspect_err(|error| {
+        let (reason, map) = (error.to_string(), &client.description().map);
+        // The nodes' status tells of it, unless there was nothing to save, or another checkpoint is saving it.
+        if ![NO_TABLES, RESTORING, ALREADY_SCANNING].iter().any(|it| reason.contains(it)) {
+            let sequencer = map.members[map.sequencer().index()].address;
+            let note = Request::Job(JobId(draw_random()), Some(Job::NoteFailure(reason)));
+            jobs::tell(client, std::iter::once((sequencer, note)));
+        }
+    })
+}
+
+fn take(
+    client: &mut Client,
+    kind: Kind,
+    keep: NonZeroUsize,
     mut observe: impl FnMut(Progress),
 ) -> Result<Checkpoint> {
     await_late_members(client)?;
@@ -112,7 +129,15 @@ pub(crate) fn checkpoint(
     if kind == Kind::Scheduled {
         spared.extend(schedule::last_with_a_table(client, &listing).unwrap_or_else(|_| confirmed.clone()));
     }
-    let retention = Retention { keep: keep.get(), confirmed, spared, lineage: listing.lineage() };
+    // One that has lost a shard is no way back, and takes no other's place.
+    let ancestors = listing.ancestors().into_iter().filter(|it| confirmed.contains(it));
+    let mut whole = 1;
+    let earlier = ancestors.take_while(|&it| {
+        let is_kept = whole < keep.get();
+        whole += usize::from(listing.copies(it) > 0);
+        is_kept
+    });
+    let retention = Retention { keep: 1 + earlier.count(), confirmed, spared, lineage: listing.lineage() };
     let supersede = Job::Supersede { state, copies, uncounted, retention };
     let tidying = saved.nodes().map(|address| (address, supersede.clone()));
     let _ = jobs::run_jobs(client, "tidying", tidying, &|_| true, &mut observe);
@@ -134,33 +159,23 @@ fn save(
     removed: &mut Vec<String>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Scanned, Listing)> {
+    let mut were_short = Vec::new();
     loop {
-        let mut listing = uncounted::list(client)?;
+        let listing = uncounted::list(client)?;
         listing.end_other_saves(client)?;
         uncounted::discard(client, &listing, observe)?;
-        if listing.is_short_of_room() {
-            // What has just been discarded may have made enough.
-            listing = uncounted::list(client)?;
-        }
-        let mut retired = if listing.is_short_of_room() {
-            room::retire(client, &listing, kind, keep, Shortage::Expected, observe)?
-        } else {
-            None
+        // Only a save shows how much room it takes, and how much a quota leaves.
+        let shortfalls = match scan(client, true, listing.latest(), observe)? {
+            Ok(saved) => return Ok((saved, listing)),
+            Err(shortfalls) => shortfalls,
         };
-        if retired.is_none() {
-            // A node knows nothing of quotas, of nodes that share its disk, or of tables that have grown.
-            match scan(client, true, listing.latest(), observe) {
-                Err(error) if lacks_room(&error) => {
-                    let listing = uncounted::list(client)?;
-                    let oldest = room::retire(client, &listing, kind, keep, Shortage::Met, observe)?;
-                    retired = Some(oldest.ok_or_else(|| {
-                        Error::Failed(format!("{error}; no older checkpoint can be spared, or not enough of them: see `farline checkpoint list`"))
-                    })?);
-                }
-                other => return other.map(|saved| (saved, listing)),
-            }
+        // A removal may free nothing, as where a file system keeps snapshots. A second would be as vain.
+        let is_still_short = |node| were_short.contains(&node);
+        if shortfalls.keys().copied().any(is_still_short) {
+            return Err(Error::Failed(room::describe(&shortfalls, is_still_short)));
         }
-        removed.extend(retired.map(|state| state.to_string()));
+        room::make(client, &shortfalls, kind, keep, removed, observe)?;
+        were_short.extend(shortfalls.into_keys());
     }
 }
 

@@ -19,6 +19,7 @@ pub mod local;
 mod catalogue;
 mod checkpoint;
 mod drain;
+mod etcd;
 mod jobs;
 mod remnants;
 mod repair;
@@ -35,6 +36,7 @@ mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
+pub use etcd::{await_handover, nodes_known_here, staying_nodes};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;
@@ -107,8 +109,6 @@ impl Admin for Client {
     }
 
     fn verify(&mut self, mut observe: impl FnMut(Progress)) -> Result<Verification> {
-        schedule::holding(self, &mut observe, |client, observe| {
-            Ok(scan::scan(client, false, None, observe)?.verification())
-        })
+        schedule::holding(self, &mut observe, |client, observe| scan::verify(client, observe))
     }
 }

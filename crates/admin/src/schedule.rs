@@ -7,15 +7,21 @@ use crate::jobs::{self, Progress};
 use crate::uncounted::Listing;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
+use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{self, Job, JobResult, NO_TABLES, RESTORING, StateId};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT};
+use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, RecvTimeoutError, TryRecvError};
+use std::time::Duration;
 
 /// How many checkpoints are kept for their dropped tables, at most. Every checkpoint lists all the others.
 const KEPT_FOR_TABLES_MAX: usize = 32;
+/// A node keeps a hold for [`STANDSTILL_MAX`] at least.
+const RENEWAL_INTERVAL: Duration = STANDSTILL_MAX.checked_div(4).unwrap();
 
 /// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save.
 pub fn take_scheduled_checkpoint(cluster: &str) -> Result<(), String> {
@@ -33,11 +39,20 @@ pub(crate) fn holding<T>(
     observe: &mut dyn FnMut(Progress),
     work: impl FnOnce(&mut Client, &mut dyn FnMut(Progress)) -> Result<T>,
 ) -> Result<T> {
-    // For a fresh map, which says whom to ask.
-    client.tables()?;
-    let (id, map) = (JobId(draw_random()), client.description().map.clone());
-    let nodes = Vec::from_iter(map.active().map(|member| map.members[member.index()].address));
+    let (id, cluster) = (JobId(draw_random()), client.cluster().to_string());
+    let nodes = active_nodes(client)?;
     let requests = |job: Job| nodes.iter().map(move |&node| (node, Request::Job(id, Some(job.clone()))));
+    let (renewing, is_over) = mpsc::channel::<()>();
+    std::thread::Builder::new().name("hold".into()).spawn(move || {
+        while is_over.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            let Ok(mut client) = Client::connect(&cluster) else { continue };
+            if let (Ok(nodes), Err(TryRecvError::Empty)) = (active_nodes(&mut client), is_over.try_recv()) {
+                client.ask_each(
+                    nodes.into_iter().map(|node| (node, Request::Job(id, Some(Job::HoldSchedule)))),
+                );
+            }
+        }
+    })?;
     let is_running = |response: &_| matches!(response, Ok(Response::Job(job::Progress::Running { .. })));
     let result = loop {
         let responses = client.ask_each_within(SILENCE_LIMIT, requests(Job::HoldSchedule));
@@ -49,30 +64,39 @@ pub(crate) fn holding<T>(
         observe(Progress { stage: "waiting", done_bytes: 0, total_bytes: 0 });
         std::thread::sleep(PROBE_INTERVAL);
     };
+    drop(renewing);
     jobs::tell(client, requests(Job::ReleaseSchedule));
     result
 }
 
-/// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them. Those that were
-/// asked for do not count, since they go without regard to their tables. In doubt a checkpoint is among these.
+fn active_nodes(client: &mut Client) -> Result<Vec<SocketAddr>> {
+    // For a fresh map.
+    client.tables()?;
+    let map = &client.description().map;
+    Ok(map.active().map(|member| map.members[member.index()].address).collect())
+}
+
+/// The scheduled checkpoints that have a table which neither the cluster has, nor any later one of them on as many
+/// machines. Those that were asked for do not count, since they go without regard to their tables.
+/// In doubt a checkpoint is among these.
 pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Result<Vec<StateId>> {
     let mut scheduled = listing.ancestors();
     scheduled.retain(|&state| listing.kind(state) == Kind::Scheduled);
-    let mut seen = BTreeSet::from_iter(client.description().tables.iter().map(|entry| entry.spec.nonce));
-    let mut last = Vec::new();
+    let live = client.description().tables.iter().map(|entry| (entry.spec.nonce, Some(COPIES)));
+    let (mut most_copies, mut last) = (BTreeMap::from_iter(live), Vec::new());
     for state in scheduled {
-        let is_news = |table: &&TableSpec| seen.insert(table.nonce) && !is_passing(&table.name);
+        let copies = Some(listing.copies(state));
+        let is_news = |table: &&TableSpec| {
+            let most = most_copies.entry(table.nonce).or_default();
+            // farline makes its own tables in order to drop them, and a run does so at every level.
+            std::mem::replace(most, copies.max(*most)) < copies && farline::owner_of(table).is_none()
+        };
         if tables_of(client, listing, state)?.is_none_or(|tables| tables.iter().filter(is_news).count() > 0) {
             last.push(state);
         }
     }
     last.truncate(KEPT_FOR_TABLES_MAX);
     Ok(last)
-}
-
-/// Whether a table is one that farline's own commands make in order to drop it. A run does so at every level.
-fn is_passing(name: &str) -> bool {
-    (name.starts_with("job-") && name.contains('/')) || name.starts_with(crate::restore::table::PREFIX)
 }
 
 fn tables_of(client: &mut Client, listing: &Listing, state: StateId) -> Result<Option<Vec<TableSpec>>> {

@@ -101,6 +101,9 @@ impl Client {
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
         let sets = Sets { selection: selection.cloned(), ..self.check_sets([(token.tag, records)])? };
+        if at.is_some() {
+            self.learn_of_restores(&sets.places)?;
+        }
         self.start_reads(token.serial, at, &sets, 0..1);
         self.spare_sets = sets;
         Ok(())
@@ -208,6 +211,7 @@ impl Client {
         give: impl FnOnce(&mut Intake),
     ) -> Result<()> {
         let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
+        self.guard.admit(handover.map(|handover| handover.at))?;
         let mut driver = self.connection.driver_at(lifetime.start);
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
         if handover

@@ -6,7 +6,7 @@ use crate::{
     Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
@@ -23,6 +23,8 @@ pub struct Transaction<'a> {
     /// Each record read so far, as one of the records of a read.
     fetched: HashMap<RecordId, (Records, usize)>,
     update: Update,
+    /// The fields on which it has a condition, by their offsets.
+    required: HashSet<(RecordId, u16)>,
     changes: bool,
     /// How many of the update's steps have been sorted into `changed`.
     sorted_steps: usize,
@@ -50,7 +52,8 @@ impl Client {
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
         let work = self.take_on();
-        let handover = Handover { is_one_update: true, ..work.handover() };
+        let handover = work.handover().of_one_update();
+        self.check_term()?;
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot {
@@ -63,6 +66,7 @@ impl Client {
                 snapshot,
                 fetched: HashMap::new(),
                 update: Update::new(),
+                required: HashSet::new(),
                 changes: false,
                 sorted_steps: 0,
                 changed: HashMap::new(),
@@ -91,11 +95,7 @@ impl Client {
     }
 
     fn commit(&mut self, started: Instant, handover: Handover, update: &Update) -> Result<Outcome> {
-        self.in_time_left(started, COMMIT_TIME_MIN, |client| {
-            let token = client.awaited_token();
-            client.start_update(token, Some(handover), update)?;
-            client.await_update(token)
-        })
+        self.in_time_left(started, COMMIT_TIME_MIN, |client| client.update_part(handover, update))
     }
 
     /// Gives one step of a transaction or an export what is left of the timeout since `started`, or `least` if that is more.
@@ -130,9 +130,11 @@ impl Transaction<'_> {
         }
         let record = RecordId(field.shape.place(id));
         self.fetch([record])?;
-        let (records, index) = &self.fetched[&record];
-        // Compared as bytes, so that a float that is not a number equals itself.
-        self.update.require(id, field.raw(), Comparison::Equal, records.get(*index, field.raw()));
+        if self.required.insert((record, field.offset)) {
+            let (records, index) = &self.fetched[&record];
+            // Compared as bytes, so that a float that is not a number equals itself.
+            self.update.require(id, field.raw(), Comparison::Equal, records.get(*index, field.raw()));
+        }
         self.get_unchecked(id, field)
     }
 
@@ -165,7 +167,9 @@ impl Transaction<'_> {
             self.process.refuse_child()?;
             let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
                 let token = client.awaited_token();
-                client.start_read(token, self.snapshot, ids.iter().copied())?;
+                // So a transaction that changes nothing is fenced too.
+                let guard = client.guard.place().map(RecordId);
+                client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
             })?;
             self.snapshot = Some(records.snapshot());

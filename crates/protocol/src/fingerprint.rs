@@ -10,7 +10,7 @@ use crate::model::forms::Forms;
 use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
-use crate::model::job::{Digest, Folder, Job, JobResult, Progress, Room};
+use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
 use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
@@ -108,6 +108,7 @@ const FINGERPRINTS: &[&str] = &[
     "cd68ac63991bd7f7",
     "a8168f914867db49",
     "86bca9b6af143751",
+    "2b308685e77f7e21",
 ];
 
 #[test]
@@ -147,7 +148,6 @@ fn shapes() -> String {
     trace::<Result<JobResult, String>>(tracer, "Result");
     trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
-    trace::<Room>(tracer, "Room");
     trace::<StopStep>(tracer, "StopStep");
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");
