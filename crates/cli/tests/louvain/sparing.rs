@@ -1,4 +1,4 @@
-//! No output replaces a file of the graph, or becomes one.
+//! No output replaces a file of the graph, or becomes one, and no run takes a user's table.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -78,4 +78,16 @@ fn no_part_writes_into_the_share_of_one_that_is_lost() {
     scene.interrupt_parts(["graph", "parts"]);
     fail(scene.start_part("graph --out alias/0", 0, 2), REFUSAL);
     assert_untouched(&scene);
+}
+
+#[test]
+fn a_users_table_is_not_taken_for_that_of_a_run() {
+    let scene = prepare();
+    succeed(scene.start("table create job-mine/run --records 3 token:u64 text:bytes500"));
+    for command in ["louvain graph --run mine", "discard mine"] {
+        fail(scene.start(command), "belongs to no run");
+    }
+    assert_eq!(scene.tables(), ["job-mine/run"]);
+    scene.interrupt_parts(["graph", "parts"]);
+    assert!(super::common::connect(&scene.cluster).open_table("job-test/run").unwrap().owner().is_some());
 }

@@ -24,6 +24,10 @@ pub const FREE: u64 = 0;
 /// The charter's token while the run's tables are being dropped. Until then it is the run's nonce.
 pub const ENDED: u64 = 1;
 
+fn schema() -> Schema {
+    Schema::new().plain("token", Type::U64).plain("text", Type::Bytes(TEXT_BYTES as _))
+}
+
 pub fn new_token() -> u64 {
     fastrand::u64(ENDED + 1..)
 }
@@ -91,8 +95,8 @@ pub struct Standing {
 
 impl Run {
     pub(crate) fn provide(client: &mut Client, name: &str, parts: usize) -> farline::Result<Self> {
-        let schema = Schema::new().plain("token", Type::U64).plain("text", Type::Bytes(TEXT_BYTES as _));
-        match client.create_table(&format!("job-{name}/run"), &schema, FIRST_PART + parts as u64) {
+        let (table, records) = (format!("job-{name}/run"), FIRST_PART + parts as u64);
+        match client.create_table_for(fastrand::u32(..), &table, &schema(), records) {
             Err(farline::Error::TableExists(_)) => Self::open(client, name),
             table => Self::new(name, table?),
         }
@@ -103,7 +107,14 @@ impl Run {
         Self::new(name, client.open_table(&format!("job-{name}/run"))?)
     }
 
+    /// A user's table may have such a name. That of an older run has no owner's mark, and is known by its fields.
     fn new(name: &str, table: Table) -> farline::Result<Self> {
+        if table.owner().is_none() && *table.schema() != schema() {
+            return Err(farline::Error::Invalid(format!(
+                "the table {:?} belongs to no run, so no run can be called {name}",
+                table.name()
+            )));
+        }
         Ok(Self { name: name.into(), token: table.field("token")?, table })
     }
 
