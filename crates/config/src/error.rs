@@ -40,6 +40,13 @@ pub enum Error {
     /// No endpoint of etcd gave a usable response.
     #[error("no response from etcd: {0}")]
     Etcd(String),
+    /// The value in etcd does not prove the secret.
+    #[error(
+        "the map in etcd does not prove this machine's secret: it is of a cluster with another secret or of an earlier \
+         release, or somebody else has written it. If the secret is right and no node of another release runs, delete the \
+         cluster's keys under /farline/ in etcd, and any members that run put their map back"
+    )]
+    Unproven,
     /// The environment's settings for TLS are unusable.
     #[error("{0}")]
     Tls(String),

@@ -12,6 +12,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::members::{Answer, Members, number};
+use crate::seal::Seal;
 use crate::{ClusterName, Error, HEADING_BYTES, Version, compression, parity};
 
 /// How often a value is written, while it arrives damaged.
@@ -23,6 +24,8 @@ pub const LARGE_VALUE_BYTES: usize = 24 << 10;
 pub(crate) struct Etcd {
     pub cluster: ClusterName,
     pub members: Members,
+    /// Once it has been needed.
+    pub seal: Option<Seal>,
     /// In base64, as the gateway wants all bytes.
     key: String,
     checksum_key: String,
@@ -58,6 +61,7 @@ impl Etcd {
         Self {
             cluster: cluster.clone(),
             members: Members::new(cluster),
+            seal: None,
             key,
             checksum_key,
             parity_key,

@@ -21,6 +21,7 @@ mod place;
 mod presence;
 mod roster;
 mod scouting;
+mod seal;
 mod secret;
 mod signpost;
 mod tls;

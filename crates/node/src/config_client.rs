@@ -34,7 +34,7 @@ impl ConfigClient {
                 let _node_may_be_gone = response.send(match result {
                     Ok(configuration) => Ok(Ok(configuration)),
                     // A node that has been in a cluster may hold records, and stays.
-                    Err(error) if is_of_other_versions(&error) && !has_found_a_value => Err(error),
+                    Err(error) if is_of_another_cluster(&error) && !has_found_a_value => Err(error),
                     Err(error) => Ok(Err(format!("{error:#}"))),
                 });
                 waker.wake();
@@ -71,8 +71,9 @@ impl ConfigClient {
     }
 }
 
-fn is_of_other_versions(error: &anyhow::Error) -> bool {
+fn is_of_another_cluster(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Unusable::OtherVersions(_)))
+        || matches!(error.downcast_ref(), Some(farline_config::Error::Unproven))
 }
 
 /// Returns what the configuration store holds afterwards. `last` is the value last returned.
@@ -83,7 +84,7 @@ fn exchange(
 ) -> anyhow::Result<Configuration> {
     let (mut doubt, version) = (None, last.as_ref().map(|&(version, _)| version));
     if let Some(value) = value {
-        match config_store.swap(version, &value.to_stored()) {
+        match config_store.swap_sealed(version, &value.to_stored()) {
             Ok(Some(new)) => {
                 *last = Some((new, value.clone()));
                 return Ok(value.clone());
@@ -92,16 +93,15 @@ fn exchange(
             Err(error) => doubt = Some(error),
         }
     }
-    let found = config_store.read()?;
-    let is_unchanged = found.as_ref().map(|&(version, _)| version) == version;
+    let (found, bytes) = config_store.read_proven()?;
+    let is_unchanged = found == version;
     // A swap in doubt is over once the configuration store has moved on, and the node sees from the value whose it is.
     if let Some(error) = doubt.filter(|_| is_unchanged) {
         return Err(error.into());
     }
     if !is_unchanged || version.is_some_and(|version| version.mark.is_none()) {
         *last = found
-            .map(|(version, bytes)| Configuration::from_stored(&bytes).map(|it| (version, it)))
-            .transpose()?;
+            .zip(Some(bytes.as_deref().map(Configuration::from_stored).transpose()?.unwrap_or_default()));
     }
     Ok(last.as_ref().map(|(_, configuration)| configuration.clone()).unwrap_or_default())
 }

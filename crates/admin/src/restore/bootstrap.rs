@@ -22,8 +22,9 @@ fn failed(error: impl std::fmt::Display) -> Error {
 }
 
 pub fn read_configuration(config_store: &mut ConfigStore) -> Result<(Option<Version>, Configuration)> {
-    let Some((version, bytes)) = config_store.read().map_err(failed)? else { return Ok(Default::default()) };
-    Ok((Some(version), Configuration::from_stored(&bytes).map_err(failed)?))
+    let (version, bytes) = config_store.read_proven().map_err(failed)?;
+    let configuration = bytes.as_deref().map(Configuration::from_stored).transpose().map_err(failed)?;
+    Ok((version, configuration.unwrap_or_default()))
 }
 
 /// Returns whether the configuration store was still at `version`.
@@ -32,7 +33,7 @@ pub fn swap(
     version: Option<Version>,
     configuration: &Configuration,
 ) -> Result<bool> {
-    Ok(config_store.swap(version, &configuration.to_stored()).map_err(failed)?.is_some())
+    Ok(config_store.swap_sealed(version, &configuration.to_stored()).map_err(failed)?.is_some())
 }
 
 /// Asks the nodes that wait beside `map` to make themselves known, and returns those that have so far.

@@ -6,11 +6,12 @@ use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::process::{Child, Command, Stdio};
 
+use farline_protocol::map::Configuration;
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{Sandbox, cluster, connect, json, map, signal, stop, succeed, wait_until};
+use crate::common::{Sandbox, cluster, connect, fail, json, map, signal, stop, succeed, wait_until};
 use crate::etcd_server::{EtcdServer, free_endpoint};
 use crate::rig::{Numbers, finish_load, kill, pids, start_load, wait_until_trails, wait_until_whole};
 
@@ -173,6 +174,47 @@ fn a_client_that_remembers_no_node_asks_the_one_on_its_machine_while_etcd_is_dow
     lab.etcd.silence();
     fs::remove_file(lab.sandbox.path(".config/farline/lab.secret.nodes")).unwrap();
     assert!(succeed(&mut lab.farline("get t 0")).contains("x=7"));
+}
+
+#[test]
+fn no_node_gives_up_its_records_at_the_word_of_somebody_without_the_secret() {
+    let mut lab = Lab::start(3);
+    let (mut store, before) = (lab.etcd.cluster("lab").config_store(), map(&lab.name));
+    let mut forge = |forgery: &dyn Fn(Configuration) -> Configuration| {
+        wait_until("the forgery is in etcd", || {
+            let (version, bytes) = store.read().unwrap().unwrap();
+            let forged = forgery(Configuration::from_stored(&bytes).unwrap());
+            store.swap(Some(version), &forged.to_stored()).unwrap().is_some()
+        });
+    };
+    forge(&|found| found.cleared(None));
+    // A new node must not pass it on under its own seal.
+    lab.add_nodes(3);
+    wait_until("the members have put their map back", || {
+        let (_, bytes) = lab.etcd.cluster("lab").config_store().read().unwrap().unwrap();
+        Configuration::from_stored(&bytes).unwrap().map().is_some_and(|it| it.cluster == before.cluster)
+    });
+    lab.assert_has_the_record();
+
+    forge(&|found| found);
+    fail(&mut lab.farline("repair"), "does not prove this machine's secret");
+}
+
+#[test]
+fn the_stop_of_a_release_without_seals_still_opens() {
+    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::new());
+    let mut store = etcd.cluster("lab").config_store();
+    store.swap(None, include_bytes!("stopped-0.2.0.json")).unwrap();
+    let mut lab = Lab { name: etcd.cluster("lab").to_string(), etcd, sandbox, nodes: Vec::new() };
+    succeed(&mut lab.farline("secret"));
+    lab.nodes.push(lab.farline("node --agent-threads 1").stderr(Stdio::null()).spawn().unwrap());
+    let mut stored = || Configuration::from_stored(&store.read().unwrap().unwrap().1).unwrap();
+    wait_until("the node has entered itself", || !stored().founders.is_empty());
+    let stopped = stored().stopped.unwrap();
+    assert_eq!(
+        (stopped.checkpoint.as_deref(), stopped.nodes),
+        (Some("1799485742171-e92877e13ae701c6-1-11"), 3)
+    );
 }
 
 #[test]

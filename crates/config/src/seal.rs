@@ -1,0 +1,127 @@
+//! Proves that a value in an etcd of the user's own was written by a holder of the secret. Anybody may be able to write there.
+//!
+//! The value is a JSON object, and its last field, `seal`, is a keyed hash of the rest. Somebody without the secret can
+//! still delete the value or put an earlier one back, which the nodes treat like an etcd that has lost its data.
+
+use serde_json::{Value, json};
+
+use crate::{Backend, ClusterName, ConfigStore, Error, Version};
+
+const FIELD: &str = r#","seal":""#;
+const END: &str = r#""}"#;
+const SEAL_BYTES: usize = FIELD.len() + 2 * blake3::OUT_LEN + END.len();
+/// Epochs go on from that of a stop, so a forged one must not use them up.
+const UNPROVEN_EPOCH_MAX: u64 = 1 << 31;
+
+pub(crate) struct Seal {
+    key: [u8; 32],
+    /// From then on, nothing that lacks the seal is believed.
+    has_been_seen: bool,
+}
+
+impl std::fmt::Debug for Seal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Seal").finish_non_exhaustive()
+    }
+}
+
+impl Seal {
+    fn of(cluster: &ClusterName) -> Result<Seal, Error> {
+        let material = [&cluster.secret()?, cluster.name_on_links().as_bytes()].concat();
+        Ok(Seal { key: blake3::derive_key("farline stored value 1", &material), has_been_seen: false })
+    }
+
+    /// What takes the place of the object's last brace.
+    fn ending(&self, body: &[u8]) -> String {
+        format!("{FIELD}{}{END}", blake3::keyed_hash(&self.key, body))
+    }
+
+    fn close(&self, object: &[u8]) -> Vec<u8> {
+        let body = object.strip_suffix(b"}").expect("it is a JSON object");
+        [body, self.ending(body).as_bytes()].concat()
+    }
+
+    /// Returns what may be believed of a stored value.
+    fn open(&mut self, value: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let (body, ending) = value.split_at(value.len().saturating_sub(SEAL_BYTES));
+        // Hashes compare in constant time.
+        if blake3::hash(ending) == blake3::hash(self.ending(body).as_bytes()) {
+            self.has_been_seen = true;
+            return Ok(Some([body, b"}"].concat()));
+        }
+        // A map may be that of running nodes, whose secret this process lacks. So it must not be written over.
+        let value =
+            serde_json::from_slice::<Value>(value).ok().filter(|it| it.get("map") == Some(&Value::Null));
+        let vacancy = &value.ok_or(Error::Unproven)?["vacancy"];
+        // A stop may have been that of an earlier release, or have come before a change of the secret.
+        let is_believed =
+            !self.has_been_seen && vacancy["epoch"].as_u64().is_some_and(|it| it < UNPROVEN_EPOCH_MAX);
+        Ok(is_believed.then(|| json!({ "configuration": null, "vacancy": vacancy }).to_string().into()))
+    }
+}
+
+impl ConfigStore {
+    /// As [`read`](Self::read), for whoever acts on the value. A value that does not prove the secret is an error if it has a
+    /// map. Otherwise only what a stop has left in it is returned, and without that the store counts as empty.
+    pub fn read_proven(&mut self) -> Result<(Option<Version>, Option<Vec<u8>>), Error> {
+        let Some((version, value)) = self.read()? else { return Ok((None, None)) };
+        Ok((Some(version), if let Some(seal) = self.seal()? { seal.open(&value)? } else { Some(value) }))
+    }
+
+    /// As [`swap`](Self::swap), for a JSON object that [`read_proven`](Self::read_proven) is to return.
+    pub fn swap_sealed(
+        &mut self,
+        expected: Option<Version>,
+        object: &[u8],
+    ) -> Result<Option<Version>, Error> {
+        let Some(sealed) = self.seal()?.map(|seal| seal.close(object)) else {
+            return self.swap(expected, object);
+        };
+        let version = self.swap(expected, &sealed)?;
+        self.seal()?.into_iter().for_each(|seal| seal.has_been_seen |= version.is_some());
+        Ok(version)
+    }
+
+    /// Only a holder of the secret can write to the other kinds of store.
+    fn seal(&mut self) -> Result<Option<&mut Seal>, Error> {
+        let Backend::Etcd(etcd) = &mut self.0 else { return Ok(None) };
+        if etcd.seal.is_none() && !etcd.cluster.is_guarded() {
+            etcd.seal = Some(Seal::of(&etcd.cluster)?);
+        }
+        Ok(etcd.seal.as_mut())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seal(key: u8) -> Seal {
+        Seal { key: [key; 32], has_been_seen: false }
+    }
+
+    #[test]
+    fn a_map_is_believed_only_with_the_seal_of_the_same_secret() {
+        let object = br#"{"map":"1","configuration":7}"#;
+        let sealed = seal(1).close(object);
+        assert_eq!(serde_json::from_slice::<Value>(&sealed).unwrap()["configuration"], 7);
+        assert_eq!(seal(1).open(&sealed).unwrap().unwrap(), object);
+        let changed = String::from_utf8(sealed).unwrap().replace(":7", ":8").into_bytes();
+        for forged in [&object[..], &changed, &seal(2).close(object), b"nonsense", b""] {
+            assert!(matches!(seal(1).open(forged), Err(Error::Unproven)));
+        }
+    }
+
+    #[test]
+    fn only_a_new_process_believes_an_unproven_stop_and_nothing_beside_it() {
+        let stop = |epoch: u32| format!(r#"{{"map":null,"configuration":7,"vacancy":{{"epoch":{epoch}}}}}"#);
+        let mut reader = seal(1);
+        assert_eq!(
+            reader.open(stop(9).as_bytes()).unwrap().unwrap(),
+            br#"{"configuration":null,"vacancy":{"epoch":9}}"#
+        );
+        assert_eq!(reader.open(stop(u32::MAX).as_bytes()).unwrap(), None);
+        reader.open(&seal(1).close(br#"{"map":null}"#)).unwrap();
+        assert_eq!(reader.open(stop(9).as_bytes()).unwrap(), None);
+    }
+}
