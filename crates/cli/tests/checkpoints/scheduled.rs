@@ -32,7 +32,7 @@ fn checkpoint_status(lab: &Lab) -> Value {
 fn each_kind_replaces_only_its_own_and_the_last_with_a_dropped_table_stays() {
     let lab = Lab::new(3);
     let asked_for = take(&lab, "");
-    succeed(&mut lab.farline("table create job-1/level --records 1 label:u64"));
+    lab.client().create_table_for(1, "job-1/level", &Schema::new().plain("label", Type::U64), 1).unwrap();
     scheduled(&lab);
     succeed(&mut lab.farline("table drop job-1/level"));
     let with_wide = scheduled(&lab);
@@ -107,6 +107,19 @@ fn a_long_restore_holds_the_schedule_back_to_its_end() {
         delay.take_if(|_| progress.stage == "creating").into_iter().for_each(std::thread::sleep);
     });
     restored.unwrap();
+}
+
+#[test]
+fn the_status_tells_of_a_checkpoint_that_failed_before_any_save() {
+    let lab = Lab::new(3);
+    take(&lab, "");
+    let link = lab.disk(1).join("checkpoint-1-000000000000000a-1-1");
+    std::os::unix::fs::symlink("nowhere", &link).unwrap();
+    fail(&mut lab.farline("checkpoint"), "leads nowhere");
+    assert!(checkpoint_status(&lab)["failure"].as_str().is_some_and(|it| it.contains("leads nowhere")));
+    std::fs::remove_file(link).unwrap();
+    take(&lab, "");
+    assert_eq!(checkpoint_status(&lab)["failure"], Value::Null);
 }
 
 #[test]
