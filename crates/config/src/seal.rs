@@ -26,9 +26,9 @@ impl std::fmt::Debug for Seal {
 }
 
 impl Seal {
-    fn of(cluster: &ClusterName) -> Result<Seal, Error> {
-        let material = [&cluster.secret()?, cluster.name_on_links().as_bytes()].concat();
-        Ok(Seal { key: blake3::derive_key("farline stored value 1", &material), has_been_seen: false })
+    fn of(cluster: &ClusterName, secret: &[u8; 32]) -> Seal {
+        let material = [secret, cluster.name_on_links().as_bytes()].concat();
+        Seal { key: blake3::derive_key("farline stored value 1", &material), has_been_seen: false }
     }
 
     /// What takes the place of the object's last brace.
@@ -82,11 +82,18 @@ impl ConfigStore {
         Ok(version)
     }
 
+    /// Has it seal with this secret, in place of the one that this machine keeps.
+    pub fn seal_with(&mut self, secret: &[u8; 32]) {
+        if let Backend::Etcd(etcd) = &mut self.0 {
+            etcd.seal = (!etcd.cluster.is_guarded()).then(|| Seal::of(&etcd.cluster, secret));
+        }
+    }
+
     /// Only a holder of the secret can write to the other kinds of store.
     fn seal(&mut self) -> Result<Option<&mut Seal>, Error> {
         let Backend::Etcd(etcd) = &mut self.0 else { return Ok(None) };
         if etcd.seal.is_none() && !etcd.cluster.is_guarded() {
-            etcd.seal = Some(Seal::of(&etcd.cluster)?);
+            etcd.seal = Some(Seal::of(&etcd.cluster, &etcd.cluster.secret()?));
         }
         Ok(etcd.seal.as_mut())
     }

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use farline::Client;
-use farline_config::ClusterName;
+use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::{Configuration, Member};
 use rustix::process::Signal;
 
@@ -76,12 +76,21 @@ impl Scene {
     fn end_members_elsewhere(&mut self) {
         self.members.iter().copied().for_each(stop);
         self.end_nodes();
-        let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
-        let (version, bytes) = store.read().unwrap().unwrap();
-        let mut stored: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+        let mut store = self.store();
+        let (version, bytes) = store.read_proven().unwrap();
+        let mut stored: serde_json::Value = serde_json::from_slice(&bytes.unwrap()).unwrap();
         let members = stored["configuration"]["opened"]["map"]["members"].as_array_mut().unwrap();
         members.iter_mut().for_each(|member| member["network"] = 7.into());
-        store.swap(Some(version), stored.to_string().as_bytes()).unwrap().unwrap();
+        store.swap_sealed(version, stored.to_string().as_bytes()).unwrap().unwrap();
+    }
+
+    /// The nodes believe what is written through this.
+    fn store(&self) -> ConfigStore {
+        let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
+        if let Ok(secret) = std::fs::read_to_string(self.sandbox.path(".config/farline/lab.secret")) {
+            store.seal_with(&hex::FromHex::from_hex(secret.trim()).unwrap());
+        }
+        store
     }
 
     fn end_nodes(&mut self) {
@@ -94,11 +103,11 @@ impl Scene {
     }
 
     fn change_addresses(&self) {
-        let mut store = self.name.parse::<ClusterName>().unwrap().config_store();
+        let mut store = self.store();
         wait_until("the addresses are changed", || {
-            let (version, bytes) = store.read().unwrap().unwrap();
-            let changed = String::from_utf8(bytes).unwrap().replace("127.0.0.1:", "127.0.0.9:");
-            store.swap(Some(version), changed.as_bytes()).unwrap().is_some()
+            let (version, bytes) = store.read_proven().unwrap();
+            let changed = String::from_utf8(bytes.unwrap()).unwrap().replace("127.0.0.1:", "127.0.0.9:");
+            store.swap_sealed(version, changed.as_bytes()).unwrap().is_some()
         });
     }
 
