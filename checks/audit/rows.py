@@ -7,8 +7,6 @@
 Exit status: 0 if every promise that was checked held, 1 if one was broken, 2 if a check could not run."""
 import os, sys
 
-if os.geteuid():
-    print("could not run: namespaces need root"), sys.exit(2)
 if os.getpid() != 1:  # Namespaces of its own keep its ports and mounts apart, and leave no process behind.
     os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", sys.executable, "-B", *sys.argv])
 import contextlib, json, operator, random, re, shutil, signal, socket, struct, subprocess as sp, tempfile, threading, traceback, urllib.request
