@@ -130,7 +130,7 @@ fn a_part_that_never_comes_is_done_without_and_a_stopped_parent_holds_nobody_up(
     assert_as_good(&expected, modularity(other), &scene.read_by_manifest("out2"));
     // So does a worker that sees a change through while another part drops the tables, and is ended before it can look again.
     let schema = Schema::new().counter("count", Type::U64);
-    common::connect(&scene.cluster).create_table(&format!("{group}/guard-9-0"), &schema, 1).unwrap();
+    common::connect(&scene.cluster).create_table_for(7, &format!("{group}/guard-9-0"), &schema, 1).unwrap();
     send(still.id(), Signal::CONT);
     assert_as_good(&expected, modularity(still), &scene.read_by_manifest("out1"));
     assert_eq!(scene.tables(), [""; 0]);
@@ -291,4 +291,21 @@ fn a_part_of_a_discarded_run_that_wakes_late_leaves_a_new_run_of_that_name_alone
     drop(held);
     succeed(fresh.set_free());
     assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_worker_that_dies_while_the_cluster_cannot_be_reached_is_replaced_by_one_that_waits() {
+    let scene = Scene::new();
+    let expected = prepare(&scene);
+    let mut run = scene.start_stepped("louvain graph --workers 1 --json --out out");
+    let held = run.lead_to(MOVING);
+    // Connecting then fails at once, where nodes that stand still would make it take a minute.
+    let secret = std::path::Path::new(scene.cluster.name()).join("secret");
+    std::fs::rename(&secret, secret.with_extension("away")).unwrap();
+    send(held.worker, Signal::KILL);
+    let next = run.next_report().expect("the part has given up");
+    std::fs::rename(secret.with_extension("away"), &secret).unwrap();
+    assert!(matches!(&next.report, Report::Line(line) if line.starts_with("trying again: cannot connect")));
+    drop(next);
+    assert_as_good(&expected, modularity(run.set_free()), &scene.read("out"));
 }
