@@ -146,7 +146,7 @@ fn a_field_that_is_read_many_times_is_one_condition() {
     let (table, [limit, _]) = open(&cluster);
     let done = client.transact(|transaction| {
         let sum = (0..140_000).map(|_| transaction.get(0, limit)).sum::<farline::Result<i64>>()?;
-        other.update(Update::new().set(0, limit, 1).clone())?;
+        assert_eq!(other.update(Update::new().set(0, limit, 1).clone())?, Outcome::Committed);
         tries += 1;
         transaction.set(1, limit, sum);
         Ok(())
