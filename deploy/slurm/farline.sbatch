@@ -138,6 +138,8 @@ until is_stopped; do
   elif try_to_stop; then
     break
   fi
+  # A stop is refused while the nodes are ending for another, and the supervisors speak only after that.
+  for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
 done
 ! grep -q 'is confirmed' "$folder/stop.out" ||
   echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"

@@ -10,6 +10,8 @@ Two models that tested 1839ed06 found it, one with the steps ended during the st
 
 **What was rejected.** The finders proposed to require that some step has ended with status 0. A drained machine's step does that too. To require it of all steps but two would fail a good job that had lost three machines over its life.
 
-**Test.** The last four jobs of `deploy/slurm/test`. With the old script the second of them had status 0.
+**A failed try.** The first form made its three attempts one straight after another. A model that tested it stopped a job from outside. All three were refused in the second for which the nodes linger, and the job failed though all was saved. The script now gives the supervisors 5 s after each.
+
+**Test.** The last six jobs of `deploy/slurm/test`. `kill` had status 0 with the old script, and `outside` had status 1 with the first form.
 
 **Cost.** If the job's own command stops the cluster, and that stop cannot clear the map, the job has status 1 though all was saved.
