@@ -122,6 +122,7 @@ fn take(
     let uncounted = confirm(client, kind, &mut saved, &mut observe).map_err(|error| {
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
+    crate::saved::record_checkpoint(client, state);
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
     let (confirmed, mut spared): (Vec<_>, Vec<_>) =

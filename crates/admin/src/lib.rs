@@ -28,10 +28,12 @@ mod resume;
 mod room;
 mod safety;
 mod salvage;
+mod saved;
 mod scan;
 mod schedule;
 mod status;
 mod stop;
+mod surveyed;
 mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};

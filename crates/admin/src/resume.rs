@@ -5,7 +5,7 @@
 
 use crate::jobs::Progress;
 use crate::restore::{self, Restore, Restored, bootstrap, read_configuration};
-use crate::{Status, status};
+use crate::{Status, status, surveyed};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Options, Result};
 use farline_config::ClusterName;
@@ -51,7 +51,14 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     if configuration.map().is_none() {
         let enough = stopped.map(|it| it.nodes.max(COPIES)).filter(|&enough| founders.len() >= enough);
         if enough.is_some() {
-            bootstrap::await_founders(&mut config_store, enough, configuration.is_for_restore, &mut false)?;
+            let forerunner = surveyed::forerunner(&configuration);
+            bootstrap::await_founders(
+                &mut config_store,
+                forerunner,
+                enough,
+                configuration.is_for_restore,
+                &mut false,
+            )?;
         }
         let waits = enough.is_none() && founders.iter().any(|founder| founder.address == node);
         return Ok(if waits {
@@ -66,12 +73,19 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
         return status(&name, options()).map(Stage::Stalled);
     };
     let status = status::survey(&mut client)?;
-    let tables = &client.description().tables;
+    let tables = client.description().tables.clone();
     let is_unfinished = tables.iter().any(|it| it.spec.name.starts_with(RestoreCommand::PREFIX));
+    let mut saved = stopped.and_then(|it| Some((it.checkpoint.clone()?, it.nodes)));
+    saved.take_if(|_| !is_untouched(client.description()));
     // The same disks may have served another cluster since.
-    let is_newest = |name: &String| status.checkpoint.last.as_ref().is_none_or(|last| last <= name);
-    let saved = stopped.and_then(|it| Some((it.checkpoint.clone().filter(is_newest)?, it.nodes)));
-    Ok(match saved.filter(|_| is_untouched(client.description())) {
+    if let Some((name, _)) = saved.as_ref().filter(|(name, _)| status.checkpoint.last.as_ref() != Some(name))
+    {
+        let nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.answering).map(|it| it.address));
+        if restore::sources::has_successor(&mut client, &nodes, name.parse().map_err(Error::Failed)?)? {
+            saved = None;
+        }
+    }
+    Ok(match saved {
         _ if !status.nodes.iter().any(|it| it.address == node && it.answering) => Stage::Joining,
         Some((_, nodes)) if status.nodes.len() < nodes => Stage::Incomplete(nodes - status.nodes.len()),
         Some((checkpoint, _)) if status.nodes.iter().all(|it| it.address <= node) => Stage::Due(checkpoint),

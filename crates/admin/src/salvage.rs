@@ -2,6 +2,7 @@
 
 use crate::remnants::{Files, PerhapsOld};
 use crate::restore::read_configuration;
+use crate::surveyed::ANOTHER_CLUSTER;
 use farline::rpc::{self, Rpc};
 use farline::{Client, Error, Options, Result};
 use farline_config::ConfigStore;
@@ -142,6 +143,9 @@ impl Survey {
             }
             std::thread::sleep(ORDER_INTERVAL);
             let reason = match opened_map(client) {
+                Ok(opened) if opened.cluster != map.cluster => {
+                    return Err(Error::Failed(ANOTHER_CLUSTER.into()));
+                }
                 Ok(opened) if opened.epoch > map.epoch => return Ok(opened),
                 Ok(_) => format!("{} has opened no new map, and its log may say why", coordinator.address),
                 Err(error) => error.to_string(),

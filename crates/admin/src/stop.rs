@@ -3,7 +3,8 @@
 use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::Progress;
 use crate::restore::{bootstrap, census, endings};
-use crate::{resume, salvage, schedule, uncounted};
+use crate::surveyed::Surveyed;
+use crate::{resume, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -21,7 +22,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 const RENEWAL_INTERVAL: Duration = STOP_LEASE.checked_div(20).unwrap();
-/// How long it waits for a checkpoint or a verification that was under way. One whose disk hangs is given up in half of it.
+/// How long it waits for a scan that was under way, unless that is a save which makes progress.
 const TURN_TIMEOUT: Duration = STANDSTILL_MAX.saturating_mul(2);
 /// How long nodes may take to free their memory.
 const ENDING_TIMEOUT: Duration = Duration::from_secs(30);
@@ -86,12 +87,22 @@ fn carry_out(
         _ => Error::Partial(format!("a checkpoint was taken, but no node was ended: {error}")),
     })?;
     let map = Map::clone(&client.description().map);
+    observe(Progress { stage: "leaving", done_bytes: 0, total_bytes: 0 });
     dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
     let members = map.members.iter().map(|member| member.address);
     let nodes = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining).count();
     let bequest = Bequest { checkpoint: checkpoint.as_ref().map(|it| it.name.clone()), nodes };
+    let clearing = clear_map(client, &map, bequest);
+    // No cut has recorded the stop, and a node that has fallen silent may only be cut off.
+    if let Err(error) = &clearing
+        && !map.makes_cuts()
+    {
+        return Err(Error::Partial(format!(
+            "all was saved, but the nodes {answering:?} may still run, and take updates once a third machine comes: {error}"
+        )));
+    }
     Ok(Stopped {
-        is_map_cleared: clear_map(client, &map, bequest).is_ok(),
+        is_map_cleared: clearing.is_ok(),
         checkpoint,
         ended: answering.len(),
         unreached: members.filter(|address| !answering.contains(address)).collect(),
@@ -112,7 +123,10 @@ fn save(
     let started = Instant::now();
     loop {
         match checkpoint::checkpoint(client, Kind::AskedFor, keep, &mut *observe) {
-            Err(Error::Failed(why)) if why.contains(ALREADY_SCANNING) && started.elapsed() < TURN_TIMEOUT => {
+            Err(Error::Failed(why))
+                if why.contains(uncounted::STILL_SAVING)
+                    || (why.contains(ALREADY_SCANNING) && started.elapsed() < TURN_TIMEOUT) =>
+            {
                 thread::sleep(POLL_INTERVAL);
             }
             Err(error) => return Err(error),
@@ -172,16 +186,16 @@ fn dismiss(
 /// Lets the nodes that are started next found a cluster, on whichever machines. If there is a checkpoint, that cluster
 /// takes no other tables in place of the restore's.
 fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
-    // A cluster that is stopped before it has been restored passes on what it was left.
-    let inherited = bootstrap::read_configuration(&mut client.config_store())?.1.stopped;
-    let bequest = inherited
-        .filter(|it| it.checkpoint.is_some() && resume::is_untouched(client.description()))
-        .unwrap_or(bequest);
-    let stored = salvage::opened_map(client)?;
     // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
-    let is_stopped = stored.cluster == last.cluster && last.makes_cuts();
-    let map = if is_stopped { &stored } else { last };
-    bootstrap::clear(&mut client.config_store(), map, |_| Ok(None), Some(&bequest), &mut false)
+    let surveyed = if last.makes_cuts() { Surveyed::History(last) } else { Surveyed::Map(last) };
+    let is_untouched = resume::is_untouched(client.description());
+    bootstrap::clear(&mut client.config_store(), surveyed, &mut false, |before, next| {
+        // A cluster that is stopped before it has been restored passes on what it was left.
+        let inherited = before.stopped.filter(|it| is_untouched && it.checkpoint.is_some());
+        next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some();
+        next.saved = if is_untouched { before.saved } else { bequest.saved() };
+        Ok(())
+    })
 }
 
 /// What the configuration store says of the end of a node.

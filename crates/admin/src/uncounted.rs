@@ -24,6 +24,8 @@ use std::net::SocketAddr;
 /// How many origins are remembered though no member has a folder of their history. A node that is away may have one.
 const ORIGINS_REMEMBERED: usize = 16;
 
+pub(crate) const STILL_SAVING: &str = "are still saving";
+
 /// A folder, with the member that has it.
 pub(crate) type Held = (Member, Folder);
 
@@ -76,7 +78,7 @@ impl Listing {
         let busy: Vec<_> = busy.map(|&(address, ..)| address).collect();
         if !busy.is_empty() {
             return Err(Error::Failed(format!(
-                "{ALREADY_SCANNING}: the nodes {busy:?} are still saving, and give up if a disk makes no progress \
+                "{ALREADY_SCANNING}: the nodes {busy:?} {STILL_SAVING}, and give up if a disk makes no progress \
                  for {STANDSTILL_MAX:?}"
             )));
         }

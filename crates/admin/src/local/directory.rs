@@ -17,8 +17,10 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::restore::{read_configuration, swap};
 use anyhow::{Context, Result, bail, ensure};
 use farline_config::{ClusterName, DRAFT_PREFIX, PLACE_FILE, record_place};
+use farline_protocol::map::Configuration;
 use farline_protocol::model::job::StateId;
 use rustix::process::Pid;
 
@@ -72,6 +74,9 @@ impl ClusterDirectory {
         let running = self.running(&list(&self.path.join(PROCESSES))?)?.len();
         ensure!(running == 0, "it is in use by {running} nodes; `farline down` stops them");
 
+        // The checkpoints stay, and so does the store's word on which of them is the last.
+        let store = || ClusterName::Directory(self.path.clone()).config_store();
+        let saved = read_configuration(&mut store()).ok().and_then(|(_, it)| it.saved);
         if marked {
             self.remove_contents()?;
         } else {
@@ -79,6 +84,9 @@ impl ClusterDirectory {
         }
         record_place(&self.path)?;
         ClusterName::Directory(self.path.clone()).create_secret()?;
+        if saved.is_some() {
+            swap(&mut store(), None, &Configuration { saved, ..Configuration::default() })?;
+        }
         // A directory that was there before may be open to others.
         for folder in [LOGS, PROCESSES] {
             DirBuilder::new().recursive(true).mode(0o700).create(self.path.join(folder))?;

@@ -3,12 +3,12 @@
 //! After a power cut the configuration store still holds the old map, and the restarted nodes wait for its members.
 //! Clearing that map makes every node that polls the configuration store drop what it holds and bootstrap a new one.
 
+use crate::surveyed::{ANOTHER_CLUSTER, Surveyed};
 use farline::rpc::draw_random;
 use farline::{Error, Result};
 use farline_config::{ConfigStore, Version};
 use farline_protocol::map::{Configuration, Founding, Map, Member};
 use farline_protocol::model::ids::Epoch;
-use farline_protocol::model::stop::Bequest;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::would_take_restore;
 use farline_protocol::wire::message::Response;
@@ -38,15 +38,16 @@ pub fn swap(
 
 /// Asks the nodes that wait beside `map` to make themselves known, and returns those that have so far.
 pub fn call_the_roll(config_store: &mut ConfigStore, map: &Map) -> Result<Vec<SocketAddr>> {
-    let (version, configuration) = read_configuration(config_store)?;
-    if configuration.roll_call == Some(map.epoch) {
-        return Ok(configuration.founders.iter().map(|founder| founder.address).collect());
-    }
-    if configuration.map().is_some_and(|stored| stored.epoch == map.epoch) {
-        let asking = Configuration { founders: Vec::new(), roll_call: Some(map.epoch), ..configuration };
-        swap(config_store, version, &asking)?;
-    }
-    Ok(Vec::new())
+    let mut answered = Vec::new();
+    Surveyed::Map(map).amend(config_store, &mut false, |stored| {
+        if stored.roll_call == Some(map.epoch) {
+            answered.extend(stored.founders.iter().map(|founder| founder.address));
+        } else {
+            (stored.founders, stored.roll_call) = (Vec::new(), Some(map.epoch));
+        }
+        Ok(())
+    })?;
+    Ok(answered)
 }
 
 /// The first map in which `founders` have room for `tables`. More founders get more shards, and a table takes a slot in
@@ -62,55 +63,47 @@ pub fn plan(old: &Map, epoch: Epoch, founders: &[Member], tables: &[TableSpec]) 
         .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))
 }
 
-/// Removes `map` from the store, unless another has been opened. A proposal does not count, since one that is
-/// blocked leads to no map. `plan` is given the epoch of the next first map.
+/// Removes the map that was `surveyed` from the store, and lets `prepare` say how the next cluster is to begin, given what
+/// the store held before. A proposal is no obstacle, since one that is blocked leads to no map.
 pub fn clear(
     config_store: &mut ConfigStore,
-    map: &Map,
-    plan: impl Fn(Epoch) -> Result<Option<Founding>>,
-    stopped: Option<&Bequest>,
+    surveyed: Surveyed<'_>,
     has_changed: &mut bool,
+    prepare: impl Fn(Configuration, &mut Configuration) -> Result<()>,
 ) -> Result<()> {
-    loop {
-        let (version, configuration) = read_configuration(config_store)?;
-        if configuration.map().is_none_or(|stored| stored.epoch != map.epoch) {
-            return Err(Error::Failed("the map has just changed, so nothing was done".into()));
-        }
-        let founding = plan(configuration.proposed.next())?;
-        // A swap that gets no response may have been made.
-        *has_changed = true;
-        let is_for_restore = stopped.is_none_or(|it| it.checkpoint.is_some());
-        let cleared =
-            Configuration { is_for_restore, stopped: stopped.cloned(), ..configuration.cleared(founding) };
-        if swap(config_store, version, &cleared)? {
-            return Ok(());
-        }
-        *has_changed = false;
-    }
+    let cleared = surveyed.amend(config_store, has_changed, |stored| {
+        let before = std::mem::replace(stored, stored.cleared(None));
+        prepare(before, stored)
+    })?;
+    cleared.map(drop).ok_or_else(|| Error::Failed("the map has just changed, so nothing was done".into()))
 }
 
-/// The nodes draw the first map when as many have come as they were told to wait for, and as were planned.
+/// The nodes draw the first map when as many have come as they were told to wait for, and as were planned. This draws it
+/// once there are `enough`. It fails if another cluster has followed the `forerunner` and been given up meanwhile.
 pub fn await_founders(
     config_store: &mut ConfigStore,
+    forerunner: Option<u64>,
     enough: Option<usize>,
     is_for_restore: bool,
     has_changed: &mut bool,
 ) -> Result<()> {
     let started = Instant::now();
     loop {
-        let (version, mut configuration) = read_configuration(config_store)?;
-        let count = configuration.founders.len();
-        if configuration.opened.is_some() {
+        let stored = Surveyed::Succession(forerunner).amend(config_store, has_changed, |stored| {
+            if stored.opened.is_none() && enough.is_some_and(|enough| stored.founders.len() >= enough) {
+                stored.open_first_map(draw_random());
+                stored.is_for_restore = is_for_restore;
+            }
+            Ok(())
+        })?;
+        let stored = stored.ok_or_else(|| Error::Failed(ANOTHER_CLUSTER.into()))?;
+        if stored.opened.is_some() {
             return Ok(());
-        } else if enough.is_some_and(|enough| count >= enough) {
-            configuration.open_first_map(draw_random());
-            configuration.is_for_restore = is_for_restore;
-            *has_changed = true;
-            swap(config_store, version, &configuration)?;
         } else if started.elapsed() > BOOTSTRAP_TIMEOUT {
+            let advice = stored.trouble().unwrap_or("start more, or say how many will do (--nodes)".into());
+            let count = stored.founders.len();
             return Err(Error::Failed(format!(
-                "only {count} nodes have come to bootstrap the cluster anew: start more, or say how many \
-                 will do (--nodes)"
+                "only {count} nodes have come to bootstrap the cluster anew: {advice}"
             )));
         }
         std::thread::sleep(Duration::from_millis(50));

@@ -7,18 +7,20 @@
 
 pub(crate) mod bootstrap;
 pub(crate) mod census;
+mod choice;
 pub(crate) mod endings;
-mod sources;
+pub(crate) mod sources;
 pub(crate) mod table;
 
 pub(crate) use bootstrap::{read_configuration, swap};
 
 use crate::jobs::{self, Progress};
-use crate::schedule;
+use crate::surveyed::{self, Surveyed};
+use crate::{saved, schedule};
 use census::Finding;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
-use farline_config::ClusterName;
+use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{Job, Part, RestoreCommand, StateId};
@@ -51,9 +53,13 @@ pub struct Restore {
 }
 
 impl Restore {
-    fn wanted(&self) -> Result<Wanted<'static>> {
+    fn wanted(&self, store: &mut ConfigStore) -> Result<Wanted<'static>> {
         let named = self.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-        Ok(Wanted { named, ..Wanted::default() })
+        Ok(Wanted {
+            named,
+            saved: read_configuration(store).ok().and_then(|(_, it)| it.saved),
+            ..Wanted::default()
+        })
     }
 }
 
@@ -92,9 +98,10 @@ fn carry_out(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let wanted = restore.wanted()?;
-    let Target { mut client, checked, others } =
-        serving_cluster(cluster, restore, wanted, has_changed, observe)?;
+    let Target { mut client, is_new, checked, others } =
+        serving_cluster(cluster, restore, has_changed, observe)?;
+    // Any table of a cluster that was founded after the command set out is nothing that it was meant to give up.
+    let restore = &Restore { force: restore.force && !is_new, ..restore.clone() };
     schedule::holding(&mut client, observe, |client, observe| {
         client.tables()?;
         replace_tables(client, restore, checked, &others, has_changed, observe)
@@ -110,7 +117,7 @@ pub(crate) fn replace_tables(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let wanted = restore.wanted()?;
+    let wanted = restore.wanted(&mut client.config_store())?;
     // This only saves the work of checking. The cut that would drop the tables decides.
     let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
     if let Some(name) = client.description().tables.iter().map(|table| table.spec.name.as_str()).find(is_live)
@@ -149,6 +156,7 @@ pub(crate) fn replace_tables(
 
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
     client.command(Command::Restored(sources.state, names))?;
+    saved::record_restore(client, sources.state);
     Ok(sources.into())
 }
 
@@ -179,6 +187,7 @@ impl From<Sources> for Restored {
 /// A cluster to restore into.
 struct Target {
     client: Client,
+    is_new: bool,
     /// The checkpoint that was checked before members of the old cluster were given up.
     checked: Option<Sources>,
     /// Nodes that are running, and may not be members.
@@ -189,7 +198,6 @@ struct Target {
 fn serving_cluster(
     cluster: &str,
     restore: &Restore,
-    wanted: Wanted<'_>,
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Target> {
@@ -204,16 +212,18 @@ fn serving_cluster(
     let connect = |is_new, checked, mut others: Vec<_>| {
         let mut client = Client::connect(cluster)?;
         others.extend(census::await_newcomers(&mut client, is_new)?);
-        Ok(Target { client, checked, others })
+        Ok(Target { client, is_new, checked, others })
     };
     let addresses = |nodes: &[Member]| nodes.iter().map(|node| node.address).collect::<Vec<_>>();
     let mut enough = restore.nodes;
-    if let Some(map) = read_configuration(&mut config_store)?.1.map() {
+    let (wanted, (_, stored)) = (restore.wanted(&mut config_store)?, read_configuration(&mut config_store)?);
+    let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
+    if let Some(map) = stored.map() {
         let mut client = census::open(cluster)?;
-        let started = Instant::now();
+        let (started, mut outsiders) = (Instant::now(), Vec::new());
         let (mut founders, has_survivors) = loop {
             let Finding::Stalled { holders, unstoppable, succeeded, answering, reason } =
-                census::take(&mut client, &name, map, restore)?
+                census::take(&mut client, &name, map, restore, &mut outsiders)?
             else {
                 return connect(false, None, others);
             };
@@ -250,12 +260,17 @@ fn serving_cluster(
                     checked = Some(sources);
                     break (answering, has_survivors);
                 }
-                // Nothing is left to give up.
-                Err(_) if !has_survivors && !succeeded.is_empty() => break (answering, false),
+                // Nothing is left to give up, in memory or on disk.
+                Err(Error::Failed(why))
+                    if why == choice::NO_CHECKPOINT && !has_survivors && !succeeded.is_empty() =>
+                {
+                    break (answering, false);
+                }
                 // After a power cut, the nodes that have the checkpoint may still be starting.
                 Err(Error::Failed(_))
                     if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
                 {
+                    outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
                     std::thread::sleep(POLL_INTERVAL);
                 }
                 Err(error) => return Err(error),
@@ -270,9 +285,12 @@ fn serving_cluster(
             // Nor for one that has no room. After a power cut, more nodes may come.
             planned.transpose().or_else(|error| if has_survivors { Err(error) } else { Ok(None) })
         };
-        bootstrap::clear(&mut config_store, map, plan, None, has_changed)?;
+        bootstrap::clear(&mut config_store, Surveyed::Map(map), has_changed, |before, next| {
+            (next.founding, next.is_for_restore) = (plan(before.proposed.next())?, true);
+            Ok(())
+        })?;
     }
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
-    bootstrap::await_founders(&mut config_store, enough, true, has_changed)?;
+    bootstrap::await_founders(&mut config_store, forerunner, enough, true, has_changed)?;
     connect(true, checked, others)
 }

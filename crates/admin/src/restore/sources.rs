@@ -1,12 +1,14 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
 use super::census;
+use super::choice::{Found, names};
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
 use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
 use farline_protocol::model::listing::listed;
+use farline_protocol::model::stop::Saved;
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -38,16 +40,15 @@ pub struct Wanted<'a> {
     pub table: Option<&'a str>,
     /// The checkpoints that are known not to have that.
     pub lacking: &'a [StateId],
+    /// What the configuration store says that it should find.
+    pub saved: Option<Saved>,
 }
-
-/// The confirmed checkpoints, each with the one that its cluster had been restored from.
-type Confirmed = BTreeMap<StateId, Option<StateId>>;
 
 /// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still the one to choose and is there.
 pub fn find(
     client: &mut Client,
     nodes: &[SocketAddr],
-    Wanted { named: wanted, table, lacking }: Wanted<'_>,
+    Wanted { named: wanted, table, lacking, saved }: Wanted<'_>,
     from: &[PathBuf],
     checked: Option<Sources>,
     observe: &mut dyn FnMut(Progress),
@@ -57,24 +58,18 @@ pub fn find(
     let mut described = wanted.or(checked.as_ref().map(|checked| checked.state));
     let (mut folders, confirmed, state) = loop {
         let folders = list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
-        let mut confirmed = confirmed(&folders);
+        let mut confirmed = Found(&folders).confirmed();
         // The only node with its mark may have gone since, which must not lead to an older one.
-        described
-            .iter()
-            .filter(|_| wanted.is_none())
-            .for_each(|&state| _ = confirmed.entry(state).or_default());
-        checked.iter().for_each(|checked| _ = confirmed.entry(checked.state).or_default());
+        confirmed.extend(described.filter(|_| wanted.is_none()));
+        confirmed.extend(checked.as_ref().map(|checked| checked.state));
         let mut eligible = confirmed.clone();
-        eligible.retain(|state, _| wanted.is_some() || !lacking.contains(state));
+        eligible.retain(|state| wanted.is_some() || !lacking.contains(state));
         if let Some(table) = table.filter(|_| eligible.is_empty()) {
             return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
         }
-        let state = choose(&eligible, wanted)?;
-        if let Some(rival) = rival(state, &eligible, &folders).filter(|_| wanted.is_none()) {
-            return Err(Error::Invalid(format!(
-                "the newest checkpoint, {state}, was taken unasked, of a cluster that had begun empty without \
-                 restoring {rival}: say which you want (--checkpoint); `farline checkpoint list` shows their tables"
-            )));
+        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, saved), Ok)?;
+        if !eligible.contains(&state) {
+            return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(&eligible))));
         }
         if described.replace(state) == Some(state) {
             break (folders, confirmed, state);
@@ -163,7 +158,7 @@ pub fn find(
             }
         }
     }
-    let others = confirmed.into_keys().filter(|&other| other != state).collect();
+    let others = confirmed.into_iter().filter(|&other| other != state).collect();
     let is_scheduled = folders.iter().any(|(_, it)| it.state == state && it.is_scheduled);
     Ok(Sources {
         is_scheduled,
@@ -175,33 +170,10 @@ pub fn find(
     })
 }
 
-/// One mark is enough, since none is made before every shard is synced.
-fn confirmed(folders: &[(SocketAddr, Folder)]) -> Confirmed {
-    let origin = |state| folders.iter().find_map(|(_, it)| it.restored_from.filter(|_| it.state == state));
-    let marked: BTreeSet<_> = folders.iter().filter(|(_, it)| it.confirmed).map(|(_, it)| it.state).collect();
-    marked.into_iter().map(|state| (state, origin(state))).collect()
-}
-
-fn choose(confirmed: &Confirmed, wanted: Option<StateId>) -> Result<StateId> {
-    match wanted {
-        None => newest(confirmed).ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into())),
-        Some(state) if confirmed.contains_key(&state) => Ok(state),
-        Some(state) => {
-            Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(confirmed))))
-        }
-    }
-}
-
-/// The checkpoint that `newest` would displace without anybody's having chosen so: nobody has restored one into its
-/// cluster, nor asked for one of it.
-fn rival(newest: StateId, confirmed: &Confirmed, folders: &[(SocketAddr, Folder)]) -> Option<StateId> {
-    let mut own = folders.iter().filter(|(_, it)| it.confirmed && it.state.history == newest.history);
-    let is_unchosen = own.all(|(_, it)| it.is_scheduled && it.restored_from.is_none());
-    confirmed.keys().copied().filter(|other| is_unchosen && other.history != newest.history).max()
-}
-
-fn names(states: &Confirmed) -> String {
-    format!("{:?}", states.keys().map(StateId::to_string).collect::<Vec<_>>())
+/// Whether the disks of `nodes` show that another cluster has gone on from `state`.
+pub fn has_successor(client: &mut Client, nodes: &[SocketAddr], state: StateId) -> Result<bool> {
+    let folders = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
+    Ok(Found(&folders).has_successor(state))
 }
 
 /// Takes the copy whose node has the fewest shards to read so far.
@@ -250,7 +222,7 @@ fn list(
         (Some((_, reason)), _) if !is_named => Err(Error::Failed(format!(
             "a node has not said which checkpoints it has: {reason}\n\
              to do without it, name one with --checkpoint; the other nodes have found {}",
-            names(&confirmed(&found))
+            names(&Found(&found).confirmed())
         ))),
         (Some((_, reason)), Some(_)) => Err(Error::Failed(reason)),
         (None, Some(path)) => {
@@ -258,13 +230,6 @@ fn list(
         }
         (_, None) => Ok(found),
     }
-}
-
-/// Never one that another has come of. Among the rest the names tell, since each ranks after all that were on its
-/// nodes' disks. Earlier builds named a checkpoint by the clock alone.
-fn newest(states: &Confirmed) -> Option<StateId> {
-    let is_last = |state: StateId| !states.iter().any(|(&later, &origin)| state.precedes(later, origin));
-    states.keys().copied().max_by_key(|&state| (is_last(state), state))
 }
 
 fn by_node<'a>(
@@ -280,16 +245,4 @@ fn by_node<'a>(
         }
     }
     nodes
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {
-        let [first, second]: [StateId; 2] =
-            ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
-        assert_eq!(newest(&[(first, None), (second, Some(first))].into()), Some(second));
-    }
 }

@@ -9,6 +9,7 @@ use crate::{catalogue, schedule};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::model::schema::check_name;
+use farline_protocol::model::stop::Saved;
 use farline_protocol::wire::message::Command;
 use sources::Wanted;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -64,7 +65,11 @@ fn carry_out(
     let mut listed = catalogue::ask(client, nodes.iter().copied().collect(), &restore.from)?.checkpoints;
     listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
     let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
-    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking };
+    // It works while the store is away, and a table that was dropped is just what it is for.
+    let stored =
+        named.is_none().then(|| super::read_configuration(&mut client.config_store()).ok()).flatten();
+    let saved = stored.and_then(|(_, it)| it.saved).filter(|&it| it != Saved::NoTables);
+    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking, saved };
     let mut sources = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");

@@ -1,5 +1,6 @@
 //! Checkpoints, restores, verification and draining, on real clusters.
 
+mod choosing;
 #[path = "../common/mod.rs"]
 mod common;
 mod counted_room;
@@ -8,7 +9,7 @@ mod draining;
 #[path = "../../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
 mod firewalls;
-mod format_1;
+mod formats;
 mod giving_up;
 mod keeping;
 mod lab;

@@ -242,6 +242,60 @@ fn with_etcd_the_nodes_end_with_success_and_a_plain_restore_brings_all_back() {
 }
 
 #[test]
+fn a_stop_that_wakes_beside_the_next_cluster_leaves_that_alone() {
+    let lab = Lab::new(3);
+    let start_again = || {
+        wait_until("all have ended", || lab.sandbox.processes().is_empty());
+        wait_until("the directory is free", || {
+            lab.farline("up --nodes 3").output().unwrap().status.success()
+        });
+        succeed(&mut lab.farline("restore"));
+        succeed(&mut lab.farline("update narrow 0.balance=42"));
+    };
+    assert!(!stop_with(&lab, "leaving", start_again).is_ok_and(|stopped| stopped.is_map_cleared));
+    assert!(lab.has_map() && succeed(&mut lab.farline("get narrow 0")).contains("balance=42"));
+}
+
+#[test]
+fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
+    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::new());
+    let cluster = etcd.cluster("lab").to_string();
+    succeed(&mut sandbox.farline(&format!("secret --cluster {cluster}")));
+    let nodes = start_nodes(&sandbox, &cluster, |_| true);
+    succeed(&mut sandbox.farline(&format!("table create graph --records 10 label:u64 --cluster {cluster}")));
+    signal(nodes[0].id(), Signal::KILL);
+    wait_until("it makes no cuts", || !crate::common::map(&cluster).takes_updates());
+    let mut etcd = Some(etcd);
+    let stopped = farline_admin::stop(&cluster, KEEP, |progress| {
+        if etcd.take_if(|_| progress.stage == "leaving").is_some() {
+            nodes[1..].iter().for_each(|node| stop(node.id()));
+        }
+    });
+    assert!(matches!(&stopped, Err(Error::Partial(why)) if why.contains("may still run")), "{stopped:?}");
+}
+
+#[test]
+fn a_restore_that_is_refused_after_a_power_cut_founds_no_empty_cluster() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    let _old = start_nodes(&lab.sandbox, "lab", |_| true);
+    create_tables(&mut lab.client());
+    let (_, map) = (lab.full_checkpoint(), lab.map());
+    lab.cut_power();
+    let _new = Vec::from_iter(map.members.iter().map(|it| {
+        let place =
+            format!("--machine {0} --data data-{1} --listen {2}", it.machine, &it.machine[1..], it.address);
+        lab.farline(&format!("node --nodes 3 --agent-threads 1 {place}"))
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    }));
+    let refusal = lab.farline("restore --checkpoint 1-000000000000000a-1-1").output().unwrap();
+    assert_eq!((refusal.status.code(), lab.map().cluster), (Some(1), map.cluster), "{refusal:?}");
+    succeed(&mut lab.farline("restore"));
+}
+
+#[test]
 fn it_is_refused_if_a_node_has_no_data_directory() {
     let lab = Lab { sandbox: Sandbox::new() };
     succeed(&mut lab.farline("secret"));

@@ -12,7 +12,7 @@ pub(crate) const LEAP: u32 = 1024;
 
 impl Opened {
     /// Whether its map is `other`, or has followed that.
-    pub(crate) fn descends_from(&self, other: &Map) -> bool {
+    pub fn descends_from(&self, other: &Map) -> bool {
         *self.map == *other
             || (self.map.cluster == other.cluster
                 && self.map.epoch > other.epoch
@@ -82,6 +82,7 @@ impl Configuration {
             proposed: self.proposed.max(used).max(own.map.epoch),
             opened: Some(Arc::clone(own)),
             is_for_restore: self.is_for_restore && is_own_cluster,
+            saved: self.saved.filter(|_| is_own_cluster),
             is_in_doubt: Rule::C10.holds(),
             given_up: [&own.lineage.given_up[..], &given_up].concat(),
             ..Configuration::default()

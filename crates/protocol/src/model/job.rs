@@ -54,7 +54,7 @@ impl StateId {
     }
 
     /// Whether this is a state of the cluster that has that number, or that history.
-    pub(crate) fn is_of_cluster(self, number: u64) -> bool {
+    pub fn is_of_cluster(self, number: u64) -> bool {
         (self.history ^ number).trailing_zeros() >= CLUSTER_BITS
     }
 

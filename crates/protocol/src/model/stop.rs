@@ -49,3 +49,21 @@ pub struct Bequest {
     /// How many members ended.
     pub nodes: usize,
 }
+
+impl Bequest {
+    /// What a restore should find, unless the name is not one that this build knows.
+    pub fn saved(&self) -> Option<Saved> {
+        self.checkpoint
+            .as_ref()
+            .map_or(Some(Saved::NoTables), |name| name.parse().ok().map(Saved::Checkpoint))
+    }
+}
+
+/// What a restore should find. The configuration store has it, since disks cannot say that they are not all there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saved {
+    /// This checkpoint, or a later one that was confirmed while the store was away.
+    Checkpoint(StateId),
+    /// Nothing, since all tables had been dropped when the cluster was stopped.
+    NoTables,
+}

@@ -99,6 +99,7 @@ impl Configuration {
                 Ok(Stored { vacancy: Some(Vacancy { bequest, epoch }), .. }) => Ok(Configuration {
                     proposed: Epoch(epoch),
                     is_for_restore: bequest.checkpoint.is_some(),
+                    saved: bequest.saved(),
                     stopped: Some(bequest),
                     ..Configuration::default()
                 }),

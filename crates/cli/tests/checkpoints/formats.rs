@@ -1,9 +1,11 @@
-//! A checkpoint that the first release wrote opens whole in this one. `format-1/make` says how it was made.
+//! What earlier releases wrote opens whole in this one. `format-1/make` and `format-2/make` say how it was made.
 
 use std::fs;
 use std::path::Path;
 
 use farline::{Schema, Type};
+use farline_protocol::map::Configuration;
+use farline_protocol::model::stop::{Bequest, Saved};
 
 use crate::common::{Sandbox, export, json, succeed};
 use crate::lab::Lab;
@@ -27,7 +29,25 @@ fn npy_data(path: &Path) -> Vec<u8> {
 
 #[test]
 fn a_checkpoint_of_the_first_release_restores_byte_for_byte() {
-    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints/format-1");
+    assert_restores("format-1", tables().into());
+}
+
+#[test]
+fn so_does_one_of_the_second() {
+    let bounded = Schema::new().bounded("a", Type::I64).plain("b", Type::U8);
+    assert_restores("format-2", tables().into_iter().chain([("bounded", 40, bounded)]).collect());
+}
+
+#[test]
+fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint() {
+    let stored = Configuration::from_stored(include_bytes!("format-2/stopped.json")).unwrap();
+    let name = "1799485738931-c672150b0370a469-1-625";
+    assert_eq!(stored.stopped, Some(Bequest { checkpoint: Some(name.into()), nodes: 5 }));
+    assert!(stored.is_for_restore && stored.saved == Some(Saved::Checkpoint(name.parse().unwrap())));
+}
+
+fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
+    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints").join(sample);
     let disks = Vec::from_iter((0..5).map(|node| kept.join(format!("data/node-{node}"))));
     let folder = fs::read_dir(&disks[0]).unwrap().next().unwrap().unwrap().file_name();
     let lab = Lab { sandbox: Sandbox::new() };
@@ -37,8 +57,8 @@ fn a_checkpoint_of_the_first_release_restores_byte_for_byte() {
     assert_eq!(restored["damage"].as_array().unwrap().len(), 0);
 
     let mut client = lab.client();
-    assert_eq!(client.tables().unwrap().len(), tables().len());
-    for (name, record_count, schema) in tables() {
+    assert_eq!(client.tables().unwrap().len(), tables.len());
+    for (name, record_count, schema) in tables {
         let table = client.open_table(name).unwrap();
         assert_eq!((table.record_count(), table.schema()), (record_count, &schema));
         assert!(export(&mut client, &table) == npy_data(&kept.join(format!("{name}.npy"))), "{name} differs");

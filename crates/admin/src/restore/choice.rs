@@ -1,0 +1,143 @@
+//! Which checkpoint a restore takes if none is named: the newest, if it is certain that the operator means that one.
+
+use farline::{Error, Result};
+use farline_protocol::model::job::{Folder, StateId};
+use farline_protocol::model::stop::Saved;
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+pub const NO_CHECKPOINT: &str = "no node has a confirmed checkpoint";
+
+/// The folders on the disks, each with the node that has found it.
+#[derive(Clone, Copy)]
+pub struct Found<'a>(pub &'a [(SocketAddr, Folder)]);
+
+impl Found<'_> {
+    /// One mark is enough, since none is made before every shard is synced.
+    pub fn confirmed(self) -> BTreeSet<StateId> {
+        self.0.iter().filter(|(_, it)| it.confirmed).map(|(_, it)| it.state).collect()
+    }
+
+    /// The checkpoints that were restored on the way to `state`.
+    fn origins(self, state: StateId) -> BTreeSet<StateId> {
+        let lineage = self.0.iter().flat_map(|(_, folder)| {
+            folder.restored_from.iter().chain(&folder.earlier_origins).map(|&origin| (folder.state, origin))
+        });
+        let lineage = Vec::from_iter(BTreeSet::from_iter(lineage));
+        let own = lineage.iter().filter(|(it, _)| *it == state).map(|&(_, origin)| origin);
+        own.flat_map(|origin| state.origins(Some(origin), &lineage)).collect()
+    }
+
+    /// Whether the two are of one cluster, or of clusters that were restored from one another or from the same.
+    fn are_related(self, one: StateId, other: StateId) -> bool {
+        let [ones, others] = [one, other].map(|it| Vec::from_iter(self.origins(it).into_iter().chain([it])));
+        ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
+    }
+
+    /// Whether some cluster has been restored from the history of `state`, and has saved what it made of that.
+    pub fn has_successor(self, state: StateId) -> bool {
+        let goes_on = |origin: &StateId| origin.is_of_cluster(state.history);
+        let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
+        others.any(|other| self.origins(other).iter().any(goes_on))
+    }
+
+    /// Never one that another has come of. Among the rest the names tell, since each ranks after all that were on its
+    /// nodes' disks. Earlier builds named a checkpoint by the clock alone.
+    fn newest(self, eligible: &BTreeSet<StateId>) -> Option<StateId> {
+        let origin = |state| self.0.iter().find_map(|(_, it)| it.restored_from.filter(|_| it.state == state));
+        let origins = Vec::from_iter(eligible.iter().map(|&state| (state, origin(state))));
+        let is_last = |state: StateId| !origins.iter().any(|&(later, origin)| state.precedes(later, origin));
+        eligible.iter().copied().max_by_key(|&state| (is_last(state), state))
+    }
+
+    /// The newest of `eligible`. The store says that the cluster has last `saved` this.
+    pub fn choose(self, eligible: &BTreeSet<StateId>, saved: Option<Saved>) -> Result<StateId> {
+        let confirmed = self.confirmed();
+        let advice = format!(
+            "say which you want (--checkpoint); the nodes have found {}, and `farline checkpoint list` shows their tables",
+            names(&confirmed)
+        );
+        if let Some(Saved::Checkpoint(last)) = saved
+            && !confirmed.iter().any(|&it| it == last || it.has_come_of(last, &self.origins(it)))
+        {
+            return Err(Error::Failed(format!(
+                "no node has {last}, the last confirmed checkpoint, so nothing was restored: mount its disks, start their \
+                 nodes, or name copies of them (--from); to do without it, {advice}"
+            )));
+        }
+        let newest = self.newest(eligible).ok_or_else(|| Error::Failed(NO_CHECKPOINT.into()))?;
+        match self.doubt(newest, eligible, saved) {
+            Some(doubt) => Err(Error::Invalid(format!("the newest checkpoint, {newest}, {doubt}: {advice}"))),
+            None => Ok(newest),
+        }
+    }
+
+    fn doubt(self, newest: StateId, eligible: &BTreeSet<StateId>, saved: Option<Saved>) -> Option<String> {
+        let stranger = || {
+            let mut strangers = eligible.iter().rev().filter(|&&it| !self.are_related(it, newest));
+            strangers.find(|&&it| !self.share_a_disk(it, newest))
+        };
+        match saved {
+            Some(Saved::NoTables) => {
+                Some("has only tables that were dropped before the cluster was stopped".into())
+            }
+            Some(Saved::Checkpoint(last)) if !self.are_related(last, newest) => {
+                Some(format!("is of another cluster than {last}, which this one has saved last"))
+            }
+            None if let Some(other) = stranger() => {
+                Some(format!("is of another cluster and other disks than {other}"))
+            }
+            _ => self.rival(newest, eligible).map(|rival| {
+                format!("was taken unasked, of a cluster that had begun empty without restoring {rival}")
+            }),
+        }
+    }
+
+    /// Only then has the later of two clusters taken the other's place.
+    fn share_a_disk(self, one: StateId, other: StateId) -> bool {
+        let disks = |state| {
+            let folders = self.0.iter().filter(move |(_, it)| it.state == state);
+            BTreeSet::from_iter(folders.map(|(node, it)| (node, it.path.parent())))
+        };
+        !disks(one).is_disjoint(&disks(other))
+    }
+
+    /// The checkpoint that `newest` would displace without anybody's having chosen so: nobody has restored one into its
+    /// cluster, nor asked for one of it.
+    fn rival(self, newest: StateId, eligible: &BTreeSet<StateId>) -> Option<StateId> {
+        let mut own = self.0.iter().filter(|(_, it)| it.confirmed && it.state.history == newest.history);
+        let is_unchosen = own.all(|(_, it)| it.is_scheduled && it.restored_from.is_none());
+        eligible.iter().copied().filter(|other| is_unchosen && other.history != newest.history).max()
+    }
+}
+
+pub fn names(states: &BTreeSet<StateId>) -> String {
+    format!("{:?}", Vec::from_iter(states.iter().map(StateId::to_string)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {
+        let [first, second]: [StateId; 2] =
+            ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
+        let folder = Folder {
+            path: "second".into(),
+            state: second,
+            bytes: 0,
+            confirmed: true,
+            is_scheduled: false,
+            copies: 3,
+            uncounted: Vec::new(),
+            restored_from: Some(first),
+            earlier_origins: Vec::new(),
+            contents: Err(String::new()),
+        };
+        assert_eq!(
+            Found(&[(([127, 0, 0, 1], 1).into(), folder)]).newest(&[first, second].into()),
+            Some(second)
+        );
+    }
+}

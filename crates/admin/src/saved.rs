@@ -1,0 +1,45 @@
+//! Records in the configuration store what was saved last, so that a restore can tell when the disks with it are away.
+
+use crate::surveyed::Surveyed;
+use farline::Client;
+use farline::rpc::Rpc;
+use farline_protocol::map::Configuration;
+use farline_protocol::model::job::StateId;
+use farline_protocol::model::stop::Saved;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// How long a command waits for the store. That is enough for etcd to elect a leader.
+const STORE_WAIT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Records a checkpoint that has been confirmed. One is possible without the store, so this cannot fail.
+pub(crate) fn record_checkpoint(client: &mut Client, state: StateId) {
+    record(client, move |stored| {
+        // A command that wakes late must not put its checkpoint in the place of a later one.
+        if !matches!(stored.saved, Some(Saved::Checkpoint(known)) if state.precedes(known, None)) {
+            stored.saved = Some(Saved::Checkpoint(state));
+        }
+    });
+}
+
+/// Records the checkpoint that has been restored. An operator has chosen to do without any later one.
+pub(crate) fn record_restore(client: &mut Client, state: StateId) {
+    record(client, move |stored| stored.saved = Some(Saved::Checkpoint(state)));
+}
+
+/// Makes a `note` in the store, if that answers in time and still holds the client's cluster.
+fn record(client: &mut Client, note: impl Fn(&mut Configuration) + Send + 'static) {
+    let (mut store, map) = (client.config_store(), Arc::clone(&client.description().map));
+    let recording = thread::Builder::new().name("recording".into()).spawn(move || {
+        Surveyed::History(&map).amend(&mut store, &mut false, |stored| {
+            note(stored);
+            Ok(())
+        })
+    });
+    let started = Instant::now();
+    while recording.as_ref().is_ok_and(|it| !it.is_finished()) && started.elapsed() < STORE_WAIT {
+        thread::sleep(POLL_INTERVAL);
+    }
+}

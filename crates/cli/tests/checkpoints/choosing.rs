@@ -1,0 +1,82 @@
+//! A plain restore brings back what the cluster has saved last, or refuses and names the choice.
+
+use std::fs;
+
+use crate::common::{fail, json, succeed};
+use crate::keeping::take;
+use crate::lab::Lab;
+
+fn move_folders(from: &Lab, checkpoint: &str, to: impl Fn(usize) -> std::path::PathBuf) {
+    (0..3).for_each(|node| fs::create_dir_all(to(node)).unwrap());
+    for node in (0..3).filter(|&node| from.file(node, checkpoint, "").exists()) {
+        fs::rename(from.file(node, checkpoint, ""), to(node).join(format!("checkpoint-{checkpoint}")))
+            .unwrap();
+    }
+}
+
+#[test]
+fn an_older_one_is_not_taken_while_the_last_is_away() {
+    for is_stopped in [false, true] {
+        let lab = Lab::new(3);
+        let older = take(&lab, "");
+        lab.change_tables();
+        let contents = lab.contents();
+        let last = if is_stopped {
+            json(&mut lab.farline("stop"))["checkpoint"]["name"].as_str().unwrap().to_owned()
+        } else {
+            take(&lab, "")
+        };
+        lab.cut_power();
+        move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
+        lab.up(3);
+        for command in ["restore", "restore --table wide", "restore --from away"] {
+            fail(&mut lab.farline(command), &format!("no node has {last}"));
+        }
+        succeed(&mut lab.farline("restore --from away/0 away/1 away/2"));
+        assert!(lab.contents() == contents);
+
+        // The operator's choice to do without it stands.
+        succeed(&mut lab.farline(&format!("restore --force --checkpoint {older}")));
+        assert_eq!(json(&mut lab.farline("restore --force"))["checkpoint"], older);
+    }
+}
+
+#[test]
+fn nor_is_a_later_one_of_another_cluster() {
+    let (lab, other) = (Lab::new(3), Lab::new(3));
+    let (own, foreign) = (take(&lab, ""), take(&other, ""));
+    move_folders(&other, &foreign, |node| lab.sandbox.path(&format!("reused/{node}")));
+    for command in ["restore --force", "restore --force --table wide"] {
+        fail(&mut lab.farline(&format!("{command} --from reused/0")), &format!("another cluster than {own}"));
+    }
+    // A new store knows of neither.
+    succeed(&mut lab.farline("down"));
+    lab.up(3);
+    fail(&mut lab.farline("restore --from reused/0"), "another cluster and other disks");
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], own);
+}
+
+#[test]
+fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for() {
+    let lab = Lab::new(3);
+    let (old, contents) = (take(&lab, ""), lab.contents());
+    for command in ["table drop wide", "table drop narrow", "stop"] {
+        succeed(&mut lab.farline(command));
+    }
+    lab.up(3);
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    succeed(&mut lab.farline(&format!("restore --checkpoint {old}")));
+    assert!(lab.contents() == contents);
+}
+
+#[test]
+fn a_stop_before_the_restore_drops_nothing() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for _ in 0..2 {
+        succeed(&mut lab.farline("stop"));
+        lab.up(3);
+    }
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == contents);
+}
