@@ -26,6 +26,8 @@ pub struct Usage {
 #[derive(Default)]
 pub struct Forgetting {
     usages: HashMap<String, Usage>,
+    /// For each name whose queues may be hidden and not yet marked: the first version that is not hidden.
+    pub floors: HashMap<String, (u64, u32)>,
     /// In the first member: the hidden tables, each with the update that marks it.
     hidden: Vec<(Table, Update)>,
     /// Those of them whose stage is being committed.
@@ -54,6 +56,7 @@ impl Forgetting {
 
     /// For when that update has happened.
     pub fn drop_due(&mut self, client: &mut Client) -> Result<()> {
+        self.floors.retain(|name, _| self.usages.contains_key(name));
         self.due.drain(..).try_for_each(|(table, _)| client.drop_table(&table))
     }
 }

@@ -116,7 +116,7 @@ impl Session {
     fn open_queue(&mut self, client: &mut Client, tables: &Tables, name: &str, count: u64) -> Result<Ledger> {
         let (commits, hidden) = (self.commits, self.forgetting.usage(name).hidden_queues);
         for (version, table) in self.queue_tables(client, tables, name)? {
-            if hidden > 0 && version < Some((commits, hidden)) {
+            if version < self.forgetting.floors.get(name).copied() {
                 continue;
             }
             let (last, ledger) = (table.record_count() - 1, Ledger::new(table)?);
@@ -146,6 +146,7 @@ impl Session {
         let usage = self.forgetting.usage(name);
         usage.hidden_queues += u32::from(is_used);
         let hidden = usage.hidden_queues;
+        self.forgetting.floors.insert(name.into(), (self.commits, hidden));
         if self.rank > 0 {
             return Ok(());
         }

@@ -12,6 +12,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from contextvars import ContextVar
 from multiprocessing.pool import ThreadPool
 from typing import Any, TypeVar
@@ -46,6 +47,7 @@ def bound(function: Callable[..., T]) -> Callable[..., T]:
 
 @functools.cache
 def _follow_work() -> None:
+    """Two threads may come here at once, and to wrap twice does no harm."""
     _follow_into_threads(threading.Thread)
     _follow_into_calls(ThreadPoolExecutor, "submit", "fn")
     _follow_into_calls(Future, "add_done_callback", "fn")
@@ -53,7 +55,9 @@ def _follow_work() -> None:
         _follow_into_calls(ThreadPool, call, "func")
     for module in (queue, asyncio):
         for kind in (module.Queue, module.LifoQueue, module.PriorityQueue):
-            _follow_through_queues(kind)
+            # gevent puts compiled ones in their place, which cannot be wrapped.
+            with suppress(AttributeError, TypeError):
+                _follow_through_queues(kind)
 
 
 def _follow_into_threads(kind: Any) -> None:
@@ -65,7 +69,7 @@ def _follow_into_threads(kind: Any) -> None:
             run = bound(thread.run)
 
             def run_once() -> None:
-                del thread.run
+                vars(thread).pop("run", None)
                 run()
 
             thread.run = run_once

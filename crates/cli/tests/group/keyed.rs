@@ -274,6 +274,9 @@ fn a_stage_that_is_done_again_finds_what_it_had_forgotten() {
     assert_eq!(["group/kept/", "group/queue/"].map(|it| super::table_names(client, it).len()), [0, 1]);
     group.join(client).unwrap();
     assert_eq!(drain(&mut group, client, "x", 5), 0);
+    group.forget(client, "x").unwrap();
+    group.commit_with_next_call(3, &[]).unwrap();
+    assert_eq!(drain(&mut group, client, "x", 5), 5);
 }
 
 /// How many tasks of the queue were left to do.
