@@ -13,8 +13,6 @@ uses the name again: after a change that would find the old queue, and skip its 
 
 **Test.** `a_stage_that_is_done_again_finds_what_it_had_forgotten` in `crates/cli/tests/group/keyed.rs`.
 
-**What is left.** If the group changes between that program's commit and its `forget`, the program resumes behind the
-`forget`, and never makes it. The library then sees the same calls as from a program that asks a finished queue again on
-purpose. The manual says where `forget` belongs.
+Bug 260 is what is left.
 
 **Cost.** Hidden tables take their memory until the commit.

@@ -4,7 +4,7 @@ use crate::connection::Connection;
 use crate::driver::Driver;
 use crate::guard::Guard;
 use crate::intake::Sets;
-use crate::late_refusals::LateRefusals;
+use crate::late_answers::LateAnswers;
 use crate::results::{AWAITED, IN_FLIGHT_MAX};
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
@@ -28,7 +28,7 @@ pub struct Client {
     pub(crate) call_began: Option<Time>,
     /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
     pub(crate) open_ended_work: Option<InHand>,
-    pub(crate) late_refusals: LateRefusals,
+    pub(crate) late_answers: LateAnswers,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -98,7 +98,7 @@ impl Client {
             guard: Guard::default(),
             call_began: None,
             open_ended_work: None,
-            late_refusals: LateRefusals::new(),
+            late_answers: LateAnswers::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,

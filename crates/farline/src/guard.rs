@@ -121,6 +121,7 @@ impl Client {
         are_members_the_same: bool,
     ) -> Result<()> {
         self.set_guard(counter, id)?;
+        self.late_answers.completers.clear();
         let (guard, now) = (&mut self.guard, self.connection.now());
         match guard.term_began.replace(now) {
             Some(began) => guard.end_term(began..now, are_members_the_same),
@@ -136,6 +137,7 @@ impl Client {
     #[doc(hidden)]
     pub fn lift_guard(&mut self, has_finished: bool) {
         self.guard.step = None;
+        self.late_answers.completers.clear();
         self.connection.driver().results.guard_table = None;
         if let Some(began) = self.guard.term_began.take().filter(|_| !has_finished) {
             self.guard.end_term(began..self.connection.now(), false);

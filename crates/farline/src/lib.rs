@@ -47,7 +47,7 @@ mod guard;
 mod in_hand;
 mod intake;
 mod interrupt;
-mod late_refusals;
+mod late_answers;
 mod lookup;
 mod lost;
 mod opening;

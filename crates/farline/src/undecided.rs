@@ -26,7 +26,7 @@ impl Client {
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
-        let deadline = self.connection.deadline();
+        let (deadline, update) = (self.connection.deadline(), self.late_answers.latest(update));
         loop {
             let outcome = self.filed().results.take_outcome(update);
             if let Some(outcome) = outcome {
@@ -47,6 +47,7 @@ impl Client {
     #[doc(hidden)]
     pub fn is_decided(&mut self, update: UpdateId) -> bool {
         self.connection.poll(std::time::Duration::ZERO, |_| false);
+        let update = self.late_answers.latest(update);
         self.filed().results.is_decided(update)
     }
 

@@ -6,7 +6,7 @@
 use farline::Comparison::Equal;
 use farline::{
     Bytes, Client, Cut, Error, Field, Handover, OtherSteps, Outcome, Pieces, RecordId, Records, Result,
-    Schema, Table, Type, Update,
+    Schema, Table, Type, Update, UpdateId,
 };
 
 /// An entry's count of pieces once all have happened.
@@ -153,10 +153,7 @@ impl Ledger {
                 Ok(Outcome::Refused { condition }) => return Ok(Err(condition.checked_sub(OWN_CONDITIONS))),
                 Err(error) => {
                     if let Error::Unknown { update: Some(update), .. } = error {
-                        let (ledger, key) = (self.clone(), once.key);
-                        let interpret =
-                            move |client: &mut Client, named| ledger.late_outcome(client, id, key, named);
-                        client.on_late_refusal(update, Box::new(interpret));
+                        self.leave_to_outcome(client, update, id, once, updates.len() > 1);
                     }
                     return Err(
                         client.widen(error, OtherSteps { some_happened: number > 0, some_did_not: !is_last })
@@ -164,7 +161,34 @@ impl Ledger {
                 }
             }
         }
+        client.drop_completer(self.table.record(id));
         Ok(Ok(()))
+    }
+
+    /// A `piece` has ended as unknown. If the caller asks about it, the answer is to be all of the update or none.
+    fn leave_to_outcome(&self, client: &mut Client, piece: UpdateId, id: u64, once: &Once, has_others: bool) {
+        let (ledger, &Once { handover, guard, key, .. }) = (self.clone(), once);
+        client.on_late_refusal(
+            piece,
+            Box::new(move |client, named| ledger.late_outcome(client, id, key, named)),
+        );
+        if !has_others {
+            return;
+        }
+        // The work stays in hand, so that a pause before the question ends it too.
+        let (ledger, work, update, finally) =
+            (self.clone(), client.take_on(), once.update.clone(), once.finally.clone());
+        let complete = move |client: &mut Client| {
+            let (_work, mut entry) = (work, ledger.read(client, guard, id)?);
+            ledger
+                .carry_out(
+                    client,
+                    &mut entry,
+                    &Once { handover, guard, key, update: &update, finally: &finally },
+                )
+                .map(drop)
+        };
+        client.on_late_part(self.table.record(id), piece, Box::new(complete));
     }
 
     fn cut(&self, client: &mut Client, entry: &Entry, update: &Update) -> Result<Cut> {

@@ -64,16 +64,16 @@ fn outcome(client: &mut Client, error: Error) -> farline::Result<Option<Outcome>
 }
 
 #[test]
-fn the_outcome_of_a_first_piece_is_not_given_for_the_whole() {
+fn the_outcome_of_a_large_update_is_all_of_it_or_none() {
     let cluster = common::cluster(Disorder::Mild);
     let ((table, count), mut large) =
         (counters(&mut common::connect(&cluster), "counts", 140_000), Update::new());
     (0..140_000).for_each(|id| _ = large.add(id, count, 1));
     let (mut group, ref mut client, error) =
         stalled(&cluster, |group, client| group.apply(client, "key", &large));
-    let (answer, added) = (outcome(client, error), counts(client, &table).iter().sum::<u64>());
-    assert!(matches!((&answer, added), (Ok(None), 0) | (Err(Error::Partial(_)), 1..)), "{answer:?}, {added}");
-    assert_eq!(group.apply(client, "key", &large).unwrap(), Applied::Now);
+    let has_happened = outcome(client, error).unwrap() == Some(Outcome::Committed);
+    assert!(counts(client, &table) == vec![u64::from(has_happened); 140_000]);
+    assert_eq!(group.apply(client, "key", &large).unwrap() == Applied::Before, has_happened);
     assert_eq!(counts(client, &table), vec![1; 140_000]);
 }
 
