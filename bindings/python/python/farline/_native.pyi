@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from .errors import Error
 
 __all__ = [
+    "Beginning",
     "Client", "Fetch", "Field", "Fields",
     "Group", "Kept", "LocalCluster", "Preparation", "Read", "ReadArray", "Receipt",
     "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "__version__",
