@@ -20,7 +20,7 @@ A model that tested 1839ed06 found it.
 | Follow a name whose addresses are all silent | The other cluster may only be stopped. |
 
 **Homes of 1839ed06** have no former members. After an upgrade, the supervisors enter the names that they were joined by. The first machine's address is proved by etcd's cluster id, which is a hash of it in 3.4 and in 3.6.
-So no `--initial-cluster-token` is given, though the finder had that as a lead. Two etcds that are founded at one address have different secrets, and cannot talk to each other.
+So no `--initial-cluster-token` is given at the first start, though the finder had that as a lead. Two etcds that are founded at one address have different secrets, and cannot talk to each other.
 This was run once by hand: three machines were started and replaced under 1839ed06, and after the upgrade both printed names worked, and a stranger's address was refused.
 
 **Tests.** `a_command_that_names_another_cluster_is_not_carried_out_on_this_one` and `names_outlast_all_the_machines_in_them` in `cli/tests/start/names.rs`, and the table in `config/src/identity.rs`.

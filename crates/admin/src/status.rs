@@ -43,7 +43,7 @@ pub struct Status {
     /// What is wrong with the configuration store, if a member has found that it went back or was emptied, and it has
     /// not been put right. [`repair`](crate::repair()) is the remedy.
     pub store_trouble: Option<String>,
-    /// How the etcd of `farline start` stands. No node can fail over without it.
+    /// How the etcd of `farline start` stands, if that was found out within the client's timeout. No node can fail over without it.
     pub etcd: Option<EtcdHealth>,
     /// The last checkpoint, and any failure since.
     pub checkpoint: CheckpointStatus,
@@ -260,7 +260,7 @@ pub fn has_served(cluster: &str) -> bool {
 }
 
 pub(crate) fn survey(client: &mut Client) -> Result<Status> {
-    let store = client.config_store();
+    let (store, began) = (client.config_store(), Instant::now());
     let asking_etcd = store.is_guarded().then(|| thread::Builder::new().spawn(move || store.health()));
     let addresses = |map: &Map| map.members.iter().map(|member| member.address).collect();
     let (description, nodes) = match client.description_or_addresses() {
@@ -313,14 +313,20 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
     }
     let asking_etcd =
         asking_etcd.transpose().map_err(|error| Error::Failed(format!("cannot ask etcd: {error}")))?;
-    while asking_etcd.as_ref().is_some_and(|it| !it.is_finished()) {
+    while asking_etcd.as_ref().is_some_and(|it| !it.is_finished())
+        && began.elapsed() < client.timeout()
+        && !client.is_interrupted()
+    {
         client.poll(Duration::ZERO);
         thread::sleep(POLL_INTERVAL);
     }
     let machines =
         BTreeSet::from_iter(nodes.iter().filter(|it| it.answering && !it.draining).map(|it| &it.machine));
     Ok(Status {
-        etcd: asking_etcd.and_then(|it| it.join().ok()?).map(|it| it.among(machines.len())),
+        etcd: asking_etcd
+            .filter(|it| it.is_finished())
+            .and_then(|it| it.join().ok()?)
+            .map(|it| it.among(machines.len())),
         epoch: map.epoch.0.into(),
         short_shards,
         rebuilding: map.is_rebuilding(),

@@ -96,6 +96,8 @@ impl EtcdRoster {
         if !self.cluster.is_guarded() {
             return self.health_of_named();
         }
+        // Every node may be asking, just when etcd is slow.
+        self.members.set_patient(true);
         let Ok(roll) = self.call_roll().or_else(|_| self.call_roll()) else {
             return EtcdHealth::of(
                 self.cluster.endpoints().iter().map(|it| Voter::at(it, false)).collect(),

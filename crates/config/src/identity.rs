@@ -61,6 +61,8 @@ impl fmt::Display for Mark {
 pub struct Past {
     /// Those of its members, present and former.
     pub endpoints: BTreeSet<String>,
+    /// That of the member with which it was founded, if that was recorded.
+    pub first: Option<String>,
     /// Whether they have been recorded since it was founded.
     pub is_whole: bool,
     /// etcd's own number for it, which comes of its first member's address.
@@ -75,7 +77,7 @@ impl Past {
     }
 
     pub(crate) fn first_endpoint(&self) -> Option<&String> {
-        self.endpoints.iter().find(|it| self.began_at(it))
+        self.first.as_ref().or_else(|| self.endpoints.iter().find(|it| self.began_at(it)))
     }
 
     fn began_at(&self, endpoint: &str) -> bool {

@@ -46,16 +46,50 @@ pub fn remove_data(plan: &Plan) -> Result<()> {
     if path.exists() { Ok(std::fs::remove_dir_all(path)?) } else { Ok(()) }
 }
 
+/// It is there for as long as this machine's member has been the only voter, of an etcd under which no cluster has served.
+fn solitude_path(plan: &Plan) -> PathBuf {
+    plan.folder().join("etcd-alone")
+}
+
 pub struct Member {
     plan: Plan,
     process: Option<Child>,
     started: Option<Instant>,
     false_starts: u32,
+    /// From which its id is made, if it takes the place of one that was alone.
+    token: Option<u64>,
 }
 
 impl Member {
     pub fn new(plan: Plan) -> Member {
-        Member { plan, process: None, started: None, false_starts: 0 }
+        Member { plan, process: None, started: None, false_starts: 0, token: None }
+    }
+
+    pub fn is_solitary(&self) -> bool {
+        solitude_path(&self.plan).exists()
+    }
+
+    /// From now on its data counts, and is started as it is.
+    pub fn end_solitude(&self) -> Result<()> {
+        if self.is_solitary() {
+            std::fs::remove_file(solitude_path(&self.plan))?;
+            std::fs::File::open(self.plan.folder())?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    /// A disk on which the member is alone may be a copy, whose original has gone on with others. With the same id, the two
+    /// would write different entries under the same numbers, and etcd would not notice. So such a member is never started
+    /// again. It holds nothing but the founders, who enter themselves anew.
+    fn found(&mut self) -> Result<()> {
+        self.started = Some(Instant::now());
+        if self.is_solitary() {
+            self.token = Some(getrandom::u64().map_err(anyhow::Error::msg)?);
+            remove_data(&self.plan)?;
+        } else if !has_data(&self.plan) {
+            write_private(&solitude_path(&self.plan), "")?;
+        }
+        self.start(&[self.plan.endpoint(2)], "new")
     }
 
     /// Starts the member if it has ended. This fails if it had.
@@ -66,8 +100,10 @@ impl Member {
             anyhow::bail!("etcd has ended with {status}: {}", self.plan.last_words("etcd"));
         }
         let is_due = self.process.is_none() && self.started.is_none_or(|it| it.elapsed() > RESTART_INTERVAL);
-        if is_due && (has_data(&self.plan) || is_founding) {
-            let started = self.start(&[self.plan.endpoint(2)], if is_founding { "new" } else { "existing" });
+        if is_due && (is_founding || self.is_solitary()) {
+            self.found()?;
+        } else if is_due && has_data(&self.plan) {
+            let started = self.start(&[self.plan.endpoint(2)], "existing");
             started.inspect_err(|_| self.false_starts += 1)?;
         }
         Ok(())
@@ -90,7 +126,7 @@ impl Member {
     pub fn forget(&mut self) -> Result<()> {
         self.end();
         self.false_starts = 0;
-        remove_data(&self.plan)
+        remove_data(&self.plan).and_then(|()| self.end_solitude())
     }
 
     /// All that it has agreed to is on its disk.
@@ -142,6 +178,7 @@ impl Member {
             "--initial-cluster-state",
             state,
         ]);
+        command.args(self.token.map(|token| format!("--initial-cluster-token={token}")));
         // That check would make each machine wait 5 s for the one before, and would admit no learner while a member is
         // down. The rules in `seats` are stricter about removals.
         command.args(["--strict-reconfig-check=false", "--pre-vote", "--auto-compaction-retention=10m"]);

@@ -81,6 +81,11 @@ impl Keeper {
             self.plan.cluster().remember_endpoints(&roll.ledger.superseded_by);
             return self.member.forget().map(|()| false);
         }
+        if self.member.is_solitary()
+            && (roll.voters().count() > 1 || farline_admin::has_served(&self.plan.cluster().to_string()))
+        {
+            self.member.end_solitude()?;
+        }
         let mut endpoints = Vec::from_iter(roll.voters().map(EtcdMember::endpoint));
         endpoints.sort();
         self.plan.cluster().remember_endpoints(&endpoints);
@@ -105,7 +110,10 @@ impl Keeper {
                 return Ok(step == Step::Rest);
             }
             Step::Join => self.join()?,
-            Step::Promote(member) => self.roster.promote(member)?,
+            Step::Promote(member) => {
+                self.member.end_solitude()?;
+                self.roster.promote(member)?;
+            }
             Step::Remove(member) => self.remove(roll, &findings, member)?,
             Step::Forget => {
                 self.hold_back();

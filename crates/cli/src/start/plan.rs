@@ -137,6 +137,10 @@ impl Plan {
         };
         plan.await_ports()?;
         plan.settle_secret(join.is_some(), to_join)?;
+        // A machine that has only begun an etcd of its own must not begin that again in another's cluster.
+        if join.is_some() && !etcd_member::has_data(&plan) {
+            etcd_member::Member::new(plan.clone()).end_solitude()?;
+        }
         moved.iter().try_for_each(etcd_member::remove_data)?;
         plan.write()?;
         Ok(Some((plan, lock)))

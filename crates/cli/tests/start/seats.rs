@@ -163,6 +163,12 @@ fn a_first_machine_that_boots_from_an_early_copy_of_its_disk_joins_the_others() 
     let supervisors = machines.processes_with("\0supervisor\0");
     supervisors.iter().copied().for_each(stop);
     succeed(&mut machines.start_as(0, 0, None));
+    // Nor may the other members take it for the one that they know.
+    let etcd_id = |machine: usize| {
+        let past = fs::read_to_string(machines.secret(machine).with_added_extension("past")).unwrap();
+        serde_json::from_str::<Value>(past.lines().last().unwrap()).unwrap()["cluster_id"].as_u64().unwrap()
+    };
+    wait_until("the copy has an id of its own", || etcd_id(0) != etcd_id(1));
     let said = succeed(&mut machines.farline(1, "repair"));
     assert!(!said.contains("has no map"), "{said}");
     supervisors.into_iter().for_each(|pid| signal(pid, Signal::CONT));

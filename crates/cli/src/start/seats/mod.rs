@@ -74,6 +74,16 @@ fn strongest(machines: &[String]) -> Vec<usize> {
 
 impl Scene<'_> {
     pub fn next_step(&self, own: &Own) -> Step {
+        let is_another_alone =
+            matches!(Vec::from_iter(self.roll.voters())[..], [only] if only.peer != own.peer);
+        match self.wanted_step(own) {
+            // The first machine's disk must show that its member has company, before that is so.
+            Step::Promote(_) if is_another_alone => Step::Wait,
+            step => step,
+        }
+    }
+
+    fn wanted_step(&self, own: &Own) -> Step {
         match self.roll.members.iter().find(|it| it.peer == own.peer) {
             // One that has forgotten its votes must come back as another.
             Some(member) if !own.has_member || own.is_broken => self.removal(member).unwrap_or(Step::Wait),

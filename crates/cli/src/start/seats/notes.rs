@@ -39,6 +39,9 @@ pub fn noted(
     let mut ledger =
         Ledger { seats: roll.members.iter().enumerate().map(note).collect(), ..roll.ledger.clone() };
     ledger.past.endpoints.extend(roll.voters().map(EtcdMember::endpoint));
+    if let [only] = Vec::from_iter(roll.voters())[..] {
+        ledger.past.first.get_or_insert(only.endpoint());
+    }
     ledger.past.cluster_id = roll.cluster_id;
     ledger.past.has_grown |= roll.voters().count() > 2;
     ledger
