@@ -19,8 +19,14 @@ use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+thread_local! {
+    /// When the call was made that this thread is carrying out for another.
+    static CALL_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 #[pyclass(frozen, module = "farline._native")]
 pub struct Snapshot(pub farline::Snapshot);
@@ -69,6 +75,7 @@ impl Client {
         listening(python, || {
             self.flights.with_unless(python, is_needless, |flights, waited| {
                 flights.client.count_calls_from(waited);
+                flights.client.count_waited(CALL_BEGAN.get().map(|began| began.elapsed()));
                 flights.client.take_calls_from(origin);
                 work(flights)
             })
@@ -361,6 +368,14 @@ impl Client {
             flights.client.take_calls_from(Some(origin));
             if is_whole { flights.submit_whole(array, &steps) } else { flights.submit_array(array, &steps) }
         })
+    }
+
+    /// Takes this wait from the timeout of the thread's following calls, until it is given `None`.
+    #[staticmethod]
+    fn count_waited(seconds: Option<f64>) -> PyResult<()> {
+        CALL_BEGAN
+            .set(seconds.map(duration).transpose()?.and_then(|waited| Instant::now().checked_sub(waited)));
+        Ok(())
     }
 
     fn poll(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {

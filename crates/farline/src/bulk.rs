@@ -36,6 +36,7 @@ impl Client {
         first_id: u64,
         bytes: &[u8],
     ) -> Result<()> {
+        let mut client = self.in_one_call();
         let (name, record_bytes) = (table.name(), table.record_bytes());
         let count = (bytes.len() / record_bytes) as u64;
         if !bytes.len().is_multiple_of(record_bytes) {
@@ -45,14 +46,14 @@ impl Client {
             )));
         }
         let has_room = |limit: u64| first_id.checked_add(count).is_some_and(|end| end <= limit);
-        let known = self.live_table(table.shape().table)?.record_count();
-        let limit = if has_room(known) { known } else { self.reopen_table(table)?.record_count() };
+        let known = client.live_table(table.shape().table)?.record_count();
+        let limit = if has_room(known) { known } else { client.reopen_table(table)?.record_count() };
         if !has_room(limit) {
             return Err(Error::Invalid(format!(
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        self.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)))
+        client.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)))
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
@@ -74,10 +75,11 @@ impl Client {
         fields: &Fields,
         rows: impl IntoIterator<Item = (u64, &'a [u8]), IntoIter: Clone>,
     ) -> Result<()> {
+        let mut client = self.in_one_call();
         let (table, records, record_bytes) = (fields.table(), rows.into_iter(), fields.row_bytes());
         for (id, record) in records.clone() {
             if id >= table.record_count() {
-                self.check_place(table.record(id).0)?;
+                client.check_place(table.record(id).0)?;
             }
             if record.len() != record_bytes {
                 let (name, length) = (table.name(), record.len());
@@ -86,7 +88,7 @@ impl Client {
                 )));
             }
         }
-        self.load_checked(handover, fields, records)
+        client.load_checked(handover, fields, records)
     }
 
     fn load_checked<'a>(
@@ -132,6 +134,7 @@ impl Client {
                 Err(_) => others.some_did_not = true,
             }
             failure = failure.or(result.err());
+            self.connection.renew_time();
         }
         let Some(mut error) = failure else { return Ok(()) };
         others.some_did_not |= records.peek().is_some();

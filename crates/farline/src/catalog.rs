@@ -8,7 +8,7 @@ use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::{Place, TableSpec};
 use farline_protocol::wire::message::{Command, Request, Response};
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 impl Client {
     /// Creates a table of `record_count` records, all zeros.
@@ -45,12 +45,13 @@ impl Client {
     /// Opens the table called `name`, which must have this `schema`, or else creates it. Many clients may do so at once.
     /// A table with fewer than `record_count` records is [grown](Self::grow_table).
     pub fn open_or_create(&mut self, name: &str, schema: &Schema, record_count: u64) -> Result<Table> {
+        let mut client = self.in_one_call();
         let table = loop {
-            match self.open_table(name) {
+            match client.open_table(name) {
                 Err(Error::NoSuchTable(_)) => {}
                 opened => break opened?,
             }
-            match self.create_table(name, schema, record_count) {
+            match client.create_table(name, schema, record_count) {
                 Err(Error::TableExists(_)) => {}
                 created => return created,
             }
@@ -64,7 +65,7 @@ impl Client {
             };
             return Err(Error::Invalid(format!("table {name:?} exists with other fields: {difference}")));
         }
-        if table.record_count() < record_count { self.grow_table(&table, record_count) } else { Ok(table) }
+        if table.record_count() < record_count { client.grow_table(&table, record_count) } else { Ok(table) }
     }
 
     /// Gives a table `record_count` records in all, unless it has as many, and returns it as it is then. It waits as
@@ -126,11 +127,14 @@ impl Client {
     }
 
     /// Whether any node has yet to back all of a new table with real memory.
-    pub(crate) fn is_touching_memory(&mut self) -> bool {
+    pub(crate) fn is_touching_memory(&mut self, wait: Duration) -> bool {
         let map = self.description().map.clone();
-        self.ask_each(map.active().map(|member| (map.members[member.index()].address, Request::Report)))
-            .iter()
-            .any(|response| matches!(response, Ok(Response::Reported(report)) if report.untouched_bytes > 0))
+        self.ask_each_within(
+            wait,
+            map.active().map(|member| (map.members[member.index()].address, Request::Report)),
+        )
+        .iter()
+        .any(|response| matches!(response, Ok(Response::Reported(report)) if report.untouched_bytes > 0))
     }
 
     pub(crate) fn await_response(&mut self, token: Token) -> Result<Response> {

@@ -30,6 +30,8 @@ pub(crate) struct Connection {
     pub description: Option<ClientMetadata>,
     /// How much of the timeout the waits for the configuration store and for its turn have used.
     pub opening_took: Duration,
+    /// How much of it the [present call](crate::time_left) has used, if that has several steps.
+    pub time_used: Option<Duration>,
     /// Where the nodes were said to be when this was opened.
     pub first_addresses: Vec<SocketAddr>,
     pub arrival: Arrival,
@@ -69,6 +71,7 @@ impl Connection {
             name,
             description: None,
             opening_took,
+            time_used: None,
             first_addresses,
             arrival,
             interrupt,
@@ -122,7 +125,7 @@ impl Connection {
 
     /// The deadline for an operation that starts now.
     pub fn deadline(&self) -> Time {
-        self.now().saturating_add(self.options.timeout)
+        self.now().saturating_add(self.time_left())
     }
 
     /// The time to within a few milliseconds, at a fraction of the cost.

@@ -3,6 +3,7 @@
 use crate::intake::Checked;
 use crate::results::AWAITED;
 use crate::{Client, Error, Handover, InHand, Outcome, RecordId, Records, Result, Updates};
+use farline_protocol::Time;
 use farline_protocol::client::{Done, Token};
 use std::ops::Range;
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub struct Feed<'a> {
     rows: Range<usize>,
     work: InHand,
     for_first_window: Handover,
+    /// How much of the timeout had gone before the first row was sent. Until then, the wait for room adds to it.
+    time_used: Duration,
+    waits_since: Option<Time>,
 }
 
 impl<'a> Feed<'a> {
@@ -32,7 +36,12 @@ impl<'a> Feed<'a> {
     pub fn new(client: &mut Client, updates: &'a Updates) -> Result<Feed<'a>> {
         let work = client.take_on();
         let for_first_window = client.for_first_parts(work.handover());
-        Ok(Feed { checked: client.check_updates(updates)?, rows: 0..updates.rows(), work, for_first_window })
+        let mut client = client.in_one_call();
+        let checked = client.check_updates(updates)?;
+        let (time_used, waits_since) =
+            (client.connection.time_used.unwrap_or_default(), Some(client.connection.counted_now()));
+        client.connection.renew_time();
+        Ok(Feed { checked, rows: 0..updates.rows(), work, for_first_window, time_used, waits_since })
     }
 
     /// For how long to poll before more rows are submitted, unless none is left.
@@ -66,7 +75,15 @@ impl<'a> Feed<'a> {
         let handover = if rows.start < WINDOW { self.for_first_window } else { self.work.handover() };
         let token =
             |row| (row, Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 });
-        client.start_rows(client.lifetime(true), Some(handover), &self.checked, rows.clone().map(token))?;
+        let mut client = client.in_one_call();
+        if let Some(since) = self.waits_since.take_if(|_| !rows.is_empty()) {
+            self.time_used += client.connection.counted_now().saturating_sub(since);
+        }
+        if rows.start < WINDOW {
+            client.connection.spend(self.time_used);
+        }
+        let lifetime = client.lifetime(true);
+        client.start_rows(lifetime, Some(handover), &self.checked, rows.clone().map(token))?;
         self.rows.start = rows.end;
         Ok(())
     }
@@ -82,20 +99,22 @@ impl Client {
         &mut self,
         sets: impl IntoIterator<Item = impl IntoIterator<Item = RecordId>>,
     ) -> Result<Vec<Records>> {
-        let sets = self.check_sets((0..).zip(sets))?;
+        let mut client = self.in_one_call();
+        let sets = client.check_sets((0..).zip(sets))?;
         let count = sets.rows.len();
-        let (first, mut found, mut failure) = (self.await_rows(count), vec![None; count], None);
+        let (first, mut found, mut failure) = (client.await_rows(count), vec![None; count], None);
         let (mut started, mut ended) = (0, 0);
         loop {
             let end = if failure.is_none() { count.min(ended + WINDOW) } else { started };
-            self.start_reads(first.serial, None, &sets, std::mem::replace(&mut started, end)..end);
+            client.start_reads(first.serial, None, &sets, std::mem::replace(&mut started, end)..end);
             if ended == started {
                 return failure.map_or_else(|| Ok(found.into_iter().flatten().collect()), Err);
             }
-            for done in self.rows_over(Duration::MAX) {
+            for done in client.rows_over(Duration::MAX) {
                 let Done::Read(token, result) = done else { unreachable!("the rows are reads") };
                 ended += 1;
-                match self.explain(result, None) {
+                client.connection.renew_time();
+                match client.explain(result, None) {
                     Ok(records) => found[token.tag as usize] = Some(Records(records)),
                     Err(error) => failure = failure.or(Some(error)),
                 }
@@ -141,11 +160,12 @@ impl Client {
         &mut self,
         sets: impl IntoIterator<Item = (u64, impl IntoIterator<Item = RecordId>)>,
     ) -> Result<()> {
-        let sets = self.check_sets(sets)?;
-        let first_serial = self.take_serials(sets.rows.len())?;
-        self.start_reads(first_serial, None, &sets, 0..sets.rows.len());
-        self.untaken += sets.rows.len();
-        self.spare_sets = sets;
+        let mut client = self.in_one_call();
+        let sets = client.check_sets(sets)?;
+        let first_serial = client.take_serials(sets.rows.len())?;
+        client.start_reads(first_serial, None, &sets, 0..sets.rows.len());
+        client.untaken += sets.rows.len();
+        client.spare_sets = sets;
         Ok(())
     }
 

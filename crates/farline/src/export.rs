@@ -90,14 +90,16 @@ impl Client {
 
     /// Fixes the state for an export of some `fields`, and of a range of `ids` or else of all that the table has by then.
     pub fn begin_export<'a>(&'a mut self, fields: &'a Fields, ids: Option<Range<u64>>) -> Result<Export<'a>> {
+        let mut client = self.in_one_call();
         let table = fields.table();
-        ids.iter().try_for_each(|ids| self.check_range(table, ids))?;
-        let snapshot = self.pin(Some(table))?;
+        ids.iter().try_for_each(|ids| client.check_range(table, ids))?;
+        let snapshot = client.pin(Some(table))?;
         // In this order, no record of that state is left out.
         let ids = match ids {
             Some(ids) => ids,
-            None => 0..self.reopen_table(table)?.record_count(),
+            None => 0..client.reopen_table(table)?.record_count(),
         };
+        drop(client);
         Ok(Export { client: self, fields, snapshot, ids, description: None })
     }
 

@@ -100,12 +100,13 @@ impl Client {
         selection: Option<&Selection>,
         records: impl IntoIterator<Item = RecordId>,
     ) -> Result<()> {
-        let sets = Sets { selection: selection.cloned(), ..self.check_sets([(token.tag, records)])? };
+        let mut client = self.in_one_call();
+        let sets = Sets { selection: selection.cloned(), ..client.check_sets([(token.tag, records)])? };
         if at.is_some() {
-            self.learn_of_restores(&sets.places)?;
+            client.learn_of_restores(&sets.places)?;
         }
-        self.start_reads(token.serial, at, &sets, 0..1);
-        self.spare_sets = sets;
+        client.start_reads(token.serial, at, &sets, 0..1);
+        client.spare_sets = sets;
         Ok(())
     }
 
@@ -214,6 +215,7 @@ impl Client {
     ) -> Result<()> {
         let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
         self.guard.admit(handover.map(|handover| handover.at))?;
+        self.connection.check_time_left()?;
         let mut driver = self.connection.driver_at(lifetime.start);
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
         if handover
@@ -243,7 +245,7 @@ impl Client {
     #[inline]
     pub(crate) fn lifetime(&self, is_awaited: bool) -> Range<Time> {
         let now = if is_awaited { self.connection.now() } else { self.connection.roughly_now() };
-        now..now.saturating_add(self.connection.options.timeout)
+        now..now.saturating_add(self.connection.time_left())
     }
 
     /// Fetches the view if a table or a record is news. That may show that an earlier one has gone, which the engine then finds.

@@ -69,6 +69,7 @@ mod stops;
 mod submitted;
 mod table;
 mod threads;
+mod time_left;
 mod transaction;
 mod undecided;
 mod update;

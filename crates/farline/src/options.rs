@@ -10,7 +10,8 @@ pub const CLUSTER_VARIABLE: &str = "FARLINE_CLUSTER";
 
 /// How to connect.
 pub struct Options {
-    /// How long any call may take. The default is 30 seconds.
+    /// How long any call may take. The default is 30 seconds. A load, an export or a long array of rows may take longer
+    /// for as long as its steps succeed, since each later step has this time anew.
     pub timeout: Duration,
     // `ROUTE_VARIABLE` in route.rs says what the others gain and when to choose them (journal/fabric.md).
     /// How requests reach the nodes.

@@ -65,9 +65,13 @@ pub trait Rpc {
 
 impl Rpc for Client {
     fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response> {
+        self.connection.check_time_left()?;
         let (token, deadline) = (self.awaited_token(), self.connection.deadline());
+        let began = self.connection.counted_now();
         self.connection.driver_at(self.connection.now()).engine.ask(token, deadline, node, request);
-        self.await_response(token)
+        let response = self.await_response(token);
+        self.connection.spend(self.connection.counted_now().saturating_sub(began));
+        response
     }
 
     fn ask_each_within(
@@ -104,7 +108,9 @@ impl Rpc for Client {
 
     fn await_touched_memory(&mut self, started: Instant) {
         let mut pause = Duration::from_millis(1);
-        while started.elapsed() < self.connection.options.timeout && self.is_touching_memory() {
+        while let Some(left) = self.connection.time_left().checked_sub(started.elapsed())
+            && self.is_touching_memory(left.min(RPC_TIMEOUT))
+        {
             self.poll(Duration::ZERO);
             std::thread::sleep(pause);
             pause = (2 * pause).min(Duration::from_millis(100));

@@ -26,15 +26,17 @@ impl Client {
     /// As [`snapshot`](Self::snapshot), but only `table` is pinned, so changes to other tables
     /// do not use the room up.
     pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
-        self.live_table(table.shape().table)?;
-        self.keep(Pin::Table(table.shape().table).lasting())
+        let mut client = self.in_one_call();
+        client.live_table(table.shape().table)?;
+        client.keep(Pin::Table(table.shape().table).lasting())
     }
 
     /// A state of `table`, or else of all, for the length of one call. It uses up no snapshot.
     pub(crate) fn pin(&mut self, table: Option<&Table>) -> Result<Snapshot> {
-        let Some(table) = table else { return self.keep(Pin::ALL) };
-        self.live_table(table.shape().table)?;
-        self.keep(Pin::Table(table.shape().table))
+        let mut client = self.in_one_call();
+        let Some(table) = table else { return client.keep(Pin::ALL) };
+        client.live_table(table.shape().table)?;
+        client.keep(Pin::Table(table.shape().table))
     }
 
     /// Reads records of any tables from the state of `snapshot`.

@@ -4,6 +4,7 @@ import asyncio
 import os
 import queue
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
@@ -36,7 +37,7 @@ def settle(endings: list[Ending]) -> None:
 class Carrier:
     def __init__(self, client: _native.Client) -> None:
         self._client, self._process = client, os.getpid()
-        self._waiting = queue.SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Pending]]]()
+        self._waiting = queue.SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Pending], float]]()
         self._lock, self._is_running = threading.Lock(), False
 
     def carry(self, submit: Callable[[], P]) -> asyncio.Future[P]:
@@ -48,7 +49,7 @@ class Carrier:
             if not self._is_running:
                 threading.Thread(target=self._run, name="farline-awaited", daemon=True).start()
                 self._is_running = True
-            self._waiting.put((future, submit))
+            self._waiting.put((future, submit, time.monotonic()))
         return future
 
     def _run(self) -> None:
@@ -64,11 +65,15 @@ class Carrier:
                     self._is_running = False
                     return
 
-    def _submit(self, future: asyncio.Future[Any], submit: Callable[[], Pending]) -> list[Ending]:
+    def _submit(self, future: asyncio.Future[Any], submit: Callable[[], Pending], began: float) -> list[Ending]:
+        """Its timeout counts from when it `began` to wait."""
+        self._client.count_waited(time.monotonic() - began)
         try:
             return [] if future.cancelled() else [(future, submit())]
         except BaseException as error:
             return [(future, error)]
+        finally:
+            self._client.count_waited(None)
 
     def _poll(self, flying: list[Ending]) -> list[Ending]:
         """Tells each loop at once of all that has ended, and returns the rest."""

@@ -9,6 +9,7 @@ mod common;
 mod concurrency;
 mod connecting;
 mod counters;
+mod deadlines;
 mod fields;
 mod hot_conditions;
 mod long_reads;

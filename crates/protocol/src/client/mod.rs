@@ -257,6 +257,11 @@ impl ClientEngine {
         self.excused += by;
     }
 
+    /// By how much deadlines have been postponed in all.
+    pub fn excused(&self) -> Time {
+        self.excused
+    }
+
     /// Has what was handed over until `moment` count as having met a pause, though no one gap since was that long.
     pub fn count_as_paused(&mut self, moment: Time) {
         self.pauses.count_as_paused(moment + Time::from_nanos(1));

@@ -2,11 +2,15 @@
 
 use super::Writer;
 use super::batch::Batch;
-use super::pending::Pending;
+use super::pending::{Boxed, Pending};
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Failure, Token};
 use crate::timing::VIEW_STALE_AFTER;
+
+/// For each update, so much time passes at least between two looks at all deadlines. Otherwise the looks at a deep
+/// queue, some of which is always late, would leave no time to send the rest.
+const LOOK_INTERVAL_PER_UPDATE: Time = Time::from_nanos(200);
 
 impl Writer {
     pub fn expire(&mut self, shared: &mut Shared) {
@@ -17,6 +21,9 @@ impl Writer {
         shared.is_view_stale |= self.joining.is_some() && now > self.next_join + VIEW_STALE_AFTER;
         let awaits_news = !self.queues.forwarded.is_empty() || self.awaits_settling();
         shared.is_view_stale |= awaits_news && self.acknowledgements.is_stalled(now);
+        if passed < self.next_look {
+            return;
+        }
         let mut is_in_time = |pending: &Pending| {
             let late = pending.deadline <= passed;
             if late {
@@ -32,14 +39,22 @@ impl Writer {
             .values_mut()
             .filter(|pending| pending.deadline <= passed)
             .for_each(|pending| pending.give_up(shared));
+        let deadlines = self.all_pending().filter(|pending| !pending.overdue).map(|pending| pending.deadline);
+        let (first, count) = deadlines.fold((Time::MAX, 0), |(first, count), it| (first.min(it), count + 1));
+        self.next_look = first.max(passed.saturating_add(LOOK_INTERVAL_PER_UPDATE * count));
+    }
+
+    fn all_pending(&mut self) -> impl Iterator<Item = &mut Boxed> {
+        let batched = self.batches.iter_mut().flat_map(Batch::pending);
+        self.queues.all().chain(&mut self.locking.updates).chain(batched)
     }
 
     /// Ends the `chosen` updates as though their deadlines had passed.
     pub fn interrupt(&mut self, shared: &mut Shared, chosen: impl Fn(Token) -> bool) {
-        let batched = self.batches.iter_mut().flat_map(Batch::pending);
-        let all = self.queues.all().chain(&mut self.locking.updates).chain(batched);
-        all.filter(|pending| chosen(pending.token)).for_each(|pending| pending.deadline = Time::ZERO);
-        shared.passed = Time::ZERO;
+        self.all_pending()
+            .filter(|pending| chosen(pending.token))
+            .for_each(|pending| pending.deadline = Time::ZERO);
+        (shared.passed, self.next_look) = (Time::ZERO, Time::ZERO);
         self.expire(shared);
     }
 

@@ -110,11 +110,14 @@ pub struct Writer {
     pub hidden_pauses: HiddenPauses,
     window: Window,
     steps_begun: Vec<CommitStep>,
+    /// Until then, there is no need to look at the updates' deadlines.
+    next_look: Time,
 }
 
 impl Writer {
     #[inline]
     pub fn submit(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
+        self.next_look = self.next_look.min(time.end);
         self.queues.waiting.push_back(self.queues.spare.fill(token, time, update, guard));
     }
 

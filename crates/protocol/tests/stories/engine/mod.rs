@@ -1,6 +1,7 @@
 //! A client, with the test in the place of the nodes.
 
 mod crowds;
+mod deadlines;
 mod early_reads;
 mod load;
 mod reads;
