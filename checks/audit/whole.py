@@ -24,7 +24,7 @@ STORIES = "cargo test --locked -p farline-protocol --all-features --test stories
 KNOWN = {"third crash": "B7 W9", "as it publishes": "D42 D94", "every cut": "D42", "both partners": "B7 W5", "no node has room": "B7 D1 W7", "Later snapshots": "D63",
          "with its watcher": "D67", "are rebooted": "B7 W8", "copy of a running": "B4 B8 W22", "its own checkpoint": "D85", "snapshot can end": "D34 D63",
          "etcd is restored": "B4 B8", "A salvage": "B3", "end every node": "B3", "brief stop": "B5", "reach etcd": "B7", "32 nodes": "B7", "growth of a table": "B7", "hot records": "B11",
-         "outlast their timeout": "D28", "never learn": "D27", "no pause": "D29", "by mistake": "B4 B8 W16"}
+         "never learn": "D27", "no pause": "D29", "by mistake": "B4 B8 W16"}
 # Scripts of the review, which exit with 1 if their bug shows.
 SCRIPTS = {
     "D85": "operator/restore-trusts-clock operator/interrupted-restore-loses-checkpoint",

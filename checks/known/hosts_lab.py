@@ -15,7 +15,6 @@ import time
 import traceback
 from contextlib import contextmanager
 from pathlib import Path
-from signal import SIGCONT, SIGSTOP
 
 from lab import FARLINE, PYTHON, say
 
@@ -205,19 +204,6 @@ class Lab:
 
     def kill(self, host):
         self.end(self.node[host]), say(f"kill {host}")
-
-    @contextmanager
-    def paused(self, *hosts, etcd=False):
-        processes = [self.node[it] for it in hosts] + [
-            self.etcd[it] for it in hosts if etcd and it in self.etcd
-        ]
-        for process in processes:
-            process.send_signal(SIGSTOP)
-        say(f"pause {' '.join(hosts)}" + " with etcd" * etcd)
-        yield
-        for process in processes:
-            process.send_signal(SIGCONT)
-        say(f"wake {' '.join(hosts)}")
 
     @contextmanager
     def cut(self, these, those, way="<->", how="drop"):

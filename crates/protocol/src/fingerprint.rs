@@ -15,7 +15,7 @@ use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
-use crate::model::stop::StopStep;
+use crate::model::stop::{Saved, StopStep};
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::wire::heartbeat::Heartbeat;
@@ -108,7 +108,7 @@ const FINGERPRINTS: &[&str] = &[
     "cd68ac63991bd7f7",
     "a8168f914867db49",
     "86bca9b6af143751",
-    "2b308685e77f7e21",
+    "a4c31a3ce1321daa",
 ];
 
 #[test]
@@ -148,6 +148,7 @@ fn shapes() -> String {
     trace::<Result<JobResult, String>>(tracer, "Result");
     trace::<JobResult>(tracer, "JobResult");
     trace::<Folder>(tracer, "ContentsOrReason");
+    trace::<Saved>(tracer, "Saved");
     trace::<StopStep>(tracer, "StopStep");
     trace::<Event>(tracer, "Event");
     trace::<Pin>(tracer, "Pin");

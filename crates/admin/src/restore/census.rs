@@ -54,22 +54,15 @@ pub fn open(cluster: &str) -> Result<Client> {
     rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() })
 }
 
-/// `outsiders` are the nodes that have answered the roll call so far.
-pub fn take(
-    client: &mut Client,
-    cluster: &ClusterName,
-    map: &Map,
-    restore: &Restore,
-    outsiders: &mut Vec<SocketAddr>,
-) -> Result<Finding> {
+pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, restore: &Restore) -> Result<Finding> {
     // A forced restore needs the nodes outside `map` even if some member is alive.
     let needs_all = restore.force;
     let (started, mut config_store) = (Instant::now(), client.config_store());
-    let (mut answering, mut changed) = (Vec::new(), started);
+    let (mut outsiders, mut answering, mut changed) = (Vec::new(), Vec::new(), started);
     // A cluster that serves is not kept waiting for the members that trail.
     let mut stall = why_not_serving(client, POLL_INTERVAL)?;
     while let Some(reason) = stall {
-        let count = Count::take(client, map, outsiders, restore.confirm_ended)?;
+        let count = Count::take(client, map, &outsiders, restore.confirm_ended)?;
         let holders = map.members.iter().filter(|member| !count.has_ended(cluster, member));
         let holders: Vec<_> = holders.map(|member| member.address).collect();
         if !count.statuses.keys().eq(&answering) {
@@ -101,7 +94,7 @@ pub fn take(
         }
         stall = why_not_serving(client, SERVICE_TIMEOUT)?;
         if stall.is_some() && (needs_all || !has_survivor) {
-            *outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
+            outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
         }
     }
     Ok(Finding::Serving)

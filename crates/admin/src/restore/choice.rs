@@ -6,8 +6,6 @@ use farline_protocol::model::stop::Saved;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-pub const NO_CHECKPOINT: &str = "no node has a confirmed checkpoint";
-
 /// The folders on the disks, each with the node that has found it.
 #[derive(Clone, Copy)]
 pub struct Found<'a>(pub &'a [(SocketAddr, Folder)]);
@@ -52,6 +50,9 @@ impl Found<'_> {
 
     /// The newest of `eligible`. The store says that the cluster has last `saved` this.
     pub fn choose(self, eligible: &BTreeSet<StateId>, saved: Option<Saved>) -> Result<StateId> {
+        let newest = self
+            .newest(eligible)
+            .ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into()))?;
         let confirmed = self.confirmed();
         let advice = format!(
             "say which you want (--checkpoint); the nodes have found {}, and `farline checkpoint list` shows their tables",
@@ -65,7 +66,6 @@ impl Found<'_> {
                  nodes, or name copies of them (--from); to do without it, {advice}"
             )));
         }
-        let newest = self.newest(eligible).ok_or_else(|| Error::Failed(NO_CHECKPOINT.into()))?;
         match self.doubt(newest, eligible, saved) {
             Some(doubt) => Err(Error::Invalid(format!("the newest checkpoint, {newest}, {doubt}: {advice}"))),
             None => Ok(newest),

@@ -220,10 +220,10 @@ fn serving_cluster(
     let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
     if let Some(map) = stored.map() {
         let mut client = census::open(cluster)?;
-        let (started, mut outsiders) = (Instant::now(), Vec::new());
+        let started = Instant::now();
         let (mut founders, has_survivors) = loop {
             let Finding::Stalled { holders, unstoppable, succeeded, answering, reason } =
-                census::take(&mut client, &name, map, restore, &mut outsiders)?
+                census::take(&mut client, &name, map, restore)?
             else {
                 return connect(false, None, others);
             };
@@ -260,17 +260,12 @@ fn serving_cluster(
                     checked = Some(sources);
                     break (answering, has_survivors);
                 }
-                // Nothing is left to give up, in memory or on disk.
-                Err(Error::Failed(why))
-                    if why == choice::NO_CHECKPOINT && !has_survivors && !succeeded.is_empty() =>
-                {
-                    break (answering, false);
-                }
+                // Nothing is left to give up.
+                Err(_) if !has_survivors && !succeeded.is_empty() => break (answering, false),
                 // After a power cut, the nodes that have the checkpoint may still be starting.
                 Err(Error::Failed(_))
                     if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
                 {
-                    outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
                     std::thread::sleep(POLL_INTERVAL);
                 }
                 Err(error) => return Err(error),

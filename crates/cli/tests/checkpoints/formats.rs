@@ -49,7 +49,7 @@ fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint(
 fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints").join(sample);
     let disks = Vec::from_iter((0..5).map(|node| kept.join(format!("data/node-{node}"))));
-    let folder = fs::read_dir(&disks[0]).unwrap().next().unwrap().unwrap().file_name();
+    let folder = fs::read_dir(&disks[0]).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
     let lab = Lab { sandbox: Sandbox::new() };
     lab.up(3);
     let restored = json(lab.farline("restore").arg("--from").args(disks));

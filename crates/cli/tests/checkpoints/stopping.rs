@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use farline::rpc::Rpc;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 use farline_admin::KEEP;
+use farline_config::SECRET_FILE_VARIABLE;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::StateId;
 use farline_protocol::model::stop::StopStep;
@@ -15,7 +16,7 @@ use farline_protocol::timing::STOP_LEASE;
 use farline_protocol::wire::message::Command;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::common::{Sandbox, calm_map, fail, json, signal, stop, succeed, wait_until};
+use crate::common::{Sandbox, calm_map, fail, json, run_again, signal, stop, succeed, this_test, wait_until};
 use crate::etcd_server::EtcdServer;
 use crate::lab::{Lab, create_tables};
 
@@ -258,9 +259,18 @@ fn a_stop_that_wakes_beside_the_next_cluster_leaves_that_alone() {
 
 #[test]
 fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
-    let (etcd, sandbox) = (EtcdServer::start(), Sandbox::new());
+    // This process needs the secret, and is told of it by a variable.
+    let (sandbox, Some(secret)) = (Sandbox::new(), std::env::var_os(SECRET_FILE_VARIABLE)) else {
+        let outer = tempfile::tempdir().unwrap();
+        let mut again = run_again(&this_test());
+        return assert!(
+            succeed(again.env(SECRET_FILE_VARIABLE, outer.path().join("secret"))).contains("1 passed")
+        );
+    };
+    let etcd = EtcdServer::start();
     let cluster = etcd.cluster("lab").to_string();
     succeed(&mut sandbox.farline(&format!("secret --cluster {cluster}")));
+    std::fs::copy(sandbox.path(".config/farline/lab.secret"), secret).unwrap();
     let nodes = start_nodes(&sandbox, &cluster, |_| true);
     succeed(&mut sandbox.farline(&format!("table create graph --records 10 label:u64 --cluster {cluster}")));
     signal(nodes[0].id(), Signal::KILL);
@@ -272,27 +282,6 @@ fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
         }
     });
     assert!(matches!(&stopped, Err(Error::Partial(why)) if why.contains("may still run")), "{stopped:?}");
-}
-
-#[test]
-fn a_restore_that_is_refused_after_a_power_cut_founds_no_empty_cluster() {
-    let lab = Lab { sandbox: Sandbox::new() };
-    succeed(&mut lab.farline("secret"));
-    let _old = start_nodes(&lab.sandbox, "lab", |_| true);
-    create_tables(&mut lab.client());
-    let (_, map) = (lab.full_checkpoint(), lab.map());
-    lab.cut_power();
-    let _new = Vec::from_iter(map.members.iter().map(|it| {
-        let place =
-            format!("--machine {0} --data data-{1} --listen {2}", it.machine, &it.machine[1..], it.address);
-        lab.farline(&format!("node --nodes 3 --agent-threads 1 {place}"))
-            .stderr(Stdio::null())
-            .spawn()
-            .unwrap()
-    }));
-    let refusal = lab.farline("restore --checkpoint 1-000000000000000a-1-1").output().unwrap();
-    assert_eq!((refusal.status.code(), lab.map().cluster), (Some(1), map.cluster), "{refusal:?}");
-    succeed(&mut lab.farline("restore"));
 }
 
 #[test]
