@@ -1,13 +1,15 @@
-//! Under a quota, only writing shows how much room there is.
+//! Disks whose figures do not tell all: under a quota, only writing shows how much room there is.
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::time::Duration;
 
 use farline::{Schema, Type};
 use farline_admin::Admin;
+use farline_protocol::timing::STANDSTILL_MAX;
 
 use crate::common::{Sandbox, fail, succeed};
-use crate::lab::Lab;
+use crate::lab::{Lab, create_tables, interrupt};
 
 /// Three nodes, with this library preloaded.
 fn lab_with(source: &str) -> Lab {
@@ -37,6 +39,19 @@ fn a_disk_that_goes_on_refusing_does_not_cost_one_checkpoint_after_another() {
         (0..3).for_each(|node| assert!(lab.folders(node).len() >= left, "{manner}: {:?}", lab.folders(node)));
         fs::remove_file(lab.sandbox.path(manner)).unwrap();
     }
+}
+
+#[test]
+fn a_stop_waits_for_as_long_as_another_save_makes_progress() {
+    let lab = lab_with(include_str!("refusing_disk.c"));
+    create_tables(&mut lab.client());
+    File::create(lab.sandbox.path("slow")).unwrap();
+    interrupt("saving", |observe| lab.client().checkpoint(observe));
+    let mut stop = lab.farline("stop").spawn().unwrap();
+    std::thread::sleep(2 * STANDSTILL_MAX + Duration::from_secs(5));
+    assert_eq!(stop.try_wait().unwrap(), None);
+    fs::remove_file(lab.sandbox.path("slow")).unwrap();
+    assert!(stop.wait().unwrap().success());
 }
 
 #[test]
