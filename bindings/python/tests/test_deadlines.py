@@ -19,7 +19,9 @@ def test_awaited_calls_do_not_wait_for_each_other_s_timeouts():
         awaited, total = farline.AsyncClient(client), totals.field("total")
 
         async def main():
-            calls = [awaited.update_each(farline.Update().add(np.arange(ROWS), total, 1)) for _ in range(CALLS)]
+            calls = [
+                awaited.update_each(farline.Update().add(np.arange(ROWS), total, 1)) for _ in range(CALLS)
+            ]
             calls += [awaited.read(news, 0) for _ in range(CALLS)]
             calls.append(awaited.update(farline.Update().add(ROWS, total, 1)))
             return await asyncio.gather(*calls, return_exceptions=True)

@@ -65,7 +65,9 @@ class Carrier:
                     self._is_running = False
                     return
 
-    def _submit(self, future: asyncio.Future[Any], submit: Callable[[], Pending], began: float) -> list[Ending]:
+    def _submit(
+        self, future: asyncio.Future[Any], submit: Callable[[], Pending], began: float
+    ) -> list[Ending]:
         """Its timeout counts from when it `began` to wait."""
         self._client.count_waited(time.monotonic() - began)
         try:
