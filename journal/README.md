@@ -301,6 +301,91 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 138: Ctrl-C does not end `result()` while another thread has the client](bugs/bug-138-ctrl-c-waits-for-a-shared-client.md)
 - [Bug 139: behind another thread's callback, a short stop does not count as the first](bugs/bug-139-short-stop-behind-a-callback.md)
 - [Bug 140, open: the time bounds can be missed where a hypervisor takes half of the time](bugs/bug-140-starved-host.md)
+- [Bug 141: a stop that woke late wiped the next cluster](bugs/bug-141-late-stop.md)
+- [Bug 142: a stop that was cut off reported success while the cluster went on](bugs/bug-142-stop-takes-silence-for-an-end.md)
+- [Bug 143: a Slurm job succeeded though nothing was saved](bugs/bug-143-slurm-job-saves-nothing.md)
+- [Bug 144: a plain restore took an older checkpoint if the disks with the newest were away](bugs/bug-144-restore-takes-an-older-checkpoint.md)
+- [Bug 145: a plain restore took another cluster's checkpoint from a reused machine](bugs/bug-145-another-clusters-checkpoint.md)
+- [Bug 146: after a stop with no tables, a restore brought dropped ones back](bugs/bug-146-dropped-tables-come-back.md)
+- [Bug 147: making room on one disk removed a checkpoint from all disks](bugs/bug-147-room-on-one-disk-empties-all.md)
+- [Bug 148: a confirmed checkpoint was removed on a guess of the next one's size](bugs/bug-148-removed-on-a-guess.md)
+- [Bug 149: the last checkpoint of a dropped table went if its name was like `job-42/results`](bugs/bug-149-dropped-job-table.md)
+- [Bug 155: a command that named one cluster was carried out on another](bugs/bug-155-name-reaches-another-cluster.md)
+- [Bug 156: drains destroyed etcd or its quorum, while status said that all was well](bugs/bug-156-drains-destroy-etcd.md)
+- [Bug 158: without the secret, one write to etcd erased all records](bugs/bug-158-stranger-erases-records.md)
+- [Bug 159: `farline start` trusted a `--data` that another user owned](bugs/bug-159-another-users-folder.md)
+- [Bug 161: the systemd unit hid the device that tells a copied machine](bugs/bug-161-unit-hides-vmclock.md)
+- [Bug 163: after etcd went back, status said that running nodes had lost their records](bugs/bug-163-status-calls-live-nodes-empty.md)
+- [Bug 164: members of etcd shared a machine, so two losses stopped the cluster](bugs/bug-164-members-share-a-machine.md)
+- [Bug 165: a member of etcd that could not start kept its seat for ever](bugs/bug-165-dead-member-keeps-its-seat.md)
+- [Bug 166: a machine that booted from an old disk ran a second etcd with the same secret](bugs/bug-166-old-disk-runs-a-second-etcd.md)
+- [Bug 168: `start --join` succeeded without joining, and ignored the secret that it was given](bugs/bug-168-join-stays-in-another-cluster.md)
+- [Bug 169: a machine whose clock said 1970 could not use etcd](bugs/bug-169-clock-of-1970.md)
+- [Bug 170: a group dropped the user's tables](bugs/bug-170-group-drops-the-users-tables.md)
+- [Bug 171: a second group on a client lifted the first one's fence](bugs/bug-171-second-group-lifts-the-fence.md)
+- [Bug 172: the updates of a member's other threads crossed the fence](bugs/bug-172-threads-cross-the-fence.md)
+- [Bug 173: `outcome` called a large keyed update committed when one piece had](bugs/bug-173-outcome-speaks-of-one-piece.md)
+- [Bug 174: `apply` said "refused" for a key whose update had happened](bugs/bug-174-applied-key-is-called-refused.md)
+- [Bug 175: `run` returned a lost member's result](bugs/bug-175-lost-members-result-counts.md)
+- [Bug 176: a new group skipped the tasks that a half-removed one had finished](bugs/bug-176-new-group-inherits-finished-tasks.md)
+- [Bug 177: A run in parts clustered a new share together with an old one](bugs/bug-177-louvain-mixes-an-old-share-with-a-new-one.md)
+- [Bug 178: `louvain` clustered a mix of two versions of its input](bugs/bug-178-louvain-mixes-two-versions-of-its-input.md)
+- [Bug 179: an update of `apply` or `finish` appeared after a long pause](bugs/bug-179-keyed-update-appears-after-a-pause.md)
+- [Bug 180: a collective call that was refused for its argument left the generation standing](bugs/bug-180-refused-call-mixes-rounds.md)
+- [Bug 181: Python's `all_reduce` rounded integers, and counted masked items](bugs/bug-181-all-reduce-rounds-integers.md)
+- [Bug 182: a member that woke late brought back a forgotten queue](bugs/bug-182-late-member-brings-back-a-queue.md)
+- [Bug 183: a large `apply` refused the same additions in another order](bugs/bug-183-large-apply-refuses-another-order.md)
+- [Bug 184: `apply` refused 100,000 changes to bounded counters](bugs/bug-184-apply-refuses-middling-updates.md)
+- [Bug 185: A worker that died during an outage failed its whole part](bugs/bug-185-worker-that-dies-in-an-outage.md)
+- [Bug 186: before a group had begun, nobody could take a dead member's number](bugs/bug-186-dead-members-number-before-the-start.md)
+- [Bug 187: a load that had returned landed over another client's update](bugs/bug-187-load-lands-after-it-has-returned.md)
+- [Bug 188: a sequencer that had been replaced said that a dropped table exists](bugs/bug-188-stale-rejection.md)
+- [Bug 198: `--out` replaced the graph, or became part of its folder](bugs/bug-198-output-replaces-the-graph.md)
+- [Bug 199: `load --by-id --fields` took one of the table's fields for the ids](bugs/bug-199-by-id-takes-a-field.md)
+- [Bug 200: `load` took a folder's parts in the wrong order, or took parts that had been replaced](bugs/bug-200-parts-in-the-wrong-order.md)
+- [Bug 201: `load` passed over an index in Parquet's metadata, or one that was written as floats](bugs/bug-201-index-passed-over.md)
+- [Bug 202: The parts of one graph were read with different columns](bugs/bug-202-parts-of-a-graph-read-differently.md)
+- [Bug 203: Headers, brackets, weights and missing values became vertices](bugs/bug-203-other-things-become-vertices.md)
+- [Bug 204: `load` took rounded integers for exact, and a point between thousands for a decimal one](bugs/bug-204-load-takes-rounded-numbers.md)
+- [Bug 204: Rounded ids merged, and a point between thousands shrank a weight](bugs/bug-204-rounded-ids-merge-vertices.md)
+- [Bug 205: Edge lists were misread with status 0, as the manual admitted](bugs/bug-205-admitted-misreadings-of-graphs.md)
+- [Bug 205: `load` missed lost parts, and empty fields between spaces](bugs/bug-205-load-misses-lost-parts.md)
+- [Bug 206: `farline.communities` dropped a mask](bugs/bug-206-communities-drops-a-mask.md)
+- [Bug 207: a cancelled `fetch_add` lost its value, and a receipt could be too long](bugs/bug-207-cancelled-fetch-and-long-receipt.md)
+- [Bug 208: the result of a small read kept 16 MiB alive](bugs/bug-208-small-read-keeps-a-large-buffer.md)
+- [Bug 209: A matrix that could not fit was not refused](bugs/bug-209-matrix-that-cannot-fit.md)
+- [Bug 210: Python refused a list of ids that mixed its own integers with NumPy's](bugs/bug-210-list-of-numpy-integers-is-refused.md)
+- [Bug 210: `load` refused pandas' index in Parquet, and other ordinary files](bugs/bug-210-load-refuses-ordinary-files.md)
+- [Bug 210: An edge list with texts of two lines was refused](bugs/bug-210-texts-of-two-lines-in-a-graph.md)
+- [Bug 213: with as many updates in flight as the limits allow, over half timed out](bugs/bug-213-deep-queue-times-out.md)
+- [Bug 214: calls outlasted their timeout, some many times over, and then committed](bugs/bug-214-calls-outlast-their-timeout.md)
+- [Bug 222: a disk that refused only a sync cost all checkpoints but the newest](bugs/bug-222-late-quota.md)
+- [Bug 223: a checkpoint removed one that had been confirmed just before it](bugs/bug-223-overlap-removes-a-confirmed-one.md)
+- [Bug 224: one empty mark cost a checkpoint that had been asked for](bugs/bug-224-empty-mark.md)
+- [Bug 225: a dropped table was kept only in a checkpoint with one copy](bugs/bug-225-thin-checkpoint-displaces-a-full-one.md)
+- [Bug 226: the schedule removed the checkpoint that a table was being restored from](bugs/bug-226-restore-outlasts-its-hold.md)
+- [Bug 227: a snapshot showed a table half restored](bugs/bug-227-snapshot-of-a-half-restored-table.md)
+- [Bug 230: under the systemd units, nothing could be saved while etcd was down](bugs/bug-230-no-checkpoint-without-etcd.md)
+- [Bug 233: Python took a key of bytes for a number](bugs/bug-233-different-keys-count-as-one.md)
+- [Bug 234: `forget` before `commit` had every task done twice](bugs/bug-234-forget-has-tasks-done-twice.md)
+- [Bug 235: `run` returned nothing for a result that had counted](bugs/bug-235-run-drops-a-result-that-counted.md)
+- [Bug 236: a receipt kept the value of an earlier call](bugs/bug-236-receipt-keeps-the-last-value.md)
+- [Bug 237: a transaction that only read succeeded after its generation had ended](bugs/bug-237-reading-transaction-passes-the-fence.md)
+- [Bug 238: a task was still held after `outcome` had called it finished](bugs/bug-238-finished-task-is-still-held.md)
+- [Bug 239: a library built with `-Ofast` changed conditions and sums](bugs/bug-239-float-modes.md)
+- [Bug 240: members in Python and C could not make one `all_reduce`](bugs/bug-240-python-and-c-cannot-reduce-together.md)
+- [Bug 241: an `AsyncClient`'s `outcome` held up all its other tasks](bugs/bug-241-inquiry-blocks-all-reads.md)
+- [Bug 242: cancelling 40,000 updates froze the event loop](bugs/bug-242-cancelling-freezes-the-loop.md)
+- [Bug 243: a transaction that read ten fields many times was refused as too large](bugs/bug-243-repeated-get.md)
+- [Bug 244: A slow part wrote a manifest of files that had been replaced](bugs/bug-244-stale-manifest.md)
+- [Bug 245: `load --fields w` took the column of another field, `W`](bugs/bug-245-load-takes-another-fields-column.md)
+- [Bug 246: a checkpoint whose listing was cut off removed all older ones](bugs/bug-246-cut-off-checkpoint.md)
+- [Bug 247: on a disk that nodes share, a checkpoint was removed in vain](bugs/bug-247-shared-disk-in-vain.md)
+- [Bug 250: `status` did not say that a checkpoint had failed](bugs/bug-250-status-hides-a-failed-checkpoint.md)
+- [Bug 253: `join` waited for ever while the cluster took no change](bugs/bug-253-run-never-ends-with-two-machines.md)
+- [Bug 258: a signal during a Slurm job's save threw the tables away](bugs/bug-258-signal-during-the-slurm-save.md)
+- [Bug 259: the Slurm script killed a save that took over six minutes](bugs/bug-259-stop-gives-up-behind-a-long-save.md)
+- [Bug 260: a change between `commit` and `forget` skips the next stage's tasks](bugs/bug-260-skipped-forget.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)
