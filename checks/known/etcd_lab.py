@@ -204,6 +204,22 @@ class Base:
             seconds,
         )
 
+    def await_end(self, *numbers):
+        for number in numbers:
+            wait_for(f"node {number} has ended", lambda it=number: self.nodes[it].poll() is not None, 70)
+            del self.nodes[number]
+
+    def noise(self, records, record_bytes):
+        """A file for a table whose one field is `bytesN`."""
+        path = f"{self.folder}/noise.npy"
+        header = (
+            f"{{'descr': '|S{record_bytes}', 'fortran_order': False, 'shape': ({records},), }}".ljust(117)
+            + "\n"
+        )
+        with open(path, "wb") as file:
+            file.write(b"\x93NUMPY\x01\x00\x76\x00" + header.encode() + os.urandom(records * record_bytes))
+        return path
+
 
 class ByHand(Base):
     """`farline node` on each machine, over one etcd."""
@@ -422,3 +438,39 @@ class Worker:
     def commit(self, update):
         if (answer := self.ask(f"bool(client.update({update}))")) is not True:
             raise CannotRun(f"{update} gave {answer}")
+
+
+class Started(Base):
+    """`farline start --foreground` on each machine. A machine is a process group, and later ones have higher
+    addresses.
+    """
+
+    def begin(self):
+        self.environment["FARLINE_CLUSTER"] = f"farline://127.0.0.1:{self.port(0) + 1}/lab"
+        self.start(0)
+        wait_for("the first machine has started", lambda: self.news(0))
+        for number in range(1, self.count):
+            self.start(number)
+        wait_for("all have started", lambda: all(map(self.news, range(self.count))), 60)
+        self.await_calm(self.count)
+
+    def start(self, number, *options):
+        open(f"{self.folder}/node-{number}.log", "w").close()
+        join = ["--join", self.environment["FARLINE_CLUSTER"]] if number else []
+        self.nodes[number] = self.spawn(
+            "start",
+            "--foreground",
+            *join,
+            "--address",
+            "127.0.0.1",
+            "--port",
+            self.port(number),
+            *self.node_options(number, options),
+            log=f"node-{number}.log",
+        )
+
+    def news(self, number):
+        """What `farline start` has said of the cluster, once it has."""
+        return (
+            self.log(number).partition("export FARLINE_CLUSTER=")[2].partition("\n")[2].partition("\n\n")[0]
+        )
