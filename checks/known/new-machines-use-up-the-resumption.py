@@ -20,7 +20,7 @@ def scene():
     order = old + new if CONTROL else old[:3] + new + old[3:]
     for machines, seconds in [(order[:6], 20), (order[6:], 60)]:
         at_once(
-            lambda it: it.run(
+            lambda it, seconds=seconds: it.run(
                 it.command.replace("--nodes 6", "--nodes 9") + " 2>&1 | tail -1", seconds=seconds
             ),
             machines,
