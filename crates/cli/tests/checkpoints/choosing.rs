@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::common::{fail, json, succeed};
 use crate::keeping::take;
-use crate::lab::Lab;
+use crate::lab::{Lab, interrupt};
 
 fn move_folders(from: &Lab, checkpoint: &str, to: impl Fn(usize) -> std::path::PathBuf) {
     (0..3).for_each(|node| fs::create_dir_all(to(node)).unwrap());
@@ -70,6 +70,18 @@ fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for()
 }
 
 #[test]
+fn nor_do_they_if_the_nodes_have_ended_without_the_command() {
+    let lab = Lab::new(3);
+    for command in ["checkpoint", "table drop wide", "table drop narrow"] {
+        succeed(&mut lab.farline(command));
+    }
+    interrupt("leaving", |observe| farline_admin::stop(&lab.name(), farline_admin::KEEP, observe));
+    lab.cut_power();
+    lab.up(3);
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+}
+
+#[test]
 fn a_stop_before_the_restore_drops_nothing() {
     let lab = Lab::new(3);
     let contents = lab.contents();
@@ -79,4 +91,27 @@ fn a_stop_before_the_restore_drops_nothing() {
     }
     succeed(&mut lab.farline("restore"));
     assert!(lab.contents() == contents);
+}
+
+#[test]
+fn nor_does_that_of_a_cluster_which_had_only_tables_of_its_own() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for command in ["stop", "up --nodes 3", "table create t --records 1 a:u8", "table drop t", "stop"] {
+        succeed(&mut lab.farline(command));
+    }
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == contents);
+}
+
+#[test]
+fn a_trial_copy_of_the_cluster_is_another_cluster() {
+    let (lab, trial) = (Lab::new(3), Lab::new(3));
+    let shared = take(&lab, "");
+    let copy = format!("restore --force --checkpoint {shared}");
+    succeed(trial.farline(&copy).arg("--from").args((0..3).map(|node| lab.disk(node))));
+    let (own, foreign) = (take(&lab, ""), take(&trial, ""));
+    move_folders(&trial, &foreign, |node| lab.disk(node));
+    fail(&mut lab.farline("restore --force"), &format!("another cluster than {own}"));
 }
