@@ -8,6 +8,8 @@ A model that tested 1839ed06 found it.
 
 **Fix.** The stop [records](bug-144-restore-takes-an-older-checkpoint.md) that there were no tables, and a plain restore then asks for a name. A cluster that has never had a table leaves the record as it was. The Slurm script recommends no restore after such a stop.
 
+**A failed try.** The first form made the record only as it cleared the map, and made it for any cluster that had had a table. A model that tested it killed the stop in its last second, and also used a cluster for a scratch table before the restore. Both cases have tests beside the one below.
+
 **Test.** `tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for` in `crates/cli/tests/checkpoints/choosing.rs`, which failed without the fix.
 
 **Cost.** A script that always runs `farline restore` after a start gets status 1 there, as it does when there is no checkpoint.

@@ -8,6 +8,6 @@ A model that tested the fix of [bug 143](bug-143-slurm-job-saves-nothing.md) fou
 
 **Fix.** It waits for as long as the other is being saved. The nodes give that up after a minute without progress.
 
-**Test.** `a_stop_waits_for_as_long_as_another_save_makes_progress` in `crates/cli/tests/checkpoints/quota.rs`.
+**Test.** `a_stop_waits_for_as_long_as_another_save_makes_progress` in `crates/cli/tests/checkpoints/quota.rs`, which failed without the fix.
 
 **Cost.** Updates are refused for all of that wait.

@@ -4,7 +4,7 @@ use crate::surveyed::Surveyed;
 use farline::Client;
 use farline::rpc::Rpc;
 use farline_protocol::map::Configuration;
-use farline_protocol::model::job::StateId;
+use farline_protocol::model::job::{Present, StateId};
 use farline_protocol::model::stop::Saved;
 use std::sync::Arc;
 use std::thread;
@@ -27,6 +27,17 @@ pub(crate) fn record_checkpoint(client: &mut Client, state: StateId) {
 /// Records the checkpoint that has been restored. An operator has chosen to do without any later one.
 pub(crate) fn record_restore(client: &mut Client, state: StateId) {
     record(client, move |stored| stored.saved = Some(Saved::Checkpoint(state)));
+}
+
+/// Records that a cluster is being stopped with no tables. One that began empty has not dropped those of its forerunner.
+pub(crate) fn record_no_tables(client: &mut Client, present: Present) {
+    record(client, move |stored| {
+        let is_anothers =
+            matches!(stored.saved, Some(Saved::Checkpoint(it)) if !it.is_of_cluster(present.state.history));
+        if present.restored_from.is_some() || !is_anothers {
+            stored.saved = Some(Saved::NoTables);
+        }
+    });
 }
 
 /// Makes a `note` in the store, if that answers in time and still holds the client's cluster.

@@ -4,7 +4,7 @@ use crate::checkpoint::{self, Checkpoint, Kind};
 use crate::jobs::Progress;
 use crate::restore::{bootstrap, census, endings};
 use crate::surveyed::Surveyed;
-use crate::{resume, schedule, uncounted};
+use crate::{resume, saved, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
@@ -118,6 +118,9 @@ fn save(
     let present =
         uncounted::list(client)?.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
     if client.tables()?.is_empty() {
+        if !resume::is_untouched(client.description()) {
+            saved::record_no_tables(client, present);
+        }
         return Ok((None, present.state));
     }
     let started = Instant::now();
@@ -193,7 +196,8 @@ fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
         // A cluster that is stopped before it has been restored passes on what it was left.
         let inherited = before.stopped.filter(|it| is_untouched && it.checkpoint.is_some());
         next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some();
-        next.saved = if is_untouched { before.saved } else { bequest.saved() };
+        // The store may have been away when the checkpoint was confirmed.
+        next.saved = bequest.saved().filter(|_| bequest.checkpoint.is_some()).or(before.saved);
         Ok(())
     })
 }

@@ -32,11 +32,14 @@ impl Found<'_> {
         ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
     }
 
-    /// Whether some cluster has been restored from the history of `state`, and has saved what it made of that.
+    /// Whether some cluster has been restored from `state`, and has saved what it made of that.
     pub fn has_successor(self, state: StateId) -> bool {
-        let goes_on = |origin: &StateId| origin.is_of_cluster(state.history);
         let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
-        others.any(|other| self.origins(other).iter().any(goes_on))
+        others.any(|other| self.has_come_of(other, state))
+    }
+
+    fn has_come_of(self, later: StateId, earlier: StateId) -> bool {
+        later.has_come_of(earlier, &self.origins(later))
     }
 
     /// Never one that another has come of. Among the rest the names tell, since each ranks after all that were on its
@@ -59,7 +62,7 @@ impl Found<'_> {
             names(&confirmed)
         );
         if let Some(Saved::Checkpoint(last)) = saved
-            && !confirmed.iter().any(|&it| it == last || it.has_come_of(last, &self.origins(it)))
+            && !confirmed.iter().any(|&it| it == last || self.has_come_of(it, last))
         {
             return Err(Error::Failed(format!(
                 "no node has {last}, the last confirmed checkpoint, so nothing was restored: mount its disks, start their \
@@ -81,7 +84,10 @@ impl Found<'_> {
             Some(Saved::NoTables) => {
                 Some("has only tables that were dropped before the cluster was stopped".into())
             }
-            Some(Saved::Checkpoint(last)) if !self.are_related(last, newest) => {
+            // The newest that has some table may be an ancestor.
+            Some(Saved::Checkpoint(last))
+                if !newest.is_of_cluster(last.history) && !self.has_come_of(last, newest) =>
+            {
                 Some(format!("is of another cluster than {last}, which this one has saved last"))
             }
             None if let Some(other) = stranger() => {
