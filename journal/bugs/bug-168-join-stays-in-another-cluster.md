@@ -8,6 +8,7 @@ A model that tested 1839ed06 found it.
 
 **Fix.** A different secret on standard input is refused, with what to remove. A `--join` that differs from the last one must be [identified](bug-155-name-reaches-another-cluster.md).
 The same holds while a supervisor runs, and a new `--name` for a used `--data` is refused too. Both were among the finder's leads.
+A model that tested this fix found that it missed two clusters in different etcds of the user's own. Their names must now have an endpoint in common, which `a_running_machine_does_not_claim_to_have_joined_a_cluster_in_another_etcd` shows.
 
 A machine that has a secret reads its input only if that has a secret's length. Reading it always would hang on a pipe that nobody closes, and would swallow the rest of a script.
 

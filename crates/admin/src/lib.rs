@@ -36,7 +36,7 @@ mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
-pub use etcd::{await_handover, nodes_known_here, staying_nodes};
+pub use etcd::{await_handover, is_draining, nodes_known_here, staying_nodes};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;

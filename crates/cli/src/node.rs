@@ -123,6 +123,9 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         farline_config::make_own_folder(data)
             .with_context(|| format!("cannot use {} as the data directory", data.display()))
     })?;
+    // That is how a supervisor tells its node of etcd's members, if the home directory cannot be written.
+    let supervisors = arguments.data.iter().map(|data| data.join("start"));
+    supervisors.filter(|it| it.is_dir()).for_each(farline_config::also_remember_in);
     let scheduling = Scheduling {
         interval: settings.tuning.checkpoint_every,
         take: farline_admin::take_scheduled_checkpoint,

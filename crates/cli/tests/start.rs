@@ -1,6 +1,8 @@
 //! `farline start`, on machines that are loopback addresses with homes of their own. checks/newcomer has the longer stories.
 
 mod common;
+#[path = "../../config/tests/etcd_server/mod.rs"]
+mod etcd_server;
 #[path = "start/names.rs"]
 mod names;
 #[path = "start/seats.rs"]

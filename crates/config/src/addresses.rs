@@ -5,14 +5,22 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::{env, fs, io};
 
 use crate::{ClusterName, Past, write_private};
 
+static LAST_PLACE: OnceLock<PathBuf> = OnceLock::new();
+
+/// Gives this process a further folder to keep addresses in, for when its home directory is full or read-only.
+pub fn also_remember_in(folder: PathBuf) {
+    let _the_first_counts = LAST_PLACE.set(folder);
+}
+
 impl ClusterName {
     /// What [`remember_addresses`](Self::remember_addresses) last kept on this machine, if anything.
     pub fn remembered_addresses(&self) -> Vec<SocketAddr> {
-        self.recall("nodes", &self.with_mark(None).to_string())
+        self.recall("nodes", &self.heading_of_nodes())
             .iter()
             .filter_map(|line| line.parse().ok())
             .collect()
@@ -21,12 +29,18 @@ impl ClusterName {
     /// Keeps these for a cluster in etcd, unless neither folder can be written.
     pub fn remember_addresses(&self, addresses: &[SocketAddr]) {
         if self.remembered_addresses() != addresses {
-            self.remember("nodes", &self.with_mark(None).to_string(), addresses, |path, text| {
+            self.remember("nodes", &self.heading_of_nodes(), addresses, |path, text| {
                 let mut draft = tempfile::NamedTempFile::new_in(path.parent()?).ok()?;
                 io::Write::write_all(&mut draft, text.as_bytes()).ok()?;
                 draft.persist(path).ok().map(drop)
             });
         }
+    }
+
+    /// Where the members of etcd are remembered, each of a cluster's many names gets its mark without asking them.
+    fn heading_of_nodes(&self) -> String {
+        let mark = self.mark().filter(|_| !self.remembered_endpoints().is_empty());
+        mark.map_or_else(|| self.with_mark(None).to_string(), |mark| mark.to_string())
     }
 
     /// Where to ask etcd. The members of a guarded one may have changed since its name was written down. But those
@@ -110,6 +124,7 @@ impl ClusterName {
         let users = variable("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
         let cache = variable("CACHE_DIRECTORY").or_else(|| Some(users?.join("farline")));
         let beside_secret = self.secret_path().ok().map(|secret| secret.with_added_extension(kind));
-        beside_secret.into_iter().chain(cache.map(|cache| cache.join(format!("{name}.{kind}")))).collect()
+        let caches = cache.iter().chain(LAST_PLACE.get());
+        beside_secret.into_iter().chain(caches.map(|cache| cache.join(format!("{name}.{kind}")))).collect()
     }
 }

@@ -105,6 +105,11 @@ impl EtcdRoster {
                 0,
             );
         };
+        // A machine without a supervisor has no other way to follow the members.
+        if self.cluster.is_identified() && roll.ledger.past.has_grown && roll.ledger.superseded_by.is_empty() {
+            self.cluster.remember_past(&roll.ledger.past);
+            self.cluster.remember_endpoints(&roll.endpoints());
+        }
         let findings = roll.members.iter().zip(self.examine_within(&roll, SILENT_WAIT));
         let members = Vec::from_iter(findings.filter(|(it, _)| !it.is_learner).map(|(it, finding)| Voter {
             endpoint: it.endpoint(),

@@ -161,9 +161,6 @@ impl ClusterName {
             return Ok(own);
         }
         let (named, present) = (self.named_endpoints(), self.remembered_endpoints());
-        if named.iter().all(|it| present.contains(it)) {
-            return Ok(own);
-        }
         let (past, line_to) = (own.remembered_past().unwrap_or_default(), Members::new(self).lines());
         let mut reason =
             "none of its addresses answers, and that cluster is not known to have had them".into();
@@ -195,6 +192,11 @@ impl ClusterName {
         } else {
             Error::DoubtfulName { name, path, reason, own }
         })
+    }
+
+    /// Whether it can mean only the cluster whose secret it leads to.
+    pub fn is_identified(&self) -> bool {
+        !self.is_guarded() || self.mark().is_some()
     }
 
     /// Whether this machine remembers that its etcd has had three members.

@@ -26,6 +26,7 @@ mod secret;
 mod signpost;
 mod tls;
 
+pub use addresses::also_remember_in;
 pub use compression::as_in_etcd;
 pub use error::Error;
 pub use etcd::LARGE_VALUE_BYTES;

@@ -171,7 +171,7 @@ impl Members {
             uses_tls,
             endpoints: cluster.endpoints(),
             listed: Vec::new(),
-            unidentified: (cluster.is_guarded() && cluster.mark().is_none()).then(|| cluster.clone()),
+            unidentified: (!cluster.is_identified()).then(|| cluster.clone()),
             has_grown: cluster.has_grown(),
             follower: Follower::of(cluster),
             next: 0,

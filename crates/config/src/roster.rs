@@ -66,6 +66,13 @@ impl Roll {
         self.seat(member).machine.unwrap_or_else(|| member.peer.ip().to_string())
     }
 
+    /// The voters', in the order in which they are remembered.
+    pub fn endpoints(&self) -> Vec<String> {
+        let mut endpoints = Vec::from_iter(self.voters().map(EtcdMember::endpoint));
+        endpoints.sort();
+        endpoints
+    }
+
     /// All members but a learner.
     pub fn voters(&self) -> impl Iterator<Item = &EtcdMember> {
         self.members.iter().filter(|it| !it.is_learner)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use zerocopy::IntoBytes;
 
-use crate::ClusterName;
+use crate::{ClusterName, Mark};
 
 /// How long a node waits for a visitor to speak or to listen. Others wait meanwhile.
 const VISITOR_PATIENCE: Duration = Duration::from_millis(100);
@@ -40,7 +40,11 @@ impl Signpost {
     /// `None` for a directory, which is as quick to read, and where the secret cannot be read.
     pub fn of(cluster: &ClusterName, protocol: u32) -> Option<Signpost> {
         let secret = cluster.secret().ok().filter(|_| !matches!(cluster, ClusterName::Directory(_)))?;
-        let hash = blake3::hash(cluster.with_mark(None).to_string().as_bytes());
+        // A guarded cluster has many names, but a secret of its own.
+        let hash = match cluster.is_guarded() {
+            true => blake3::hash(format!("{}@{}", cluster.name_on_links(), Mark::of(&secret)).as_bytes()),
+            false => blake3::hash(cluster.to_string().as_bytes()),
+        };
         let name = format!("farline-cluster-{protocol}-{hash}");
         let key = blake3::derive_key("farline signpost", &[&secret, name.as_bytes()].concat());
         Some(Signpost { name, key })

@@ -97,7 +97,7 @@ fn ask_own_node(
     name: &ClusterName,
     response: &SyncSender<Found>,
 ) -> Option<Found> {
-    let mut visit = signpost?.visit().ok()?;
+    let mut visit = signpost.filter(|_| name.is_identified())?.visit().ok()?;
     let Directions { cluster, members } = decode(&visit.hear(SILENCE_LIMIT).ok()?).ok()?;
     let mut nodes = Nodes::remember(name, &members);
     nodes.own = members.iter().find(|member| member.machine == nodes.machine).map(|member| member.address);

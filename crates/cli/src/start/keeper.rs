@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use farline_config::{EtcdMember, EtcdRoster, Finding, Roll, SEATS, Service};
+use farline_config::{ConfigStore, EtcdMember, EtcdRoster, Finding, Roll, SEATS, Service};
 
 use super::etcd_member::Member;
 use super::plan::Plan;
@@ -30,6 +30,9 @@ pub struct Keeper {
     next_joining: Instant,
     joining_gap: Duration,
     next_search: Instant,
+    /// Whether the map had the node as draining, at the last look.
+    is_draining: bool,
+    config_store: ConfigStore,
     /// Whether the node has been drained.
     pub is_leaving: bool,
     /// Whether something may fall to this machine at any moment.
@@ -43,6 +46,8 @@ impl Keeper {
             machine: plan.machine(),
             member: Member::new(plan.clone()),
             roster: EtcdRoster::of(&plan.cluster()),
+            config_store: plan.cluster().config_store(),
+            is_draining: false,
             plan,
             silences: BTreeMap::new(),
             voters: (Vec::new(), now),
@@ -86,13 +91,16 @@ impl Keeper {
         {
             self.member.end_solitude()?;
         }
-        let mut endpoints = Vec::from_iter(roll.voters().map(EtcdMember::endpoint));
-        endpoints.sort();
-        self.plan.cluster().remember_endpoints(&endpoints);
+        self.plan.cluster().remember_endpoints(&roll.endpoints());
         let is_unsettled =
             roll.voters().count() < SEATS || roll.ledger.seats.values().any(|it| it.is_leaving);
         self.is_alert = self.has_member() || is_unsettled;
 
+        // A drain may take long and cannot be called off, so the handover does not wait for its end.
+        if self.has_member() || self.is_draining || self.decide(&roll, &[], &[]) != Step::Rest {
+            let is_draining = farline_admin::is_draining(&mut self.config_store, self.plan.endpoint(0));
+            self.is_draining = is_draining.unwrap_or(self.is_draining);
+        }
         // The many machines without a member go by the ledger, until they are about to act on another's member.
         let mut findings = if self.has_member() { self.roster.examine(&roll) } else { Vec::new() };
         self.take_notes(&mut roll, &findings)?;
@@ -130,7 +138,7 @@ impl Keeper {
             machine: &self.machine,
             has_member: self.has_member(),
             is_broken: self.member.is_broken(),
-            is_leaving: self.is_leaving,
+            is_leaving: self.is_leaving || self.is_draining,
             may_join: Instant::now() >= self.next_joining,
         }
     }

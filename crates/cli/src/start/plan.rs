@@ -73,12 +73,13 @@ impl Plan {
         }
         let data = std::path::absolute(arguments.data.clone().map_or_else(|| default_data(name), Ok)?)?;
         [&data, &data.join("start")].into_iter().try_for_each(|it| require_own_folder(it))?;
+        farline_config::also_remember_in(data.join("start"));
         let earlier = Plan::read(&data)?;
         if let Some(earlier) = earlier.as_ref().filter(|_| arguments.name.is_some() && etcd.is_none()) {
             ensure!(earlier.cluster().name_on_links() == name, earlier.is_of_another_cluster());
         }
         let named = named.clone().or(earlier.as_ref().map(Plan::cluster));
-        let others = named.iter().filter(|_| etcd.is_none()).flat_map(ClusterName::endpoints);
+        let others = named.iter().filter(|_| etcd.is_none()).flat_map(|it| it.named_endpoints().to_vec());
         let address = arguments.address.or(earlier.as_ref().map(|it| it.address));
         let address = address.map_or_else(|| address::choose(&Vec::from_iter(others)), Ok)?;
         ensure!(!address.is_unspecified(), "others cannot reach {address}");
@@ -122,6 +123,7 @@ impl Plan {
             let offered = join.as_ref().and_then(|_| secret_input::offered());
             ensure!(
                 kind(&running) == kind(&plan)
+ && (cluster.is_guarded() || cluster.endpoints().iter().any(|it| running.cluster().endpoints().contains(it)))
                     && mark.is_none_or(|it| it == running.cluster().mark())
                     && offered.is_none_or(|it| Some(Mark::fingerprint(&it)) == running.fingerprint),
                 "process {} is running, and {}",

@@ -70,6 +70,7 @@ pub fn run(Arguments { data }: Arguments) -> Result<ExitCode> {
 }
 
 pub fn supervise(plan: Plan) -> Result<ExitCode> {
+    farline_config::also_remember_in(plan.folder());
     let _a_full_disk_is_no_obstacle = std::fs::write(plan.pid_path(), std::process::id().to_string());
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());

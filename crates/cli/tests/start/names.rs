@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::process::{Command, Stdio};
 
 use crate::Machines;
-use crate::common::{fail, libfaketime, succeed, wait_until};
+use crate::common::{fail, libfaketime, stop, succeed, wait_until};
+use crate::etcd_server::{EtcdServer, free_endpoint};
 
 const DOUBT: &str = "another cluster than";
 
@@ -121,4 +122,37 @@ fn a_machine_whose_clock_says_1970_can_use_etcd() {
     succeed(&mut machines.start(0));
     let clock = [("FAKETIME", "@1970-01-02 00:00:00"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
     succeed(machines.farline(0, "repair").envs(clock).env("LD_PRELOAD", libfaketime()));
+}
+
+#[test]
+fn a_members_address_is_refused_once_another_cluster_answers_there() {
+    let machines = Machines::new(3);
+    let ours = machines.found(0..3, 42);
+    machines.power_off(0);
+    fs::remove_dir_all(machines.sandbox.path("0")).unwrap();
+    succeed(&mut machines.start_as(0, 0, None));
+    fail(&mut machines.get(1, &machines.name_of(0..1)), DOUBT);
+    for name in [ours, machines.name_of(0..3)] {
+        assert_eq!(succeed(&mut machines.get(1, &name)), "7: label=42\n");
+    }
+}
+
+#[test]
+fn any_name_finds_the_node_beside_it_while_etcd_is_down() {
+    let machines = Machines::new(3);
+    let printed = machines.found(0..3, 42);
+    machines.await_whole(2, 3);
+    (0..2).for_each(|machine| stop(machines.etcd_on(machine).unwrap()));
+    for name in [printed, machines.name_of(0..3)] {
+        let _ = fs::remove_file(machines.secret(2).with_added_extension("nodes"));
+        assert_eq!(succeed(&mut machines.get(2, &name)), "7: label=42\n");
+    }
+}
+
+#[test]
+fn a_running_machine_does_not_claim_to_have_joined_a_cluster_in_another_etcd() {
+    let (machines, etcd) = (Machines::new(1), EtcdServer::start());
+    succeed(machines.start_as(0, 0, None).args(["--etcd", &etcd.endpoint]));
+    succeed(&mut machines.farline(0, &format!("start --join {}", etcd.cluster("lab"))));
+    fail(&mut machines.farline(0, &format!("start --join etcd://{}/lab", free_endpoint())), "is of another cluster");
 }

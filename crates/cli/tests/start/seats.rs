@@ -1,10 +1,10 @@
 //! etcd's members follow the machines, and what is said of them is true.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 
 use rustix::process::Signal;
@@ -32,7 +32,7 @@ impl Machines {
             .unwrap_or_default()
     }
 
-    fn await_whole(&self, machine: usize, nodes: usize) {
+    pub fn await_whole(&self, machine: usize, nodes: usize) {
         wait_until("the cluster is whole", || {
             let status = self.status_on(machine);
             let states = status["nodes"].as_array().into_iter().flatten().map(|it| it["state"].as_str());
@@ -42,7 +42,7 @@ impl Machines {
         });
     }
 
-    fn etcd_on(&self, machine: usize) -> Option<u32> {
+    pub fn etcd_on(&self, machine: usize) -> Option<u32> {
         self.processes_with(&format!("{}\0", self.folder(&machine.to_string()).join("etcd").display())).pop()
     }
 
@@ -188,4 +188,43 @@ fn a_supervisor_that_has_missed_the_replacement_of_all_members_finds_the_new_one
     machines.drain_together(0..5, 7);
     signal(sleeper, Signal::CONT);
     wait_until("it knows them", || machines.voters(10) == [5, 6, 7, 8, 9]);
+}
+
+#[test]
+fn a_stop_during_a_handover_leaves_etcd_on_the_machines_that_stay() {
+    let machines = Machines::new(8);
+    machines.found(0..8, 42);
+    machines.await_whole(7, 8);
+    let drain = |machine: usize| {
+        let mut command = machines.farline(7, &format!("drain {}:7400", machines.hosts[machine]));
+        command.stdout(Stdio::piped()).spawn().unwrap()
+    };
+    for mut drain in Vec::from_iter((0..5).map(drain)) {
+        let said = BufReader::new(drain.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+        assert!(said.contains("has left"), "{said}");
+        drain.kill().and_then(|()| drain.wait()).unwrap();
+    }
+    succeed(&mut machines.farline(7, "stop"));
+    (0..8).for_each(|machine| machines.power_off(machine));
+    machines.start_together(5..8);
+    wait_until("the records are back", || {
+        machines.farline(7, "get graph 7").output().unwrap().stdout == b"7: label=42\n"
+    });
+}
+
+#[test]
+fn nodes_follow_the_members_though_nothing_can_be_noted_in_their_homes() {
+    let machines = Machines::new(5);
+    succeed(&mut machines.start_as(0, 0, None));
+    for machine in 1..5 {
+        // No file can take the place of a folder, even for root.
+        fs::create_dir_all(machines.secret(machine).with_added_extension("etcd")).unwrap();
+        fs::write(machines.sandbox.path(&format!("{machine}/.cache")), "").unwrap();
+        succeed(&mut machines.start_as(machine, machine, Some(0)));
+    }
+    succeed(&mut machines.farline(0, "table create graph --records 9 label:u64"));
+    machines.await_whole(0, 5);
+    wait_until("all have a vote", || machines.voters(0).len() == 5);
+    machines.power_off(0);
+    machines.await_whole(0, 4);
 }
