@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use farline::rpc::Rpc;
 use farline::{Client, Completion, Error, Outcome, Schema, Type, Update};
 use farline_admin::KEEP;
+use farline_config::SECRET_FILE_VARIABLE;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::StateId;
 use farline_protocol::model::stop::StopStep;
@@ -15,7 +16,7 @@ use farline_protocol::timing::STOP_LEASE;
 use farline_protocol::wire::message::Command;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::common::{Sandbox, calm_map, fail, json, signal, stop, succeed, wait_until};
+use crate::common::{Sandbox, calm_map, fail, json, run_again, signal, stop, succeed, this_test, wait_until};
 use crate::etcd_server::EtcdServer;
 use crate::lab::{Lab, create_tables};
 
@@ -239,6 +240,48 @@ fn with_etcd_the_nodes_end_with_success_and_a_plain_restore_brings_all_back() {
     assert!(succeed(&mut farline("checkpoint list")).ends_with("3 copies: graph\n"));
     succeed(&mut farline("restore"));
     assert_eq!(succeed(&mut farline("get graph 7")), "7: label=42\n");
+}
+
+#[test]
+fn a_stop_that_wakes_beside_the_next_cluster_leaves_that_alone() {
+    let lab = Lab::new(3);
+    let start_again = || {
+        wait_until("all have ended", || lab.sandbox.processes().is_empty());
+        wait_until("the directory is free", || {
+            lab.farline("up --nodes 3").output().unwrap().status.success()
+        });
+        succeed(&mut lab.farline("restore"));
+        succeed(&mut lab.farline("update narrow 0.balance=42"));
+    };
+    assert!(!stop_with(&lab, "leaving", start_again).is_ok_and(|stopped| stopped.is_map_cleared));
+    assert!(lab.has_map() && succeed(&mut lab.farline("get narrow 0")).contains("balance=42"));
+}
+
+#[test]
+fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
+    // This process needs the secret, and is told of it by a variable.
+    let (sandbox, Some(secret)) = (Sandbox::new(), std::env::var_os(SECRET_FILE_VARIABLE)) else {
+        let outer = tempfile::tempdir().unwrap();
+        let mut again = run_again(&this_test());
+        return assert!(
+            succeed(again.env(SECRET_FILE_VARIABLE, outer.path().join("secret"))).contains("1 passed")
+        );
+    };
+    let etcd = EtcdServer::start();
+    let cluster = etcd.cluster("lab").to_string();
+    succeed(&mut sandbox.farline(&format!("secret --cluster {cluster}")));
+    std::fs::copy(sandbox.path(".config/farline/lab.secret"), secret).unwrap();
+    let nodes = start_nodes(&sandbox, &cluster, |_| true);
+    succeed(&mut sandbox.farline(&format!("table create graph --records 10 label:u64 --cluster {cluster}")));
+    signal(nodes[0].id(), Signal::KILL);
+    wait_until("it makes no cuts", || !crate::common::map(&cluster).takes_updates());
+    let mut etcd = Some(etcd);
+    let stopped = farline_admin::stop(&cluster, KEEP, |progress| {
+        if etcd.take_if(|_| progress.stage == "leaving").is_some() {
+            nodes[1..].iter().for_each(|node| stop(node.id()));
+        }
+    });
+    assert!(matches!(&stopped, Err(Error::Partial(why)) if why.contains("may still run")), "{stopped:?}");
 }
 
 #[test]
