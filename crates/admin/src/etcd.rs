@@ -65,7 +65,7 @@ pub fn await_handover(cluster: &ClusterName, node: SocketAddr, announce: impl Fn
 /// is over, and names those that must be started all the same.
 pub(crate) fn await_handovers(cluster: &ClusterName, map: &Map) -> Result<()> {
     let mut roster = EtcdRoster::of(cluster);
-    if !cluster.is_guarded() || roster.call_roll().is_err() {
+    if !cluster.is_guarded() || (0..2).all(|_| roster.call_roll().is_err()) {
         return Ok(());
     }
     let stays = |member: &EtcdMember| map.members.iter().any(|it| it.address == member.node() && !it.draining);

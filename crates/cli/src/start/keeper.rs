@@ -33,6 +33,7 @@ pub struct Keeper {
     /// Whether the map had the node as draining, at the last look.
     is_draining: bool,
     config_store: ConfigStore,
+    pub has_node_ended: bool,
     /// Whether the node has been drained.
     pub is_leaving: bool,
     /// Whether something may fall to this machine at any moment.
@@ -54,6 +55,7 @@ impl Keeper {
             next_joining: now,
             joining_gap: Duration::ZERO,
             next_search: now + SEARCH_INTERVAL,
+            has_node_ended: false,
             is_leaving: false,
             is_alert: true,
         }
@@ -139,7 +141,7 @@ impl Keeper {
             has_member: self.has_member(),
             is_broken: self.member.is_broken(),
             is_leaving: self.is_leaving || self.is_draining,
-            may_join: Instant::now() >= self.next_joining,
+            may_join: !self.has_node_ended && Instant::now() >= self.next_joining,
         }
     }
 

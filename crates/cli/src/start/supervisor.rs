@@ -47,6 +47,8 @@ pub struct Machine {
     pub is_seated: AtomicBool,
     /// Until then somebody is waiting, and a failure is theirs to see.
     pub has_arrived: AtomicBool,
+    /// From then on, the machine may be switched off at any moment, and takes no seat in etcd.
+    has_node_ended: AtomicBool,
     /// The first that is sent ends the supervisor.
     ending: Sender<Result<()>>,
 }
@@ -76,12 +78,13 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
         let machine =
-            Arc::new(Machine { plan, is_seated: (!is_guarded).into(), has_arrived: false.into(), ending });
+            Arc::new(Machine { plan, is_seated: (!is_guarded).into(), has_arrived: false.into(), has_node_ended: false.into(), ending });
         let etcd =
             is_guarded.then(|| spawn(&machine, move |machine| keep_etcd(machine, &parted))).transpose()?;
         spawn(&machine, keep_node)?;
         spawn(&machine, arrival::follow)?;
         let result = ended.recv()?;
+        machine.has_node_ended.store(true, Relaxed);
         if let Some(etcd) = etcd {
             let _ =
                 parting.send(if result.is_ok() { await_parting(&machine.plan) } else { Parting::Pending });
@@ -139,6 +142,7 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
             Err(error) => tracing::warn!("{error:#}"),
             Ok(()) => {}
         }
+        keeper.has_node_ended = machine.has_node_ended.load(Relaxed);
         if (Instant::now() >= next_step || keeper.is_in_a_hurry())
             && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
         {
