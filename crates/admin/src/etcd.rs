@@ -2,7 +2,7 @@
 
 use crate::restore::read_configuration;
 use farline::{Error, Result};
-use farline_config::{ClusterName, ConfigStore, EtcdMember, Roll, EtcdRoster, Service, Signpost};
+use farline_config::{ClusterName, ConfigStore, EtcdMember, EtcdRoster, Roll, Service, Signpost};
 use farline_protocol::map::Map;
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::directions::Directions;
@@ -68,7 +68,8 @@ pub(crate) fn await_handovers(cluster: &ClusterName, map: &Map) -> Result<()> {
     if !cluster.is_guarded() || (0..2).all(|_| roster.call_roll().is_err()) {
         return Ok(());
     }
-    let stays = |member: &EtcdMember| map.members.iter().any(|it| it.address == member.node() && !it.draining);
+    let stays =
+        |member: &EtcdMember| map.members.iter().any(|it| it.address == member.node() && !it.draining);
     let mut leaving = Vec::new();
     let is_over = |roll: &Roll, idle| {
         let serving = roll.voters().filter(|it| roll.seat(it).service == Service::Serving);

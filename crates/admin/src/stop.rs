@@ -79,6 +79,7 @@ fn carry_out(
         .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
 
     observe(Progress { stage: "ending", done_bytes: 0, total_bytes: 0 });
+    let handover = crate::etcd::await_handovers(name, &client.description().map);
     let answering = answering_nodes(client)?;
     order(client, StopStep::Finish(saved.cut)).map_err(|error| match error {
         Error::Unknown { .. } => {
@@ -101,6 +102,7 @@ fn carry_out(
             "all was saved, but the nodes {answering:?} may still run, and take updates once a third machine comes: {error}"
         )));
     }
+    handover?;
     Ok(Stopped {
         is_map_cleared: clearing.is_ok(),
         checkpoint,

@@ -20,10 +20,7 @@ pub fn also_remember_in(folder: PathBuf) {
 impl ClusterName {
     /// What [`remember_addresses`](Self::remember_addresses) last kept on this machine, if anything.
     pub fn remembered_addresses(&self) -> Vec<SocketAddr> {
-        self.recall("nodes", &self.heading_of_nodes())
-            .iter()
-            .filter_map(|line| line.parse().ok())
-            .collect()
+        self.recall("nodes", &self.heading_of_nodes()).iter().filter_map(|line| line.parse().ok()).collect()
     }
 
     /// Keeps these for a cluster in etcd, unless neither folder can be written.

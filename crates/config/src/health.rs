@@ -106,7 +106,8 @@ impl EtcdRoster {
             );
         };
         // A machine without a supervisor has no other way to follow the members.
-        if self.cluster.is_identified() && roll.ledger.past.has_grown && roll.ledger.superseded_by.is_empty() {
+        if self.cluster.is_identified() && roll.ledger.past.has_grown && roll.ledger.superseded_by.is_empty()
+        {
             self.cluster.remember_past(&roll.ledger.past);
             self.cluster.remember_endpoints(&roll.endpoints());
         }

@@ -5,7 +5,7 @@
 
 use serde_json::{Value, json};
 
-use crate::{Backend, ClusterName, ConfigStore, Error, Version};
+use crate::{Backend, ClusterName, ConfigStore, Error, HEADING_BYTES, Version};
 
 const FIELD: &str = r#","seal":""#;
 const END: &str = r#""}"#;
@@ -16,7 +16,7 @@ const UNPROVEN_EPOCH_MAX: u64 = 1 << 31;
 pub(crate) struct Seal {
     key: [u8; 32],
     /// From then on, nothing that lacks the seal is believed.
-    has_been_seen: bool,
+    has_seen_map: bool,
 }
 
 impl std::fmt::Debug for Seal {
@@ -28,7 +28,7 @@ impl std::fmt::Debug for Seal {
 impl Seal {
     fn of(cluster: &ClusterName, secret: &[u8; 32]) -> Seal {
         let material = [secret, cluster.name_on_links().as_bytes()].concat();
-        Seal { key: blake3::derive_key("farline stored value 1", &material), has_been_seen: false }
+        Seal { key: blake3::derive_key("farline stored value 1", &material), has_seen_map: false }
     }
 
     /// What takes the place of the object's last brace.
@@ -46,17 +46,33 @@ impl Seal {
         let (body, ending) = value.split_at(value.len().saturating_sub(SEAL_BYTES));
         // Hashes compare in constant time.
         if blake3::hash(ending) == blake3::hash(self.ending(body).as_bytes()) {
-            self.has_been_seen = true;
+            self.has_seen_map |= has_map(body);
             return Ok(Some([body, b"}"].concat()));
         }
         // A map may be that of running nodes, whose secret this process lacks. So it must not be written over.
         let value =
             serde_json::from_slice::<Value>(value).ok().filter(|it| it.get("map") == Some(&Value::Null));
-        let vacancy = &value.ok_or(Error::Unproven)?["vacancy"];
+        let vacancy = vacancy_in(value.ok_or(Error::Unproven)?);
         // A stop may have been that of an earlier release, or have come before a change of the secret.
         let is_believed =
-            !self.has_been_seen && vacancy["epoch"].as_u64().is_some_and(|it| it < UNPROVEN_EPOCH_MAX);
+            !self.has_seen_map && vacancy["epoch"].as_u64().is_some_and(|it| it < UNPROVEN_EPOCH_MAX);
         Ok(is_believed.then(|| json!({ "configuration": null, "vacancy": vacancy }).to_string().into()))
+    }
+}
+
+fn has_map(object: &[u8]) -> bool {
+    !String::from_utf8_lossy(&object[..object.len().min(HEADING_BYTES)]).contains(r#""map":null"#)
+}
+
+/// What a stop has left. Once a node has entered itself, that is only inside the configuration.
+fn vacancy_in(value: Value) -> Value {
+    let configuration = &value["configuration"];
+    match (&value["vacancy"], configuration["stopped"].clone()) {
+        (Value::Null, Value::Object(mut bequest)) => {
+            bequest.insert("epoch".into(), configuration["proposed"].clone());
+            bequest.into()
+        }
+        (vacancy, _) => vacancy.clone(),
     }
 }
 
@@ -78,7 +94,7 @@ impl ConfigStore {
             return self.swap(expected, object);
         };
         let version = self.swap(expected, &sealed)?;
-        self.seal()?.into_iter().for_each(|seal| seal.has_been_seen |= version.is_some());
+        self.seal()?.into_iter().for_each(|seal| seal.has_seen_map |= version.is_some() && has_map(object));
         Ok(version)
     }
 
@@ -104,7 +120,7 @@ mod tests {
     use super::*;
 
     fn seal(key: u8) -> Seal {
-        Seal { key: [key; 32], has_been_seen: false }
+        Seal { key: [key; 32], has_seen_map: false }
     }
 
     #[test]
@@ -120,7 +136,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_new_process_believes_an_unproven_stop_and_nothing_beside_it() {
+    fn only_a_process_without_a_map_believes_an_unproven_stop_and_nothing_beside_it() {
         let stop = |epoch: u32| format!(r#"{{"map":null,"configuration":7,"vacancy":{{"epoch":{epoch}}}}}"#);
         let mut reader = seal(1);
         assert_eq!(
@@ -128,7 +144,13 @@ mod tests {
             br#"{"configuration":null,"vacancy":{"epoch":9}}"#
         );
         assert_eq!(reader.open(stop(u32::MAX).as_bytes()).unwrap(), None);
-        reader.open(&seal(1).close(br#"{"map":null}"#)).unwrap();
+        // Founders with two secrets write over each other, and each passes the stop on.
+        let founders = br#"{"map":null,"configuration":{"proposed":9,"stopped":{"nodes":3}}}"#;
+        reader.open(&seal(1).close(founders)).unwrap();
+        let kept: Value =
+            serde_json::from_slice(&reader.open(&seal(2).close(founders)).unwrap().unwrap()).unwrap();
+        assert_eq!(kept, json!({ "configuration": null, "vacancy": { "nodes": 3, "epoch": 9 } }));
+        reader.open(&seal(1).close(br#"{"map":"1"}"#)).unwrap();
         assert_eq!(reader.open(stop(9).as_bytes()).unwrap(), None);
     }
 }

@@ -123,7 +123,8 @@ impl Plan {
             let offered = join.as_ref().and_then(|_| secret_input::offered());
             ensure!(
                 kind(&running) == kind(&plan)
- && (cluster.is_guarded() || cluster.endpoints().iter().any(|it| running.cluster().endpoints().contains(it)))
+                    && (cluster.is_guarded()
+                        || cluster.endpoints().iter().any(|it| running.cluster().endpoints().contains(it)))
                     && mark.is_none_or(|it| it == running.cluster().mark())
                     && offered.is_none_or(|it| Some(Mark::fingerprint(&it)) == running.fingerprint),
                 "process {} is running, and {}",

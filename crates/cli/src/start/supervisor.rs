@@ -77,8 +77,13 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
-        let machine =
-            Arc::new(Machine { plan, is_seated: (!is_guarded).into(), has_arrived: false.into(), has_node_ended: false.into(), ending });
+        let machine = Arc::new(Machine {
+            plan,
+            is_seated: (!is_guarded).into(),
+            has_arrived: false.into(),
+            has_node_ended: false.into(),
+            ending,
+        });
         let etcd =
             is_guarded.then(|| spawn(&machine, move |machine| keep_etcd(machine, &parted))).transpose()?;
         spawn(&machine, keep_node)?;

@@ -154,5 +154,8 @@ fn a_running_machine_does_not_claim_to_have_joined_a_cluster_in_another_etcd() {
     let (machines, etcd) = (Machines::new(1), EtcdServer::start());
     succeed(machines.start_as(0, 0, None).args(["--etcd", &etcd.endpoint]));
     succeed(&mut machines.farline(0, &format!("start --join {}", etcd.cluster("lab"))));
-    fail(&mut machines.farline(0, &format!("start --join etcd://{}/lab", free_endpoint())), "is of another cluster");
+    fail(
+        &mut machines.farline(0, &format!("start --join etcd://{}/lab", free_endpoint())),
+        "is of another cluster",
+    );
 }
