@@ -47,6 +47,8 @@ pub struct Machine {
     pub is_seated: AtomicBool,
     /// Until then somebody is waiting, and a failure is theirs to see.
     pub has_arrived: AtomicBool,
+    /// From then on, the machine may be switched off at any moment, and takes no seat in etcd.
+    has_node_ended: AtomicBool,
     /// The first that is sent ends the supervisor.
     ending: Sender<Result<()>>,
 }
@@ -70,17 +72,24 @@ pub fn run(Arguments { data }: Arguments) -> Result<ExitCode> {
 }
 
 pub fn supervise(plan: Plan) -> Result<ExitCode> {
+    farline_config::also_remember_in(plan.folder());
     let _a_full_disk_is_no_obstacle = std::fs::write(plan.pid_path(), std::process::id().to_string());
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
-        let machine =
-            Arc::new(Machine { plan, is_seated: (!is_guarded).into(), has_arrived: false.into(), ending });
+        let machine = Arc::new(Machine {
+            plan,
+            is_seated: (!is_guarded).into(),
+            has_arrived: false.into(),
+            has_node_ended: false.into(),
+            ending,
+        });
         let etcd =
             is_guarded.then(|| spawn(&machine, move |machine| keep_etcd(machine, &parted))).transpose()?;
         spawn(&machine, keep_node)?;
         spawn(&machine, arrival::follow)?;
         let result = ended.recv()?;
+        machine.has_node_ended.store(true, Relaxed);
         if let Some(etcd) = etcd {
             let _ =
                 parting.send(if result.is_ok() { await_parting(&machine.plan) } else { Parting::Pending });
@@ -138,6 +147,7 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
             Err(error) => tracing::warn!("{error:#}"),
             Ok(()) => {}
         }
+        keeper.has_node_ended = machine.has_node_ended.load(Relaxed);
         if (Instant::now() >= next_step || keeper.is_in_a_hurry())
             && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
         {
