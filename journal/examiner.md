@@ -36,14 +36,14 @@ two without the guard's check at a new join, and one in which no update depended
 
 It was made sharp later, with `tests/fence.rs`, which stops two members for 2.5 s in each round of 13 s. The old member was run there first:
 
-| Without | The old member | The new member |
+| Without | The old member | The deserter |
 |---|---|---|
 | R14, the eviction at a drop | Nothing in 100 s | Caught |
 | G1, the guard on each update | Caught in the first round | Caught |
 | G2, the look at the guard in a new session | Caught in the first round | Caught |
 | G3 and G4, the refusal of earlier work and threads | It has no such work | Caught |
 
-So the judge was sound, and few updates reached the fence. A member is lost only when it has been silent for so long that it has lost its session anyway, which hides the lack of R14. The new member
+So the judge was sound, and few updates reached the fence. A member is lost only when it has been silent for so long that it has lost its session anyway, which hides the lack of R14. The deserter, a second kind of member,
 gives up its place while it lives. For G1 and G2 the audit's faults are too thin: by its odds, a run of 25 s stops a member for long enough about twice. Whether that alone explains the three runs above
 is not known. Both parts lie in the client, which the audit builds apart from the store, so a changed store alone would have left them in.
 

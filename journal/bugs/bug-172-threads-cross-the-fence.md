@@ -28,13 +28,19 @@ collective call ends the generation if such a thread still lives.
 The first build spun in `join`, whose own barrier counted as the old work of its caller. A term now begins with the call
 that sets it.
 
+A model that tested this fix found three faults in it. A thread kept the later of its own work and a queue's item, so an
+old job passed behind a new one, and a borrowed buffer made an old thread new. Now the item decides, unless the thread
+was started for later work, and an item that is put back carries nothing. A callback left its work in the thread that
+had called it, and now restores that. The main thread was trusted after any `leave`, which let the tasks of a program
+that awaits `join` in another thread pass. Now it must call `leave` too.
+
 **Tests.** `crates/cli/tests/group/fence.rs`, `bindings/python/tests/test_fence.py`, `bindings/c/tests/fence.c` and
 `checks/examiner/tests/fence.rs`.
 
 **What is left.** A pool that the library cannot see into is trusted again after it has been refused and the member has
 joined once more. If it still has a job of an earlier generation by then, or goes on with one after `GroupChanged`, that
 job's update passes. The library sees the same calls as from a new job, so it cannot refuse the one and take the other.
-In Python, a thread with old work that takes an item of new work from a queue counts as new.
+In Python, a thread with old work that takes a fresh item of new work from a queue counts as new.
 
 **Cost.** A client outside any group tests one empty list for each call. A `join` lists the process's threads. After a
 change of members, an unseen pool costs one more generation or a few, and after `leave` it needs a new client. A Python

@@ -1,6 +1,7 @@
 """A group's fence holds for all the work of a generation, however that has reached another thread or task."""
 
 import asyncio
+import contextvars
 import queue
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -163,3 +164,48 @@ def test_a_result_counts_if_the_group_was_closed_though_close_has_failed(group, 
 
     monkeypatch.setattr(group, "close", close_unheard)
     assert group.run(lambda _: 7) == 7
+
+
+def test_an_old_job_is_fenced_behind_a_new_one(client, graph, group):
+    with server() as send:
+        group.join()
+        old = contextvars.copy_context()
+        group.join()
+        assert held_back(send, changes(client, graph))() == {False}
+        assert old.run(held_back, send, changes(client, graph))() == {True}
+        assert held_back(send, changes(client, graph))() == {False}
+
+
+def test_a_buffer_that_is_borrowed_from_a_queue_passes_no_work_on(client, graph, group):
+    def change():
+        buffers.put(buffers.get())
+        changes(client, graph)[0]()
+
+    with new_threads() as send:
+        group.join()
+        buffers = queue.Queue()
+        buffers.put(bytearray(8))
+        finish_old = held_back(send, [change])
+        group.join()
+        assert [held_back(send, [change])(), finish_old(), held_back(send, [change])()] == [
+            {False},
+            {True},
+            {False},
+        ]
+
+
+def test_the_callback_of_an_old_job_does_not_fence_its_caller(client, graph, group):
+    group.join()
+    old = Future()
+    old.add_done_callback(lambda _: None)
+    group.join()
+    assert old.cancel() and not is_fenced(changes(client, graph)[0])
+
+
+def test_the_main_thread_stays_fenced_after_another_has_left_until_it_leaves_too(client, graph, group):
+    with executor() as send:
+        send(group.join).result()
+        send(group.leave).result()
+    assert is_fenced(changes(client, graph)[0])
+    group.leave()
+    assert not is_fenced(changes(client, graph)[0])

@@ -1,5 +1,6 @@
 //! The examiner's clients and its judge. README.md says what they check, and the audit makes the faults.
 
+mod deserter;
 mod draw;
 mod judge;
 mod keeper;
@@ -39,6 +40,8 @@ enum Task {
     Keep { name: String },
     /// Be a member of the group, until killed
     Member { name: String },
+    /// Be a member that also sends late updates from two threads, and now and then gives up its place
+    Deserter { name: String },
     /// Record the final state, once all the others have ended
     Finish { name: String },
     /// Print the violations in a record, and what became of errors that were planted in it
@@ -111,6 +114,7 @@ fn main() -> Result<()> {
         Task::Work { name, place } => record(&name, |client, log| worker::run(client, log, &place, is_over))?,
         Task::Keep { name } => record(&name, |client, log| Ok(keeper::run(client, log, is_over)?))?,
         Task::Member { name } => member::run(&mut Recorder::create(&name)?)?,
+        Task::Deserter { name } => deserter::run(&mut Recorder::create(&name)?)?,
         Task::Finish { name } => record(&name, |client, log| {
             keeper::read_all(client, log)?;
             Ok(member::read_all(client, log)?)

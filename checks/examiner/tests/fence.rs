@@ -51,7 +51,7 @@ impl Scene {
 
     fn start_member(&mut self) {
         self.started += 1;
-        let arguments = format!("member member{}", self.started);
+        let arguments = format!("deserter member{}", self.started);
         self.members.push(self.command(&arguments).spawn().unwrap());
     }
 

@@ -91,13 +91,13 @@ impl Threads {
         (self.doubted, self.freed, self.are_all_trusted) = (Some(Census::take()), None, false);
     }
 
-    /// The group has lifted its guard. The program goes on in the thread that calls, or in the main one.
+    /// The group has lifted its guard. The program goes on in the thread that calls.
     pub fn leave(&mut self, has_finished: bool) {
         if let Some(elders) = self.elders.take().filter(|_| has_finished) {
             self.freed = Some(elders);
         }
         self.are_all_trusted = false;
-        self.trusted.extend(Thread::read("/proc/self/stat").into_iter().chain([Thread::current()]));
+        self.trusted.insert(Thread::current());
     }
 
     pub fn admit(&mut self, thread: impl FnOnce() -> Thread) -> bool {

@@ -43,6 +43,15 @@ impl Forgetting {
         self.hidden.push((table, mark));
     }
 
+    pub fn unhide(&mut self, table: &Table) {
+        self.hidden.retain(|(hidden, _)| !is_same(hidden, table));
+    }
+
+    /// Whether the stage has used any name so far.
+    pub fn has_begun(&self) -> bool {
+        !self.usages.is_empty()
+    }
+
     pub fn is_hidden(&self, table: &Table) -> bool {
         self.hidden.iter().any(|(hidden, _)| is_same(hidden, table))
     }

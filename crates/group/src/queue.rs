@@ -33,6 +33,11 @@ fn version(rest: &str) -> Option<Version> {
     Some(Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?)))
 }
 
+fn is_finished(client: &mut Client, table: &Table) -> Result<bool> {
+    let (count, ledger) = (table.record_count() - 1, Ledger::new(table.clone())?);
+    Ok(unless_dropped(client.read(table, &[count]))?.is_none_or(|last| last.get(0, ledger.finished) == count))
+}
+
 /// What a member knows of a queue in one generation.
 pub struct Queue {
     ledger: Ledger,
@@ -112,8 +117,15 @@ impl Session {
         Ok(all)
     }
 
-    /// Finds the queue that has this name at this point of the stage, or else makes it.
-    fn open_queue(&mut self, client: &mut Client, tables: &Tables, name: &str, count: u64) -> Result<Ledger> {
+    /// Finds the queue that has this name at this point of the stage, or else makes it. It returns `None` if an earlier
+    /// try at the stage has finished that queue, and gone on to later ones.
+    fn open_queue(
+        &mut self,
+        client: &mut Client,
+        tables: &Tables,
+        name: &str,
+        count: u64,
+    ) -> Result<Option<Ledger>> {
         let (commits, hidden) = (self.commits, self.forgetting.usage(name).hidden_queues);
         for (version, table) in self.queue_tables(client, tables, name)? {
             if version < self.forgetting.floors.get(name).copied() {
@@ -123,7 +135,8 @@ impl Session {
             let state =
                 unless_dropped(client.read(&ledger.table, &[last]))?.map(|it| it.get(0, ledger.claimed));
             if state == Some(if version.is_some() { OPEN } else { BLANK }) {
-                return Ok(ledger);
+                let is_later = version.is_some_and(|version| version.0 == commits && version.1 > hidden);
+                return Ok(Some(ledger).filter(|_| !is_later));
             }
         }
         let purpose = format!("queue/{name}/{commits}.{hidden}.{}", self.generation.layout.generation);
@@ -131,7 +144,7 @@ impl Session {
             Ledger::new(tables.provide(client, &purpose, &Ledger::schema(), count.saturating_add(1))?)?;
         let (last, mut opening) = (ledger.table.record_count() - 1, Update::new());
         opening.require(last, ledger.claimed, Equal, BLANK).set(last, ledger.claimed, OPEN);
-        insist(client, &opening).map(|_first_or_not| ledger)
+        insist(client, &opening).map(|_first_or_not| Some(ledger))
     }
 
     /// `is_used` says whether any member has claimed from it in this stage.
@@ -154,7 +167,11 @@ impl Session {
         for (version, table) in self.queue_tables(client, tables, name)? {
             if version >= Some((self.commits, hidden)) {
                 break;
-            } else if hidden == 0 {
+            } else if hidden == 0
+                || hidden > 1 && version < Some((self.commits, hidden - 1)) && is_finished(client, &table)?
+            {
+                // A finished queue needs no table once another has followed it.
+                self.forgetting.unhide(&table);
                 client.drop_table(&table)?;
             } else if !self.forgetting.is_hidden(&table) {
                 let (last, ledger, mut mark) = (table.record_count() - 1, Ledger::new(table)?, Update::new());
@@ -182,7 +199,7 @@ impl Group {
         let (tables, session) = (self.tables.clone(), self.session(client)?);
         session.forgetting.usage(queue).has_claimed = true;
         if !session.queues.contains_key(queue) {
-            let ledger = session.open_queue(client, &tables, queue, count)?;
+            let Some(ledger) = session.open_queue(client, &tables, queue, count)? else { return Ok(None) };
             let count = ledger.table.record_count() - 1;
             let start =
                 |rank: usize| (u128::from(count) * rank as u128 / session.generation.size() as u128) as u64;

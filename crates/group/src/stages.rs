@@ -15,11 +15,12 @@ impl Group {
     ///
     /// If it fails, the next view says whether it happened.
     pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        self.together(client, |session, client| {
+        let begun = self.together(client, |session, client| {
             check_state(state)?;
-            session.barrier(client, call("commit", stage))
+            session.meet(client, call("commit", stage), session.forgetting.has_begun().into(), Update::new())
         })?;
-        self.commit_with_next_call(stage, state)?;
+        // A loop that commits at its top does so again when it resumes, which ends no stage.
+        self.prepare_commit(stage, state, begun > 0 || stage != self.stage)?;
         self.together(client, |session, client| session.barrier(client, call("committed", ())))
             .map_err(in_doubt)
     }
@@ -28,9 +29,13 @@ impl Group {
     /// An earlier one must have shown that every member has done the work before `stage`.
     pub fn commit_with_next_call(&mut self, stage: u64, state: &[u8]) -> Result<()> {
         check_state(state).inspect_err(|_| self.abandon())?;
+        self.prepare_commit(stage, state, true)
+    }
+
+    fn prepare_commit(&mut self, stage: u64, state: &[u8], ends_stage: bool) -> Result<()> {
         let board = self.tables.board.clone();
         let session = self.checked_session()?;
-        (session.pending, session.commits) = (Update::new(), session.commits + 1);
+        (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
         session.forgetting.commit(&mut session.pending);
         if session.rank == 0 {
             pages::set_value(&mut session.pending, &board, STAGE_PAGE, &(stage, state, session.commits))?;

@@ -23,6 +23,11 @@ T = TypeVar("T")
 
 BEGINNINGS = ContextVar[dict[int, _native.Beginning] | None]("farline_work", default=None)
 """For each client that has joined a group, when the present work began. No value is changed in place."""
+ASSIGNED = ContextVar[dict[int, _native.Beginning] | None]("farline_assigned_work", default=None)
+"""The same for the work that the thread or task was given, before it took anything from a queue."""
+TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
+"""The ids of the last items that it has taken, each behind that of its queue."""
+TAKEN_MAX = 8
 
 POOL_CALLS = ["apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"]
 
@@ -31,16 +36,22 @@ def begin(client: _native.Client) -> None:
     """What the caller does from now on is new work."""
     number, beginning = client.begin_work(BEGINNINGS)
     BEGINNINGS.set({**(BEGINNINGS.get() or {}), number: beginning})
+    ASSIGNED.set(BEGINNINGS.get())
+    TAKEN.set(())
     _follow_work()
 
 
 def bound(function: Callable[..., T]) -> Callable[..., T]:
-    """Whichever thread calls the result takes on the present work."""
+    """Whichever thread calls the result takes on the present work for that call."""
     beginnings = BEGINNINGS.get()
 
     def run(*arguments: Any, **named: Any) -> T:
-        BEGINNINGS.set(beginnings)
-        return function(*arguments, **named)
+        tokens = [variable.set(beginnings) for variable in (BEGINNINGS, ASSIGNED)]
+        try:
+            return function(*arguments, **named)
+        finally:
+            for token in tokens:
+                token.var.reset(token)
 
     return run
 
@@ -94,18 +105,22 @@ def _follow_into_calls(kind: Any, method: str, parameter: str) -> None:
 
 
 def _follow_through_queues(kind: Any) -> None:
-    """Whoever takes an item goes on with the work that has put it there, if that is the later."""
+    """Whoever takes an item goes on with the work that has put it there, unless it was given later work.
+
+    An item that is put back was only borrowed, as a buffer is, and passes no work on.
+    """
     plain_put, plain_get = kind._put, kind._get
 
     def put(self: Any, item: object) -> None:
         plain_put(self, item)
-        if beginnings := BEGINNINGS.get():
+        if (beginnings := BEGINNINGS.get()) and (id(self), id(item)) not in TAKEN.get():
             vars(self).setdefault("_farline_work", {}).setdefault(id(item), deque()).append(beginnings)
 
     def get(self: Any) -> object:
         item, waiting = plain_get(self), vars(self).get("_farline_work", {})
+        TAKEN.set(((id(self), id(item)), *TAKEN.get())[:TAKEN_MAX])
         if entries := waiting.get(id(item)):
-            own, given = BEGINNINGS.get() or {}, entries.popleft()
+            own, given = ASSIGNED.get() or {}, entries.popleft()
             BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})
             if not entries:
                 del waiting[id(item)]

@@ -279,6 +279,22 @@ fn a_stage_that_is_done_again_finds_what_it_had_forgotten() {
     assert_eq!(drain(&mut group, client, "x", 5), 5);
 }
 
+#[test]
+fn a_stage_that_begins_with_its_commit_and_has_many_sweeps_does_each_once_in_few_tables() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let mut group = join_alone(client);
+    for (done_before, sweeps) in [(0, 6), (6, 9)] {
+        group.join(client).unwrap();
+        group.commit(client, 1, &[]).unwrap();
+        for sweep in 0..sweeps {
+            assert_eq!(drain(&mut group, client, "x", 3), if sweep < done_before { 0 } else { 3 });
+            group.forget(client, "x").unwrap();
+            assert_eq!(super::table_names(client, "group/queue/").len(), 1);
+        }
+    }
+}
+
 /// How many tasks of the queue were left to do.
 fn drain(group: &mut Group, client: &mut Client, queue: &str, count: u64) -> u64 {
     let mut done = 0;
