@@ -22,6 +22,11 @@ random names. A first version let a second number fall back to 1, as in `1-2`, `
 `31-01-24`, so now it may fall only to 0, or after a year. `parts` keeps its old order for graphs, because the digest that a
 run stores depends on it.
 
+A model that tested the fix found two more kinds of date. `20240131_2300` before `20240201_0100` was refused, though the old
+command read it rightly, because only a year that stood alone counted as one. And `12-31` was still loaded after `01-01`.
+Days with no year are now refused if their first number skips. The unit tests of `order.rs` failed for both before that.
+A lone number is always taken for a count, so months called `11`, `12` and `01` are still loaded from `01` on.
+
 The tests are in `crates/cli/tests/operating/placing.rs`, and each of these fails with the old command:
 `parts_are_loaded_only_in_an_order_that_their_names_or_their_index_prove`,
 `an_index_is_followed_from_part_to_part_and_from_header_to_header`, `all_parts_are_held_to_one_description` and

@@ -75,22 +75,41 @@ fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
     let key = |name: &&[u8]| numbers(name).map(crate::parse_word).collect();
     let keys: Vec<Key> = names.iter().map(key).collect::<Option<_>>()?;
     // As in `31012024`.
-    let ends_in_year = |number: u128| number > 10_000 && YEARS.contains(&(number % 10_000));
+    let ends_in_year =
+        |number: u128| (10_000..100_000_000).contains(&number) && YEARS.contains(&(number % 10_000));
     let varies = |place: usize| keys.iter().any(|key| key[place] / 10_000 != keys[0][place] / 10_000);
     if (0..keys[0].len()).any(|place| varies(place) && keys.iter().all(|key| ends_in_year(key[place]))) {
         return None;
     }
-    let year = (0..keys[0].len()).find(|&place| keys.iter().all(|key| YEARS.contains(&key[place])));
+    let year = (0..keys[0].len()).find(|&place| keys.iter().all(|key| begins_with_year(key[place])));
+    let varying =
+        Vec::from_iter((0..keys[0].len()).filter(|&at| keys.iter().any(|key| key[at] != keys[0][at])));
+    let may_be_days = year.is_none()
+        && varying.len() > 1
+        && keys.iter().all(|key| varying[..2].iter().all(|&place| (1..=31).contains(&key[place])));
     let follows = |before: &Key, after: &Key| {
         let Some(first) = (0..before.len()).find(|&place| before[place] != after[place]) else {
             return false;
         };
+        // Days with no year skip where one has ended. Ranges of rows skip too, but each begins where the last has ended.
+        if may_be_days
+            && first == varying[0]
+            && varying.iter().all(|&place| after[first] - 1 != before[place])
+        {
+            return false;
+        }
         let mut fallen = (first..before.len()).filter(|&place| after[place] < before[place]);
         fallen.all(|place| after[place] == 0 || year.is_some_and(|year| year <= first))
     };
     let mut sorted = Vec::from_iter(&keys);
     sorted.sort();
     sorted.windows(2).all(|pair| follows(pair[0], pair[1])).then_some(keys)
+}
+
+/// As `2024`, `202401` and `20240131` do.
+fn begins_with_year(number: u128) -> bool {
+    let is_month = |number: u128| YEARS.contains(&(number / 100)) && (1..=12).contains(&(number % 100));
+    YEARS.contains(&number) || is_month(number) || is_month(number / 100)
 }
 
 /// For names that begin to differ in a count: in decimal, in hexadecimal as from Polars, or in letters as from `split`.
@@ -176,6 +195,9 @@ mod tests {
             "part-0-c000 part-0-c001 part-1-c000",
             "rows-0-99 rows-100-199 rows-200-250",
             "2023-12-31 2024-01-01",
+            "20240130_2300 20240131_0100",
+            "202401302000 202401312000",
+            "rows-1-10 rows-11-20",
         ] {
             assert_eq!(order(names), Order::Counted { gap: None }, "{names}");
         }
@@ -196,6 +218,8 @@ mod tests {
             "31-01-24 01-02-24",
             "31012024 01022024",
             "02-23 01-24",
+            "12-30 12-31 01-01",
+            "30-12 31-12 01-01",
             "part-0-1700000005 part-0-1700000009 part-1-1700000005",
             "part-i part-ii part-iii part-iv",
         ] {
