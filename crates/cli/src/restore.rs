@@ -60,7 +60,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         directories.retain(|directory| {
             checkpoint.is_none() || farline_node::confirmed_checkpoints(directory).is_ok()
         });
-        from.extend(directories);
+        let is_bare = |directory: &PathBuf| {
+            farline_node::confirmed_checkpoints(directory).is_ok_and(|it| it.count() == 0)
+        };
+        if !(from.is_empty() && directories.iter().all(is_bare)) {
+            from.extend(directories);
+        }
     }
     let restored = if let Some(table) = table {
         exit::explain_any_signal("run it again, or drop any table whose name begins with unfinished-table-")?;

@@ -80,13 +80,15 @@ impl Found<'_> {
             let mut strangers = eligible.iter().rev().filter(|&&it| !self.are_related(it, newest));
             strangers.find(|&&it| !self.share_a_disk(it, newest))
         };
+        // The newest that has some table may be from before this cluster.
+        let is_forerunner_of =
+            |last| self.has_come_of(last, newest) || (newest < last && self.share_a_disk(last, newest));
         match saved {
             Some(Saved::NoTables) => {
                 Some("has only tables that were dropped before the cluster was stopped".into())
             }
-            // The newest that has some table may be an ancestor.
             Some(Saved::Checkpoint(last))
-                if !newest.is_of_cluster(last.history) && !self.has_come_of(last, newest) =>
+                if !newest.is_of_cluster(last.history) && !is_forerunner_of(last) =>
             {
                 Some(format!("is of another cluster than {last}, which this one has saved last"))
             }
@@ -131,6 +133,7 @@ mod tests {
             ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
         let folder = Folder {
             path: "second".into(),
+            is_in_others: false,
             state: second,
             bytes: 0,
             confirmed: true,

@@ -218,6 +218,7 @@ fn list(
         found.extend(folders.into_iter().map(|folder| (address, folder)));
         unseen.retain(|path| !directories.contains(path));
     }
+    let is_in_a_copy = |(_, folder): &(SocketAddr, Folder)| folder.is_in_others;
     match (missed, unseen.first()) {
         (Some((_, reason)), _) if !is_named => Err(Error::Failed(format!(
             "a node has not said which checkpoints it has: {reason}\n\
@@ -227,6 +228,15 @@ fn list(
         (Some((_, reason)), Some(_)) => Err(Error::Failed(reason)),
         (None, Some(path)) => {
             Err(Error::Invalid(format!("no node's machine has a directory {}", path.display())))
+        }
+        // The path is probably wrong, and was meant to lead to a later checkpoint than the nodes have.
+        (_, None)
+            if !is_named && !from.is_empty() && !found.is_empty() && !found.iter().any(is_in_a_copy) =>
+        {
+            Err(Error::Invalid(format!(
+                "{} holds no checkpoint: name the directories that have the folders `checkpoint-NAME` in them",
+                from[0].display()
+            )))
         }
         (_, None) => Ok(found),
     }

@@ -55,8 +55,8 @@ fn carry_out(
 ) -> Result<Restored> {
     let named = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
     let tables = client.tables()?;
-    let is_taken = tables.iter().any(|table| table.name() == name);
-    if is_taken && !restore.force {
+    let replaces = tables.iter().find(|table| table.name() == name).map(|table| table.shape().table);
+    if replaces.is_some() && !restore.force {
         return Err(Error::Invalid(format!(
             "the cluster has a table {name:?}: restore it under another name (--as), or give that one up (--force)"
         )));
@@ -83,7 +83,7 @@ fn carry_out(
     let id = table.shape().table;
     load(client, std::mem::take(&mut sources.parts), &[passing], observe)
         .inspect_err(|_| _ = client.drop_table(&table))?;
-    let renamed = client.command(Command::Install { table: id, name: name.into(), replaces: is_taken });
+    let renamed = client.command(Command::Install { table: id, name: name.into(), replaces });
     // If it may have its real name, it may be in use.
     let tables =
         renamed.inspect_err(|error| _ = (!error.may_have_happened()).then(|| client.drop_table(&table)))?;

@@ -115,3 +115,16 @@ fn a_trial_copy_of_the_cluster_is_another_cluster() {
     move_folders(&trial, &foreign, |node| lab.disk(node));
     fail(&mut lab.farline("restore --force"), &format!("another cluster than {own}"));
 }
+
+#[test]
+fn copies_in_which_nothing_is_found_are_not_passed_over() {
+    let lab = Lab::new(3);
+    take(&lab, "");
+    let wanted = farline_admin::Restore {
+        from: vec![lab.sandbox.path("lab/data")],
+        force: true,
+        ..Default::default()
+    };
+    let refusal = farline_admin::restore(&lab.name(), &wanted, |_| {}).unwrap_err().to_string();
+    assert!(refusal.contains("holds no checkpoint"), "{refusal}");
+}

@@ -31,3 +31,29 @@ fn a_table_comes_back_from_the_newest_checkpoint_that_has_it_and_no_other_goes_b
     let copy = client.open_table("copy").unwrap();
     assert!(export(&mut client, &copy) == narrow);
 }
+
+#[test]
+fn a_restore_that_another_has_overtaken_leaves_that_ones_table() {
+    let (lab, mut has_struck) = (Lab::new(3), false);
+    take(&lab, "");
+    let wanted = farline_admin::RestoreTable { table: "narrow".into(), force: true, ..Default::default() };
+    let late = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
+        if progress.stage == "creating" && !std::mem::replace(&mut has_struck, true) {
+            succeed(&mut lab.farline("restore --table narrow --force"));
+            succeed(&mut lab.farline("update narrow 0.balance=42"));
+        }
+    });
+    assert!(matches!(late, Err(farline::Error::TableExists(_))), "{late:?}");
+    assert!(succeed(&mut lab.farline("get narrow 0")).contains("balance=42"));
+    assert_eq!(lab.client().tables().unwrap().len(), 2);
+}
+
+#[test]
+fn a_table_comes_back_from_the_cluster_that_had_these_disks_before() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for command in ["stop", "up --nodes 3", "restore --table narrow", "checkpoint", "restore --table wide"] {
+        succeed(&mut lab.farline(command));
+    }
+    assert!(lab.contents() == contents);
+}

@@ -281,6 +281,7 @@ pub fn list(
         others.iter().chain(&own).map(|path| real_path(path)).collect::<Result<_>>()?;
     let mut found = Vec::new();
     for directory in directories {
+        let is_in_others = others.iter().any(|other| real_path(other).is_ok_and(|it| it == directory));
         for (state, path) in folders(&directory)? {
             let manifest = Manifest::read(&path).and_then(|manifest| {
                 ensure!(manifest.state == state, "{} holds checkpoint {}", path.display(), manifest.state);
@@ -303,6 +304,7 @@ pub fn list(
                 earlier_origins,
                 is_scheduled,
                 path,
+                is_in_others,
                 state,
                 restored_from,
                 contents,

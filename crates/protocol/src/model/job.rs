@@ -388,6 +388,8 @@ impl Digest {
 pub struct Folder {
     /// Where it is, on the machine that found it.
     pub path: PathBuf,
+    /// Whether that is in one of the further directories of [`Job::List`].
+    pub is_in_others: bool,
     /// The checkpoint.
     pub state: StateId,
     /// What its records and its manifest take.

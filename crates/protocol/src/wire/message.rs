@@ -270,8 +270,8 @@ pub enum Command {
         table: TableId,
         /// Its real name.
         name: String,
-        /// Whether to drop any table that has the name, in the same cut.
-        replaces: bool,
+        /// The table that had the name when the restore set out. It is dropped in the same cut, and no other is.
+        replaces: Option<TableId>,
     },
 }
 

@@ -150,7 +150,9 @@ impl Commands {
                 if let Some(old) = tables::admit_replacement(draft.metadata, table, name, replaces)
                     .map_err(Response::Rejected)?
                 {
-                    if replaces && !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old) {
+                    if replaces.is_some()
+                        && !self.drops.drop_tables(shared, draft, sessions, &mut self.waiting, old)
+                    {
                         return Ok(None);
                     }
                     draft.record(Event::Installed(table, name.clone()));

@@ -14,7 +14,7 @@ use crate::wire::message::Command;
 use farline_verbs::rules::Rule;
 
 fn drops(command: &Command) -> bool {
-    matches!(command, Command::Drop(_) | Command::Restore(_) | Command::Install { replaces: true, .. })
+    matches!(command, Command::Drop(_) | Command::Restore(_) | Command::Install { replaces: Some(_), .. })
 }
 
 /// How far the waiting drops have come.

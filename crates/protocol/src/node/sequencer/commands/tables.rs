@@ -82,11 +82,12 @@ pub fn admit_replacement(
     metadata: &Metadata,
     table: TableId,
     name: &str,
-    replaces: bool,
+    replaces: Option<TableId>,
 ) -> Result<Option<Vec<TableId>>, Rejection> {
     let mut rest = metadata.clone();
-    let old =
-        rest.tables.extract_if(.., |&other, entry| replaces && other != table && entry.spec.name == name);
+    let old = rest
+        .tables
+        .extract_if(.., |&other, entry| replaces == Some(other) && other != table && entry.spec.name == name);
     let old = Vec::from_iter(old.map(|(id, _)| id));
     Ok(admit_name(&rest, table, name)?.then_some(old))
 }
