@@ -108,7 +108,7 @@ const FINGERPRINTS: &[&str] = &[
     "cd68ac63991bd7f7",
     "a8168f914867db49",
     "86bca9b6af143751",
-    "a4c31a3ce1321daa",
+    "fd48be165d1aaf3a",
 ];
 
 #[test]
