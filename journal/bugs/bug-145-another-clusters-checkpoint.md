@@ -8,7 +8,7 @@ A model that tested 1839ed06 found it.
 
 **Fix.** A plain restore refuses if the newest is of another cluster than [what the store has recorded](bug-144-restore-takes-an-older-checkpoint.md). With no record, it refuses if the newest shares neither a lineage nor a disk with another. `farline start` holds the stop's checkpoint back only for one that has come of it. That also mends the case of bug 151 in which a checkpoint is taken during the stop.
 
-**A failed try.** The first form took any checkpoint that shared a lineage with the recorded one. A model that tested it restored a trial cluster from the real one, and got the trial's records back. `a_trial_copy_of_the_cluster_is_another_cluster` has that case.
+**A failed try.** The first form took any checkpoint that shared a lineage with the recorded one. A model that tested it restored a trial cluster from the real one, and got the trial's records back. `a_trial_copy_of_the_cluster_is_another_cluster` has that case. The first form also refused `restore --table` the checkpoint of the cluster that had had the same disks before. `one_table.rs` has that case.
 
 **Test.** `nor_is_a_later_one_of_another_cluster` in `crates/cli/tests/checkpoints/choosing.rs`, which failed without the fix. The part of `farline start` was seen only with the finder's script.
 
