@@ -15,7 +15,7 @@ uses the name again: after a change that would find the old queue, and skip its 
 
 A model that tested this fix found three things. A loop with no commit used up the cluster's tables, so a finished
 queue's table now goes once another has followed it. A loop that commits at its top counted that commit twice, and did
-tasks again, so a commit of the same stage now counts only if a name has been used. The third is open: a loop with no
+tasks again, so a commit of the same stage now counts only if a name has been used. The third is bug 264: a loop with no
 commit that ends when its members count no finished task now meets its old sweeps after a change, and ends early. The
 library sees the same calls as from this bug's program. The fix stays, since that loop could end early before too, if
 the change came after a sweep's last task. Bug 260 is also left.
