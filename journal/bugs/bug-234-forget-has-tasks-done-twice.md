@@ -20,4 +20,7 @@ commit that ends when its members count no finished task now meets its old sweep
 library sees the same calls as from this bug's program. The fix stays, since that loop could end early before too, if
 the change came after a sweep's last task. Bug 260 is also left.
 
+The same tester had a stage read parcels, forget them, and keep others under their name. Done again, it read its own
+output. Such parcels now count for later generations only from the commit on.
+
 **Cost.** Hidden tables take their memory until the commit.

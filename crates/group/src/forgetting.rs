@@ -20,6 +20,8 @@ pub struct Usage {
     /// Whether the parcels come from this stage, which would bring them again.
     pub has_kept: bool,
     pub are_parcels_hidden: bool,
+    /// Whether they were, when the stage kept others under their name.
+    pub has_replaced_hidden: bool,
     pub hidden_queues: u32,
 }
 
@@ -30,7 +32,11 @@ pub struct Forgetting {
     pub floors: HashMap<String, (u64, u32)>,
     /// In the first member: the hidden tables, each with the update that marks it.
     hidden: Vec<(Table, Update)>,
+    /// In the first member: for parcels that replace hidden ones, the update that says that they are whole.
+    pub replacements: HashMap<String, Update>,
     /// Those of them whose stage is being committed.
+    due_replacements: Update,
+    /// The hidden tables whose stage is being committed.
     due: Vec<(Table, Update)>,
 }
 
@@ -60,11 +66,14 @@ impl Forgetting {
     pub fn commit(&mut self, update: &mut Update) {
         self.usages.clear();
         self.due.append(&mut self.hidden);
+        self.replacements.drain().for_each(|(_, whole)| _ = self.due_replacements.append(&whole));
+        update.append(&self.due_replacements);
         self.due.iter().for_each(|(_, mark)| _ = update.append(mark));
     }
 
     /// For when that update has happened.
     pub fn drop_due(&mut self, client: &mut Client) -> Result<()> {
+        self.due_replacements = Update::new();
         self.floors.retain(|name, _| self.usages.contains_key(name));
         self.due.drain(..).try_for_each(|(table, _)| client.drop_table(&table))
     }

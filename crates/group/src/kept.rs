@@ -111,19 +111,29 @@ impl Session {
             let _unconditional = insist(client, &update)?;
         }
         self.barrier(client, call("indexed", ()))?;
+        let usage = self.forgetting.usage(name);
+        usage.has_replaced_hidden |= std::mem::take(&mut usage.are_parcels_hidden);
+        usage.has_kept = true;
+        // If the stage is done again, it must find the hidden parcels, and not these.
+        let awaits_commit = usage.has_replaced_hidden;
         if self.rank == 0 {
             let mut update = Update::new();
             pages::set_value(&mut update, &index, last, &true)?;
-            let _unconditional = insist(client, &update)?;
+            if awaits_commit {
+                self.forgetting.replacements.insert(name.into(), update);
+            } else {
+                let _unconditional = insist(client, &update)?;
+            }
             for (rest, table) in self.unhidden(client, tables, name)? {
                 if parse(&rest).is_some_and(|(version, _)| version < keeping.version) {
                     client.drop_table(&table)?;
                 }
             }
         }
-        self.shelves.remove(name);
-        let usage = self.forgetting.usage(name);
-        (usage.has_kept, usage.are_parcels_hidden) = (true, false);
+        self.shelves.insert(
+            name.into(),
+            Arc::new(Shelf { index, extents: keeping.extents.into_iter().enumerate().collect() }),
+        );
         self.barrier(client, call("kept", ()))
     }
 
@@ -136,6 +146,7 @@ impl Session {
         are_read: bool,
     ) -> Result<()> {
         self.shelves.remove(name);
+        self.forgetting.replacements.remove(name);
         let usage = self.forgetting.usage(name);
         usage.are_parcels_hidden |= are_read && !usage.has_kept;
         if self.rank > 0 {

@@ -295,6 +295,28 @@ fn a_stage_that_begins_with_its_commit_and_has_many_sweeps_does_each_once_in_few
     }
 }
 
+#[test]
+fn parcels_that_take_the_name_of_forgotten_ones_replace_them_only_with_the_commit() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let read = |group: &mut Group, client: &mut Client| {
+        group.kept(client, "x", 0).unwrap().read(client).unwrap().unwrap().next().unwrap().bytes[0]
+    };
+    let mut group = join_alone(client);
+    group.exchange(client, [(0, [1])], Some("x"), |_, _| Ok(())).unwrap();
+    group.commit(client, 1, &[]).unwrap();
+    for _try in 0..2 {
+        group.join(client).unwrap();
+        assert_eq!(read(&mut group, client), 1);
+        group.forget(client, "x").unwrap();
+        group.exchange(client, [(0, [2])], Some("x"), |_, _| Ok(())).unwrap();
+        assert_eq!(read(&mut group, client), 2);
+    }
+    group.commit(client, 2, &[]).unwrap();
+    group.join(client).unwrap();
+    assert_eq!((read(&mut group, client), super::table_names(client, "group/kept/").len()), (2, 2));
+}
+
 /// How many tasks of the queue were left to do.
 fn drain(group: &mut Group, client: &mut Client, queue: &str, count: u64) -> u64 {
     let mut done = 0;
