@@ -34,6 +34,10 @@ was started for later work, and an item that is put back carries nothing. A call
 had called it, and now restores that. The main thread was trusted after any `leave`, which let the tasks of a program
 that awaits `join` in another thread pass. Now it must call `leave` too.
 
+It found two more later. The callbacks of a `ThreadPool` went with the pool's generation, and now go with their job's. A
+main thread that has taken an old generation's note from a queue stays fenced until it calls `leave`. That is left as it
+is, since a writer that has taken an old job looks the same.
+
 **Tests.** `crates/cli/tests/group/fence.rs`, `bindings/python/tests/test_fence.py`, `bindings/c/tests/fence.c` and
 `checks/examiner/tests/fence.rs`.
 

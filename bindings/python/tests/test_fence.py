@@ -209,3 +209,12 @@ def test_the_main_thread_stays_fenced_after_another_has_left_until_it_leaves_too
     assert is_fenced(changes(client, graph)[0])
     group.leave()
     assert not is_fenced(changes(client, graph)[0])
+
+
+def test_the_callback_of_a_pools_job_belongs_to_that_job(client, graph, group):
+    group.join()
+    with ThreadPool(1) as pool:
+        group.join()
+        fenced, change = [], changes(client, graph)[0]
+        pool.apply_async(int, callback=lambda _: fenced.append(is_fenced(change))).get(PATIENCE)
+    assert fenced == [False]

@@ -60,10 +60,10 @@ def bound(function: Callable[..., T]) -> Callable[..., T]:
 def _follow_work() -> None:
     """Two threads may come here at once, and to wrap twice does no harm."""
     _follow_into_threads(threading.Thread)
-    _follow_into_calls(ThreadPoolExecutor, "submit", "fn")
-    _follow_into_calls(Future, "add_done_callback", "fn")
+    _follow_into_calls(ThreadPoolExecutor, "submit", fn=0)
+    _follow_into_calls(Future, "add_done_callback", fn=0)
     for call in POOL_CALLS:
-        _follow_into_calls(ThreadPool, call, "func")
+        _follow_into_calls(ThreadPool, call, func=0, callback=3, error_callback=4)
     for module in (queue, asyncio):
         for kind in (module.Queue, module.LifoQueue, module.PriorityQueue):
             # gevent puts compiled ones in their place, which cannot be wrapped.
@@ -89,17 +89,19 @@ def _follow_into_threads(kind: Any) -> None:
     kind.start = start
 
 
-def _follow_into_calls(kind: Any, method: str, parameter: str) -> None:
-    """For a `method` whose first `parameter` is a function that another thread will call."""
+def _follow_into_calls(kind: Any, method: str, **functions: int) -> None:
+    """For a `method` that takes `functions`, by these names or at these places, for another thread to call."""
     plain = getattr(kind, method)
 
     @functools.wraps(plain)
     def call(self: Any, /, *arguments: Any, **named: Any) -> Any:
-        if arguments:
-            arguments = (bound(arguments[0]), *arguments[1:])
-        elif parameter in named:
-            named[parameter] = bound(named[parameter])
-        return plain(self, *arguments, **named)
+        placed = list(arguments)
+        for name, place in functions.items():
+            if place < len(placed) and placed[place] is not None:
+                placed[place] = bound(placed[place])
+            elif place >= len(placed) and named.get(name) is not None:
+                named[name] = bound(named[name])
+        return plain(self, *placed, **named)
 
     setattr(kind, method, call)
 
