@@ -25,7 +25,8 @@ run stores depends on it.
 A model that tested the fix found two more kinds of date. `20240131_2300` before `20240201_0100` was refused, though the old
 command read it rightly, because only a year that stood alone counted as one. And `12-31` was still loaded after `01-01`.
 Days with no year are now refused if their first number skips. The unit tests of `order.rs` failed for both before that.
-A lone number is always taken for a count, so months called `11`, `12` and `01` are still loaded from `01` on.
+So is `310124` beside `010224`, while `part-0-4711` before `part-1-815` is taken again. `1-1`, `1-2`, `2-1` stay refused,
+since they may be days and months. Any other lone number is taken for a count, so months called `11`, `12` and `01` are still loaded from `01` on.
 
 The tests are in `crates/cli/tests/operating/placing.rs`, and each of these fails with the old command:
 `parts_are_loaded_only_in_an_order_that_their_names_or_their_index_prove`,

@@ -103,6 +103,19 @@ fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
     };
     let mut sorted = Vec::from_iter(&keys);
     sorted.sort();
+    // As in `310124`, which may begin with its day or with its year.
+    let day_first = |key: &&Key| {
+        let number = key[*varying.first()?];
+        let (day, month) = (number / 10_000, number / 100 % 100);
+        (year.is_none() && (1..=31).contains(&day) && (1..=12).contains(&month)).then_some((
+            number % 100,
+            month,
+            day,
+        ))
+    };
+    if sorted.iter().map(day_first).collect::<Option<Vec<_>>>().is_some_and(|dates| !dates.is_sorted()) {
+        return None;
+    }
     sorted.windows(2).all(|pair| follows(pair[0], pair[1])).then_some(keys)
 }
 
@@ -130,7 +143,8 @@ fn by_counter(names: &[&[u8]], may_be_dates: bool) -> Option<Vec<Key>> {
         let mut sorted = counts.clone();
         sorted.sort_unstable();
         let is_step = |pair: &[u128]| pair[1] - pair[0] == 1 || (are_padded && pair[1] > pair[0]);
-        let is_count = (are_padded || (sorted[0] <= 1 && !may_be_dates)) && sorted.windows(2).all(is_step);
+        let is_count =
+            (are_padded || sorted[0] <= u128::from(!may_be_dates)) && sorted.windows(2).all(is_step);
         is_count.then(|| counts.into_iter().map(|count| vec![count]).collect())
     })
 }
@@ -198,6 +212,7 @@ mod tests {
             "20240130_2300 20240131_0100",
             "202401302000 202401312000",
             "rows-1-10 rows-11-20",
+            "part-0-4711 part-1-815",
         ] {
             assert_eq!(order(names), Order::Counted { gap: None }, "{names}");
         }
@@ -218,6 +233,7 @@ mod tests {
             "31-01-24 01-02-24",
             "31012024 01022024",
             "02-23 01-24",
+            "300124 310124 010224",
             "12-30 12-31 01-01",
             "30-12 31-12 01-01",
             "part-0-1700000005 part-0-1700000009 part-1-1700000005",

@@ -236,7 +236,7 @@ impl Host {
                 }
             }
             let sequencer = self.node.map().map(|map| map.members[map.sequencer().index()].id);
-            self.checkpoint_store.set_sequencer(sequencer == Some(self.id));
+            self.checkpoint_store.set_sequencer(sequencer == Some(self.id), || self.node.present());
             let is_held_up = self.node.is_held_up();
             if let Some(map) = self.node.map()
                 && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))

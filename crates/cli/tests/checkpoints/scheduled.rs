@@ -2,14 +2,16 @@
 
 use std::fs::File;
 use std::net::TcpListener;
+use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
 use farline::{Schema, Type};
 use farline_admin::RestoreTable;
 use farline_protocol::timing::STANDSTILL_MAX;
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{Sandbox, fail, json, succeed, wait_until};
+use crate::common::{Sandbox, calm_map, fail, json, libfaketime, signal, succeed, wait_until};
 use crate::keeping::{take, with_room_for};
 use crate::lab::{Lab, create_tables};
 
@@ -183,6 +185,38 @@ fn after_a_power_cut_status_gives_the_command_that_restores_what_the_nodes_saved
     );
     assert!(lab.contents() == before);
     for mut node in old.into_iter().chain(new) {
+        node.kill().and_then(|()| node.wait()).unwrap();
+    }
+}
+
+#[test]
+fn a_restarted_sequencer_counts_from_the_last_checkpoint_and_not_from_its_start() {
+    const NODES: usize = 4;
+    let lab = Lab::new(NODES);
+    let an_hour_ago = [("FAKETIME", "-1h"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+    let take = || json(lab.farline("checkpoint --keep 1").env("LD_PRELOAD", libfaketime()).envs(an_hour_ago));
+    let old = lab.with_every_member(take, crate::lab::is_full)["name"].take();
+    let (is_taken, mut restarted) = (|| listed(&lab).last().is_some_and(|last| *last != old), Vec::new());
+    for node in 0..NODES {
+        calm_map(&lab.name());
+        if is_taken() {
+            break;
+        }
+        let machine = format!("local-{node}");
+        let is_it = |pid: &u32| {
+            std::fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&machine))
+        };
+        signal(lab.sandbox.processes().into_iter().find(is_it).unwrap(), Signal::KILL);
+        wait_until("the node is given up", || lab.map().members.len() < NODES);
+        let mut command = lab.farline(&format!(
+            "node --nodes {NODES} --machine {machine} --memory 1GiB --agent-threads 1 --metrics 127.0.0.1:0 \
+             --checkpoint-every 160s"
+        ));
+        restarted.push(command.arg("--data").arg(lab.disk(node)).stdout(Stdio::null()).spawn().unwrap());
+        wait_until("it has joined", || lab.map().members.len() == NODES);
+    }
+    wait_until("a checkpoint is taken", is_taken);
+    for mut node in restarted {
         node.kill().and_then(|()| node.wait()).unwrap();
     }
 }

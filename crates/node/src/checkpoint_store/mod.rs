@@ -32,7 +32,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
-use std::time::Instant;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 /// The most jobs that run, or are remembered.
 const JOBS_MAX: usize = 64;
@@ -79,6 +79,8 @@ pub struct CheckpointStore {
     /// The last scan that began to save.
     last_save: Option<(JobId, StateId)>,
     schedule: Arc<Schedule>,
+    /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
+    inherited: Option<StateId>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -93,10 +95,20 @@ impl CheckpointStore {
     ) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
         let schedule = Schedule::start(scheduling.filter(|_| data.is_some()), cluster.clone())?;
-        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule })
+        let inherited = data.as_ref().and_then(|data| *data.newest());
+        Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
     }
 
-    pub fn set_sequencer(&self, is_sequencer: bool) {
+    pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl FnOnce() -> Option<Present>) {
+        if is_sequencer
+            && self.inherited.is_some()
+            && let Some(present) = present()
+            && let Some(last) = self.inherited.take().filter(|last| last.history == present.state.history)
+        {
+            let age =
+                (UNIX_EPOCH + Duration::from_millis(last.unix_milliseconds)).elapsed().unwrap_or_default();
+            self.schedule.timetable().recall_checkpoint(age, Instant::now());
+        }
         self.schedule.is_sequencer.store(is_sequencer, Relaxed);
     }
 

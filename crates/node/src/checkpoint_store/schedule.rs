@@ -34,6 +34,8 @@ pub struct Schedule {
 pub struct Timetable {
     /// When the last checkpoint or attempt ended, or else the node started.
     since: Instant,
+    /// How long before that start the last one was taken, for as long as it is the last.
+    head_start: Option<Duration>,
     /// How many attempts have been made since the last checkpoint.
     attempts: u32,
     is_running: bool,
@@ -44,7 +46,14 @@ pub struct Timetable {
 
 impl Timetable {
     fn new(now: Instant) -> Timetable {
-        Timetable { since: now, attempts: 0, is_running: false, holds: BTreeMap::new(), failure: None }
+        Timetable {
+            since: now,
+            head_start: Some(Duration::ZERO),
+            attempts: 0,
+            is_running: false,
+            holds: BTreeMap::new(),
+            failure: None,
+        }
     }
 
     /// Returns whether one is under way, which the command must wait for.
@@ -57,7 +66,13 @@ impl Timetable {
         self.holds.remove(&command);
     }
 
+    /// Counts from a checkpoint of this `age` that the node had when it started, unless there has been one since.
+    pub fn recall_checkpoint(&mut self, age: Duration, now: Instant) {
+        self.head_start = self.head_start.and(Some(age.saturating_sub(now - self.since)));
+    }
+
     pub fn note_checkpoint(&mut self, now: Instant) {
+        self.head_start = None;
         (self.since, self.attempts, self.failure) = (now, 0, None);
     }
 
@@ -66,14 +81,14 @@ impl Timetable {
         self.holds.retain(|_, &mut held| now - held < interval.max(STANDSTILL_MAX));
         let halvings =
             self.attempts.checked_sub(1).map_or(0, |repeats| RETRY_HALVINGS.saturating_sub(repeats));
-        self.is_running =
-            is_sequencer && self.holds.is_empty() && now - self.since >= interval / (1 << halvings);
+        let waited = now - self.since + self.head_start.unwrap_or_default();
+        self.is_running = is_sequencer && self.holds.is_empty() && waited >= interval / (1 << halvings);
         self.attempts = self.attempts.saturating_add(self.is_running.into());
         self.is_running
     }
 
     fn end(&mut self, failure: Option<String>, now: Instant) {
-        (self.is_running, self.since, self.failure) = (false, now, failure);
+        (self.is_running, self.since, self.head_start, self.failure) = (false, now, None, failure);
     }
 }
 

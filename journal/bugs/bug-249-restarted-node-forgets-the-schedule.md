@@ -1,0 +1,17 @@
+# Bug 249: a restarted node forgot when the last checkpoint was taken
+
+A model that tested 1839ed06 found it. While nodes were restarted in turn, each within an interval, no scheduled checkpoint
+was taken, and `status` showed no failure. Only the sequencer's timetable counts, and each began at its process's start.
+
+Now a node that becomes the sequencer counts from the newest checkpoint that its disk had at its start, if that is of the
+cluster's present history and none has been taken or tried since. Counting from any checkpoint on the disk was not taken:
+a cluster that has just started empty would then save itself at once, before anybody has restored it.
+
+`a_restarted_sequencer_counts_from_the_last_checkpoint_and_not_from_its_start` shows it, and fails without the fix. The
+finder's script now sees checkpoints throughout.
+
+The cost is that the first checkpoint after a restart may come early. It counts from the start of the last one and not from its
+end, by the wall clock, and the node may have missed later ones.
+
+The bug is left where the sequencer's disk has no such checkpoint, as before a cluster's first. That needs the time from the
+other members, and so a change of the wire, which was not tried. The script in `checks/known` now shows that case.
