@@ -32,11 +32,14 @@ impl Found<'_> {
         ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
     }
 
-    /// Whether some cluster has been restored from the history of `state`, and has saved what it made of that.
+    /// Whether some cluster has been restored from `state`, and has saved what it made of that.
     pub fn has_successor(self, state: StateId) -> bool {
-        let goes_on = |origin: &StateId| origin.is_of_cluster(state.history);
         let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
-        others.any(|other| self.origins(other).iter().any(goes_on))
+        others.any(|other| self.has_come_of(other, state))
+    }
+
+    fn has_come_of(self, later: StateId, earlier: StateId) -> bool {
+        later.has_come_of(earlier, &self.origins(later))
     }
 
     /// Never one that another has come of. Among the rest the names tell, since each ranks after all that were on its
@@ -59,7 +62,7 @@ impl Found<'_> {
             names(&confirmed)
         );
         if let Some(Saved::Checkpoint(last)) = saved
-            && !confirmed.iter().any(|&it| it == last || it.has_come_of(last, &self.origins(it)))
+            && !confirmed.iter().any(|&it| it == last || self.has_come_of(it, last))
         {
             return Err(Error::Failed(format!(
                 "no node has {last}, the last confirmed checkpoint, so nothing was restored: mount its disks, start their \
@@ -77,11 +80,16 @@ impl Found<'_> {
             let mut strangers = eligible.iter().rev().filter(|&&it| !self.are_related(it, newest));
             strangers.find(|&&it| !self.share_a_disk(it, newest))
         };
+        // The newest that has some table may be from before this cluster.
+        let is_forerunner_of =
+            |last| self.has_come_of(last, newest) || (newest < last && self.share_a_disk(last, newest));
         match saved {
             Some(Saved::NoTables) => {
                 Some("has only tables that were dropped before the cluster was stopped".into())
             }
-            Some(Saved::Checkpoint(last)) if !self.are_related(last, newest) => {
+            Some(Saved::Checkpoint(last))
+                if !newest.is_of_cluster(last.history) && !is_forerunner_of(last) =>
+            {
                 Some(format!("is of another cluster than {last}, which this one has saved last"))
             }
             None if let Some(other) = stranger() => {
@@ -125,6 +133,7 @@ mod tests {
             ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
         let folder = Folder {
             path: "second".into(),
+            is_in_others: false,
             state: second,
             bytes: 0,
             confirmed: true,
