@@ -76,6 +76,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
+- [cost-of-the-later-fixes.md](cost-of-the-later-fixes.md): the same for the fixes since 1839ed06.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
 - [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
@@ -312,6 +313,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 149: the last checkpoint of a dropped table went if its name was like `job-42/results`](bugs/bug-149-dropped-job-table.md)
 - [Bug 155: a command that named one cluster was carried out on another](bugs/bug-155-name-reaches-another-cluster.md)
 - [Bug 156: drains destroyed etcd or its quorum, while status said that all was well](bugs/bug-156-drains-destroy-etcd.md)
+- [Bug 157: after etcd was restored during a split, both sides served](bugs/bug-157-restored-etcd-lets-two-sides-serve.md)
 - [Bug 158: without the secret, one write to etcd erased all records](bugs/bug-158-stranger-erases-records.md)
 - [Bug 159: `farline start` trusted a `--data` that another user owned](bugs/bug-159-another-users-folder.md)
 - [Bug 161: the systemd unit hid the device that tells a copied machine](bugs/bug-161-unit-hides-vmclock.md)
@@ -319,6 +321,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 164: members of etcd shared a machine, so two losses stopped the cluster](bugs/bug-164-members-share-a-machine.md)
 - [Bug 165: a member of etcd that could not start kept its seat for ever](bugs/bug-165-dead-member-keeps-its-seat.md)
 - [Bug 166: a machine that booted from an old disk ran a second etcd with the same secret](bugs/bug-166-old-disk-runs-a-second-etcd.md)
+- [Bug 167: a witness that could not reach etcd kept all the others from failing over](bugs/bug-167-witness-without-etcd.md)
 - [Bug 168: `start --join` succeeded without joining, and ignored the secret that it was given](bugs/bug-168-join-stays-in-another-cluster.md)
 - [Bug 169: a machine whose clock said 1970 could not use etcd](bugs/bug-169-clock-of-1970.md)
 - [Bug 170: a group dropped the user's tables](bugs/bug-170-group-drops-the-users-tables.md)
@@ -365,6 +368,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 225: a dropped table was kept only in a checkpoint with one copy](bugs/bug-225-thin-checkpoint-displaces-a-full-one.md)
 - [Bug 226: the schedule removed the checkpoint that a table was being restored from](bugs/bug-226-restore-outlasts-its-hold.md)
 - [Bug 227: a snapshot showed a table half restored](bugs/bug-227-snapshot-of-a-half-restored-table.md)
+- [Bug 228: `restore --from` passed over a wrong path, and took an older checkpoint](bugs/bug-228-copies-with-no-checkpoint.md)
 - [Bug 230: under the systemd units, nothing could be saved while etcd was down](bugs/bug-230-no-checkpoint-without-etcd.md)
 - [Bug 233: Python took a key of bytes for a number](bugs/bug-233-different-keys-count-as-one.md)
 - [Bug 234: `forget` before `commit` had every task done twice](bugs/bug-234-forget-has-tasks-done-twice.md)
@@ -381,11 +385,17 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 245: `load --fields w` took the column of another field, `W`](bugs/bug-245-load-takes-another-fields-column.md)
 - [Bug 246: a checkpoint whose listing was cut off removed all older ones](bugs/bug-246-cut-off-checkpoint.md)
 - [Bug 247: on a disk that nodes share, a checkpoint was removed in vain](bugs/bug-247-shared-disk-in-vain.md)
+- [Bug 249: a restarted node forgot when the last checkpoint was taken](bugs/bug-249-restarted-node-forgets-the-schedule.md)
 - [Bug 250: `status` did not say that a checkpoint had failed](bugs/bug-250-status-hides-a-failed-checkpoint.md)
 - [Bug 253: `join` waited for ever while the cluster took no change](bugs/bug-253-run-never-ends-with-two-machines.md)
+- [Bug 255: a late `restore --table --force` replaced a later restore's table](bugs/bug-255-late-restore-of-a-table.md)
 - [Bug 258: a signal during a Slurm job's save threw the tables away](bugs/bug-258-signal-during-the-slurm-save.md)
 - [Bug 259: the Slurm script killed a save that took over six minutes](bugs/bug-259-stop-gives-up-behind-a-long-save.md)
 - [Bug 260: a change between `commit` and `forget` skips the next stage's tasks](bugs/bug-260-skipped-forget.md)
+- [Bug 261: a stop during a handover left etcd on the drained machines](bugs/bug-261-stop-during-a-handover.md)
+- [Bug 262: while etcd was down, a printed name did not find the node on its own machine](bugs/bug-262-printed-name-misses-the-node.md)
+- [Bug 263: with a full or read-only home, the loss of the first machine stopped the cluster](bugs/bug-263-full-home-ties-failover.md)
+- [Bug 264: a loop of sweeps with no commit ends early after a change](bugs/bug-264-forgotten-queue-comes-back.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)
