@@ -17,6 +17,8 @@ pub struct Outlook {
     pub can_read: Vec<ProcessId>,
     /// Whether such a group has three machines.
     pub can_update: bool,
+    /// C11: whether it has them only with new nodes, and leaves out members that could go on alone.
+    pub owes_notice: bool,
     /// Whether the time bounds are promised: at most two machines are faulty, and three others are well.
     pub is_inside_envelope: bool,
     /// Whether all nodes are healthy members of the map, and it has every copy that it can have.
@@ -111,6 +113,12 @@ impl World {
                 || holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
             is_able.then(|| machines.len().min(if can_stop_reads(group) { COPIES } else { COPIES - 1 }))
         };
+        let owes_notice = |group: Group| {
+            let is_left_out = |it: MemberIndex| successor(&it) & group == 0;
+            map.machines_of(map.indexes().filter(|&it| !is_left_out(it))) < COPIES
+                && map.shards.iter().all(|placement| placement.replicas().any(is_left_out))
+        };
+        let mut can_update_at_once = false;
         // For each number of machines, the nodes that are in an able group with so many.
         let mut able = [0; COPIES + 1];
         // The most that an able group has which could really come to serve.
@@ -119,6 +127,8 @@ impl World {
             machines_if_able(group).into_iter().for_each(|machines| able[machines] |= group);
             // Any other group than the present one needs a new map, and so the configuration store.
             most_machines = most_machines.max(machines_if_able(group & near_register));
+            can_update_at_once |= machines_if_able(group & near_register) == Some(COPIES)
+                && !owes_notice(group & near_register);
         }
         let needs_no_new_map = is_intact
             && self.watch.hurt.is_empty()
@@ -145,6 +155,7 @@ impl World {
             is_inside_envelope: most_well >= COPIES && everywhere.len() - most_well < COPIES,
             can_read: positions(eligible).map(|position| healthy[position]).collect(),
             can_update: most_machines == Some(COPIES),
+            owes_notice: !can_update_at_once && !needs_no_new_map,
             is_settled: is_intact
                 && map.members.len() == self.hosts.len()
                 && map.short_shards() == 0

@@ -13,6 +13,7 @@ use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
 use farline_protocol::model::ids::{NodeId, ShardId};
 use farline_protocol::model::table::Place;
+use farline_protocol::timing::NOTICE;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -70,6 +71,8 @@ pub struct Watch {
     pub has_stalled_outside_envelope: bool,
     /// When the latest fault of any kind struck.
     pub struck: Time,
+    /// C11: since when updates have waited for nothing but a notice.
+    notice_from: Time,
     /// The moments at which more was wrong than stopped workers.
     troubled: Vec<Time>,
     excused: HashMap<ProcessId, Excused>,
@@ -186,8 +189,12 @@ impl World {
     /// Stops the clock, until the next patrol, for the workers that no cluster could serve.
     fn excuse_the_unserved(&mut self) {
         let next_patrol = self.stage.now + PATROL_INTERVAL;
-        let Outlook { can_read, can_update, .. } = self.outlook();
-        let (can_read, can_update) = (can_read.clone(), *can_update);
+        let Outlook { can_read, can_update, owes_notice, .. } = self.outlook();
+        let (can_read, can_update, owes_notice) = (can_read.clone(), *can_update, *owes_notice);
+        if !can_update || !owes_notice {
+            self.watch.notice_from = self.stage.now;
+        }
+        let can_update = can_update && (!owes_notice || self.stage.now >= self.watch.notice_from + NOTICE);
         let is_overloaded = self.watch.overloads > 0;
         let slow = self.slow_members_fit_to_keep(&can_read);
         for &id in self.workers.keys().filter(|&&id| self.stage[id].thread_runs()) {

@@ -198,6 +198,12 @@ pub const LOOKOUT_INTERVAL: Duration = Duration::from_secs(1);
 pub const PUTTING_BACK_TIME: Duration = LOOKOUT_INTERVAL.saturating_add(Duration::from_millis(500));
 /// A store that is out of reach for less may only have been electing a leader.
 pub const LONG_STORE_OUTAGE: Duration = Duration::from_secs(3);
+/// C11: a store is taken to be out of service for longer than this when it is restored from a backup.
+pub const STORE_RESTORING_MIN: Duration = Duration::from_secs(2);
+/// C11: members that could have been left behind go on only if they have seen the store this often. It outlasts an election.
+pub const UNWATCHED_MAX: Duration = Duration::from_secs(10);
+/// They have therefore seen whatever it has held for so long, by any clock.
+pub const NOTICE: Duration = UNWATCHED_MAX.saturating_add(COMMIT_ALLOWANCE);
 
 // The budgets.
 

@@ -179,6 +179,8 @@ pub struct Shared {
     /// On the sequencer: how long each member takes over the cuts.
     pub cut_delays: Delays,
     pub vouchers: Vouchers,
+    /// C11: the moment from which no read of the latest state counts, if there is one.
+    pub reads_end: Option<Time>,
     pub strain: Strain,
     pub totals: Totals,
     pub hottest: Busiest,

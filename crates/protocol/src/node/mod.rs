@@ -91,6 +91,7 @@ impl Node {
                 gone: Vec::new(),
                 cut_delays: Default::default(),
                 vouchers: Default::default(),
+                reads_end: None,
                 strain: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),

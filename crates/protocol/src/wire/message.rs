@@ -513,6 +513,8 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
+    /// C11: whether it has seen the configuration store hold its map for so long that no member can have missed that.
+    pub has_given_notice: bool,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.

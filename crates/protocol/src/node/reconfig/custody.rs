@@ -138,7 +138,7 @@ impl Custody {
     /// Whether the doubt is over, by a `view` that has been taken since it began.
     pub fn can_end_doubt(&self, now: Time, view: &View) -> bool {
         let Some((since, _)) = self.doubt else { return false };
-        let is_whole = view.map().indexes().all(|member| view.vouches(member));
+        let is_whole = view.map().indexes().all(|member| view.vouches(member, Time::ZERO));
         !view.shows_later_map() && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated()))
     }
 }
@@ -151,17 +151,18 @@ impl View<'_> {
     }
 
     /// Whether a member knows of no later map. If it has been restarted, its successor speaks for it, so long as most
-    /// speak for themselves. Otherwise the cluster may have moved to other addresses.
-    fn vouches(&self, member: MemberIndex) -> bool {
+    /// speak for themselves. Otherwise the cluster may have moved to other addresses. Only the answers count to probes
+    /// that were sent `since` then.
+    pub fn vouches(&self, member: MemberIndex, since: Time) -> bool {
         let (map, nodes) = (self.map(), &self.detector.nodes);
-        let is_successor = |node: usize| {
-            nodes[node].member.address == map.members[member.index()].address && self.is_heard(node)
-        };
+        let is_heard = |node: usize| self.is_heard(node) && nodes[node].status_asked_at >= since;
+        let is_successor =
+            |node: usize| nodes[node].member.address == map.members[member.index()].address && is_heard(node);
         let are_most_heard = || {
-            2 * map.machines_of(map.indexes().filter(|it| self.is_heard(it.index())))
+            2 * map.machines_of(map.indexes().filter(|it| is_heard(it.index())))
                 > map.machines_of(map.indexes())
         };
-        self.is_heard(member.index())
+        is_heard(member.index())
             || (self.has_ended(member.index())
                 && (map.members.len()..nodes.len()).any(is_successor)
                 && are_most_heard())
@@ -171,11 +172,16 @@ impl View<'_> {
     /// one made no cuts (C2, C9), and a replica of every shard (C4). Its reads need its witnesses to have opened it,
     /// and its cuts all its active members. So a member that has been sealed counts only if too few others are left to be
     /// its witnesses.
-    fn may_be_outdated(&self) -> bool {
+    pub fn may_be_outdated(&self) -> bool {
+        self.may_be_outdated_since(Time::ZERO)
+    }
+
+    /// The same, by the answers to the probes that were sent `since` then.
+    pub fn may_be_outdated_since(&self, since: Time) -> bool {
         let map = self.map();
-        let are_few_missed = map.machines_of(map.indexes().filter(|&it| !self.vouches(it))) < COPIES;
+        let are_few_missed = map.machines_of(map.indexes().filter(|&it| !self.vouches(it, since))) < COPIES;
         let is_sealed = |it: MemberIndex| self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch);
-        let took_no_part = |it: MemberIndex| self.vouches(it) && (are_few_missed || !is_sealed(it));
+        let took_no_part = |it: MemberIndex| self.vouches(it, since) && (are_few_missed || !is_sealed(it));
         let witnesses_vouch = map.makes_cuts() && map.witnesses().iter().copied().all(took_no_part);
         !witnesses_vouch && !map.shards.iter().any(|placement| placement.replicas().all(took_no_part))
     }
@@ -183,7 +189,7 @@ impl View<'_> {
     /// Whether the store may have gone back to this very map while it was out of reach, which nothing in it would show.
     /// The members that are missed may then have gone on, by themselves or, given the time, through a salvage.
     pub fn suspects(&self, store: &ConfigStore) -> bool {
-        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member));
+        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member, Time::ZERO));
         store.outage.is_some_and(|it| self.may_be_outdated() || (it >= LONG_STORE_OUTAGE && is_any_missed()))
     }
 }

@@ -6,7 +6,8 @@
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
 //!
 //! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
-//! `custody` keeps the map when the store loses it. A healthy cluster needs the store only for changes, and so serves without it.
+//! `custody` keeps the map when the store loses it, and `vigilance` says when that could not have gone unseen.
+//! A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod casting;
@@ -27,6 +28,7 @@ mod stall;
 mod store;
 mod takeover;
 mod turns;
+mod vigilance;
 mod watching;
 
 use crate::Time;
@@ -47,12 +49,14 @@ use stall::Stall;
 use std::io;
 use std::net::SocketAddr;
 use store::ConfigStore;
+use vigilance::Vigilance;
 
 #[derive(Debug)]
 pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
     custody: Custody,
+    vigilance: Vigilance,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
@@ -91,6 +95,7 @@ impl Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
             custody: Custody::default(),
+            vigilance: Vigilance::default(),
             casting: Casting::default(),
             forgotten: None,
             detector: None,
@@ -184,12 +189,16 @@ impl Reconfiguration {
         replica: &mut Replica,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
+        self.vigilance.note_seal(shared.now, replica.sealed);
         if let Some(is_reached) = self.store.take_response(shared.now) {
             let intent = self.intent.take();
             if is_reached {
                 self.learn(shared, replica, outbox, intent)?;
+                let (look, own) = ([shared.now - self.store.response_time, shared.now], replica.map());
+                self.vigilance.note_look(look, &self.store.known, own.map(|it| &**it), shared.me.id);
                 self.settle_doubt(shared, replica);
-                let may_vouch = self.may_rely_on_store(shared, replica);
+                let may_vouch =
+                    self.may_rely_on_store(shared, replica) && self.has_kept_watch(shared, replica);
                 self.store.vouch_for(shared, replica.map().filter(|_| may_vouch));
             } else {
                 self.custody.note_failure();

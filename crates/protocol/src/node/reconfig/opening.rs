@@ -2,6 +2,7 @@
 
 use super::participant::{announce, tell};
 use super::proposal::Proposal;
+use super::selection::View;
 use super::{Reconfiguration, deputies, has_left};
 use crate::Time;
 use crate::map::{Configuration, Difference, Map, Opened};
@@ -10,7 +11,7 @@ use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
 use crate::node::strain::Strain;
-use crate::timing::{FAREWELL, OBJECTION_TIME, POLL_INTERVAL};
+use crate::timing::{FAREWELL, NOTICE, OBJECTION_TIME, POLL_INTERVAL};
 use crate::wire::message::Request;
 use farline_verbs::Outbox;
 use std::io;
@@ -107,7 +108,7 @@ impl Reconfiguration {
         {
             // A witness may have to finish one read, make another, and then swap.
             let unopposed_at = shared.now + OBJECTION_TIME + 3 * self.store.response_time;
-            self.proposal = Some(Proposal::new(epoch, opened, given_up, unopposed_at));
+            self.proposal = Some(Proposal::new(epoch, opened, given_up, unopposed_at, shared.now + NOTICE));
         }
         Ok(())
     }
@@ -129,6 +130,7 @@ impl Reconfiguration {
         self.forgotten =
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
+        self.vigilance.note_map(shared.now, old.as_deref(), &map, shared.me.id);
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);
@@ -143,6 +145,7 @@ impl Reconfiguration {
         let known = self.detector.take().filter(|detector| detector.map.cluster == map.cluster);
         let detector = self.detector.insert(FailureDetector::new(shared.clock.now, map, known));
         self.casting.follow(shared.clock.now, old.as_deref(), detector);
+        shared.reads_end = self.vigilance.reads_end(&View::new(shared.clock.now, detector, replica.floor));
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;

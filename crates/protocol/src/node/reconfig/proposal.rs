@@ -15,6 +15,7 @@ use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
+use crate::timing::NOTICE;
 use crate::wire::message::{self, CutMessage, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
@@ -57,12 +58,25 @@ pub struct Proposal {
     rescue: Option<Rescue>,
     /// By then, any witness that is running has seen this proposal in the configuration store, and could object.
     unopposed_at: Time,
+    /// C11: and by then any member has seen it that still believes the store.
+    noticed_at: Time,
 }
 
 impl Proposal {
-    pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>, unopposed_at: Time) -> Proposal {
+    pub fn new(
+        epoch: Epoch,
+        base: Arc<Opened>,
+        given_up: Vec<NodeId>,
+        unopposed_at: Time,
+        noticed_at: Time,
+    ) -> Proposal {
         let participants = BTreeMap::new();
-        Proposal { epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
+        Proposal { epoch, base, given_up, participants, last: None, rescue: None, unopposed_at, noticed_at }
+    }
+
+    /// C11: its notice counts only from then.
+    pub fn give_notice_from(&mut self, moment: Time) {
+        self.noticed_at = self.noticed_at.max(moment + NOTICE);
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -122,10 +136,19 @@ impl Proposal {
         if self.is_salvage() && !view.missing().map(|member| &member.id).eq(&self.given_up) {
             return Stage::Failed;
         }
-        let chosen = match view.choose() {
+        let mut chosen = match view.choose() {
             Ok(chosen) => chosen,
             Err(obstacle) => return Stage::Blocked(obstacle),
         };
+        if let Some(meanwhile) = view.before_notice(&chosen)
+            && !shared.is_due(self.noticed_at)
+        {
+            let is_as_it_is = (0..chosen.len()).all(|node| meanwhile[node] == view.is_active(node));
+            if is_as_it_is && !view.is_half_changed() {
+                return Stage::Waiting;
+            }
+            chosen = meanwhile;
+        }
         if view.must_await_objection(&chosen) && !shared.is_due(self.unopposed_at) {
             return Stage::Waiting;
         }

@@ -41,7 +41,13 @@ impl Reconfiguration {
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
-            set_obstacle(&mut self.obstacle, obstacle.cloned());
+            let has_lapsed = (reason.is_some() || shared.vouchers.are_awaited())
+                && !self.vigilance.holds(now, &view)
+                && view.missing().next().is_some()
+                && view.may_be_outdated()
+                && !is_behind
+                && self.custody.trouble.is_none();
+            set_obstacle(&mut self.obstacle, obstacle.cloned().or_else(|| has_lapsed.then(|| view.lapse())));
         }
         let is_witness = map.index_of(shared.me.id).is_some_and(|me| map.witnesses().contains(&me));
         let may_be_taken_over = is_witness && !map.makes_cuts();
@@ -121,11 +127,12 @@ impl Reconfiguration {
             }
             return self.store.poll_promptly(shared, POLL_INTERVAL);
         }
-        if !self.may_rely_on_store(shared, replica) {
+        let is_sure = !given_up.is_empty() || self.has_kept_watch(shared, replica);
+        if !self.may_rely_on_store(shared, replica) || !is_sure {
             return self.store.poll(shared, POLL_INTERVAL);
         }
         let mut base = Configuration { proposed_machines, ..self.store.known.clone() };
-        if self.suspects_store(shared, replica) {
+        if self.suspects_store(shared, replica) || self.vigilance.has_looked_away() {
             // If others have gone on after all, the two histories at least share no epoch.
             base = base.trusted(shared.random.u32(..));
         }
@@ -152,14 +159,20 @@ impl Reconfiguration {
     }
 
     pub(super) fn pursue_proposal(&mut self, shared: &mut Shared, replica: &Replica, outbox: &mut Outbox) {
+        let has_kept_watch = self.proposal.is_some() && self.has_kept_watch(shared, replica);
         let (Some(proposal), Some(detector)) = (&mut self.proposal, &self.detector) else { return };
         if self.store.is_swapping {
             return;
         }
+        proposal.give_notice_from(self.vigilance.unbroken_since(shared.now));
         let stage = if replica.sealed > proposal.epoch {
             Stage::Failed
         } else {
-            proposal.drive(shared, detector, &self.casting, replica, outbox)
+            match proposal.drive(shared, detector, &self.casting, replica, outbox) {
+                // The store may have gone back to this very proposal.
+                Stage::Drawn(_) if !has_kept_watch && !proposal.is_salvage() => Stage::Failed,
+                stage => stage,
+            }
         };
         self.is_proposing = matches!(stage, Stage::Waiting);
         let mut obstacle = None;
@@ -189,6 +202,13 @@ impl Reconfiguration {
         !self.store.known.is_in_doubt
             && !self.custody.owes_map()
             && (self.store.has_settled() || !self.suspects_store(shared, replica))
+    }
+
+    /// C11: whether the store cannot have gone back to this node's map unseen.
+    pub(super) fn has_kept_watch(&self, shared: &Shared, replica: &Replica) -> bool {
+        let view = |detector| View::new(shared.clock.now, detector, replica.floor);
+        self.detector.as_ref().is_none_or(|it| self.vigilance.holds(shared.now, &view(it)))
+            || !Rule::C10.holds()
     }
 
     fn suspects_store(&self, shared: &Shared, replica: &Replica) -> bool {

@@ -37,6 +37,7 @@ impl Reconfiguration {
             is_starved: shared.clock.is_starved(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
+            has_given_notice: self.vigilance.has_given_notice(),
             is_settling: shared.strain.is_settling(shared.now),
             is_log_overdue: shared.strain.is_log_overdue,
             witnesses_lateness_us: self.casting.report(),

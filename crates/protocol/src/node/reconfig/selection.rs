@@ -186,7 +186,13 @@ impl<'a> View<'a> {
 
     /// The nodes that the next map should have active, or else why there can be no next map.
     pub fn choose(&self) -> Result<Vec<bool>, String> {
-        let fitness: Vec<_> = (0..self.statuses.len()).map(|node| self.fitness(node)).collect();
+        self.choose_among(self.statuses.len())
+    }
+
+    /// The same, if only the first `count` nodes were there.
+    pub fn choose_among(&self, count: usize) -> Result<Vec<bool>, String> {
+        let fitness = |node| if node < count { self.fitness(node) } else { Fitness::Absent };
+        let fitness: Vec<_> = (0..self.statuses.len()).map(fitness).collect();
         let mut chosen: Vec<_> = fitness.iter().map(|&fitness| fitness != Fitness::Absent).collect();
         let is_well = |node: usize| self.is_active(node) && fitness[node] == Fitness::Wanted;
         if (0..chosen.len()).all(is_well) && self.detector.broken_links.is_empty() {

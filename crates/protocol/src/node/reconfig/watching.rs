@@ -45,8 +45,13 @@ impl Reconfiguration {
         }
         detector.judge(shared);
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
+        let view = View::new(now, detector, replica.floor);
+        self.vigilance.note_answers(shared.now, &view, shared.me.id);
+        shared.reads_end = self.vigilance.reads_end(&view);
+        if me.is_some() && (self.is_monitor || !map.makes_cuts()) && self.vigilance.is_look_due(shared.now) {
+            self.store.poll(shared, POLL_INTERVAL);
+        }
         if detector.is_due(shared.now) {
-            let view = View::new(now, detector, replica.floor);
             me.filter(|_| is_witness).into_iter().for_each(|me| self.casting.note(&view, me));
             let floors = replica.sequencer().and_then(|sequencer| {
                 sequencer.throttle(view.log_percent() >= 100);

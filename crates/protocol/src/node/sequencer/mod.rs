@@ -22,7 +22,7 @@ use crate::model::ids::CutNumber;
 use crate::model::limits::COMBINER_ID;
 use crate::model::metadata::Metadata;
 use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
-use crate::timing::{IDLE_CUT_INTERVAL, SILENCE_LIMIT};
+use crate::timing::{ASSURANCE_MAX, IDLE_CUT_INTERVAL, SILENCE_LIMIT};
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use crate::wire::message::{Command, Fence, Response};
@@ -176,7 +176,8 @@ impl Sequencer {
         if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
         }
-        let readable_until = self.sessions.readable_until(shared.now);
+        let reads_end = shared.reads_end.map(|end| end.min(shared.now + ASSURANCE_MAX));
+        let readable_until = self.sessions.readable_until(shared.now).into_iter().chain(reads_end).min();
         self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
         self.spreading.drive(shared, role, applier, outbox);
         if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())

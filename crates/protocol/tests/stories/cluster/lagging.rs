@@ -302,6 +302,7 @@ fn a_salvage_from_a_member_that_lagged_gives_up_only_the_records_that_it_has_yet
     rig.await_commit();
     rig.start(10);
     rig.crash(laggard);
+    rig.run(NOTICE_MS);
     rig.run_until_calm();
     assert!(kept.len() > 50);
     assert_eq!(rig.read_at(table, kept.iter().copied(), None), Ok(vec![2; kept.len()]));

@@ -25,6 +25,14 @@ fn wake_apart(rig: &mut Rig) {
     Vec::from_iter(rig.hosts.keys().copied()).into_iter().for_each(|node| rig.thaw(node));
 }
 
+/// C11: node 3 watches the store, while nodes 1 and 2 see their map there for long enough to read without it.
+fn give_notice(rig: &mut Rig) {
+    wake_apart(rig);
+    rig.run(NOTICE_MS + 2000);
+    rig.freeze(3);
+    rig.release();
+}
+
 #[test]
 fn the_last_of_three_serves_reads_and_scans_when_a_map_of_two_loses_both() {
     let (mut rig, table) = down_to_two(3);
@@ -92,10 +100,11 @@ fn nothing_changes_until_the_witnesses_that_were_passed_over_are_known_to_have_s
     ];
     for stop_them in ways {
         let (mut rig, table) = down_to_two(3);
+        give_notice(&mut rig);
         rig.cut_off_from_store = vec![1, 2];
         [4, 5].into_iter().for_each(|node| rig.start(node));
         wake_apart(&mut rig);
-        rig.run(12_000);
+        rig.run(NOTICE_MS + 12_000);
         assert!((3..=5).all(|node| rig.is_active(node)) && !rig.map().makes_cuts());
         assert!(rig.activity(3).stall.is_some_and(|reason| reason.contains("farline salvage")));
         rig.assert_reads(table, 1);
@@ -163,6 +172,7 @@ fn updates_go_on_once_either_of_the_last_two_has_been_restarted() {
         rig.crash(restarted);
         rig.start(restarted);
         [3, 4].into_iter().for_each(|node| rig.thaw(node));
+        rig.run(NOTICE_MS);
         rig.add(table);
         rig.assert_reads(table, 2);
     }
@@ -204,6 +214,7 @@ fn the_other_of_the_last_two_serves_no_old_state_to_a_client_beside_it_once_one_
         rig.crash(restarted);
         rig.start(restarted);
         [3, 4].into_iter().for_each(|node| rig.thaw(node));
+        rig.run(NOTICE_MS);
         let beside = change_client(&mut rig);
         rig.describe();
         rig.add(table);
@@ -226,6 +237,7 @@ fn the_other_of_the_last_two_serves_no_old_state_to_a_client_beside_it_once_one_
 fn a_node_elsewhere_that_takes_the_address_of_one_of_the_last_two_does_not_show_that_it_has_ended() {
     for displaced in [&[1][..], &[2], &[1, 2]] {
         let (mut rig, table) = down_to_two(3);
+        give_notice(&mut rig);
         let beside = change_client(&mut rig);
         let cut_off = [1, 2].map(|node| {
             rig.break_links(node);
@@ -236,7 +248,7 @@ fn a_node_elsewhere_that_takes_the_address_of_one_of_the_last_two_does_not_show_
         rig.thaw(3);
         rig.describe();
         rig.begin_adding(table, 0..4);
-        rig.run(12_000);
+        rig.run(NOTICE_MS + 12_000);
         let is_acknowledged = rig.client.has_done();
 
         return_to_client(&mut rig, beside);

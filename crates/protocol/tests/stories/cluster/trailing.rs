@@ -36,7 +36,7 @@ fn a_map_of_two_machines_that_both_crash_is_followed_by_updates_once_they_have_r
 
     // A node that does not respond may only be cut off, and still be serving reads.
     [4, 5].into_iter().for_each(|node| rig.start(node));
-    rig.run(6000);
+    rig.run(NOTICE_MS + 6000);
     assert!(rig.maps[1..].iter().all(|(_, map)| !map.makes_cuts()) && rig.activity(3).stall.is_some());
     [4, 5].into_iter().for_each(|node| rig.crash(node));
     [1, 2].into_iter().for_each(|node| rig.start(node));

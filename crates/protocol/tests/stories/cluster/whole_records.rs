@@ -242,7 +242,7 @@ fn the_names_of_rescued_records_outlast_all_who_took_part_in_the_salvage() {
         rig.run_until_calm();
         rig.crash(old);
         rig.start(new);
-        rig.run_until(FAILOVER_MS, |rig| rig.is_active(new) && !rig.is_active(old));
+        rig.run_until(NOTICE_MS + FAILOVER_MS, |rig| rig.is_active(new) && !rig.is_active(old));
         rig.client.introduce(rig.configuration.addresses());
         rig.describe();
     }
