@@ -208,7 +208,7 @@ impl Reconfiguration {
     pub(super) fn has_kept_watch(&self, shared: &Shared, replica: &Replica) -> bool {
         let view = |detector| View::new(shared.clock.now, detector, replica.floor);
         self.detector.as_ref().is_none_or(|it| self.vigilance.holds(shared.now, &view(it)))
-            || !Rule::C10.holds()
+            || !Rule::C11.holds()
     }
 
     fn suspects_store(&self, shared: &Shared, replica: &Replica) -> bool {

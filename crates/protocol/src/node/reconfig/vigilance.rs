@@ -9,8 +9,13 @@ use crate::map::{COPIES, Configuration, LEAP, Map};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::model::listing::listed;
 use crate::timing::{LOOKOUT_INTERVAL, NOTICE, STORE_RESTORING_MIN, UNWATCHED_MAX};
+use farline_verbs::rules::Rule;
 use std::collections::BTreeSet;
 use std::time::Duration;
+
+/// What an operator is told after [`Vigilance::reads_end`].
+pub const READS_HAVE_ENDED: &str =
+    "reads wait for the configuration store, since the missing members may not have seen this map there";
 
 /// Its times are by the clock that goes on while the node is stopped.
 #[derive(Debug, Default)]
@@ -139,8 +144,11 @@ impl Vigilance {
         };
         let is_noticed =
             || self.has_given_notice() || view.statuses.iter().flatten().any(|it| it.has_given_notice);
-        (map.witnesses().len() < COPIES && !is_noticed() && view.have_every_shard(is_unaware))
-            .then(|| self.looked_at + UNWATCHED_MAX)
+        (map.witnesses().len() < COPIES
+            && !is_noticed()
+            && view.have_every_shard(is_unaware)
+            && Rule::C11.holds())
+        .then(|| self.looked_at + UNWATCHED_MAX)
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::participant::announce;
 use super::selection::View;
+use super::vigilance::READS_HAVE_ENDED;
 use super::{Reconfiguration, deputies, has_left};
 use crate::map::Map;
 use crate::node::context::{Shared, purpose};
@@ -62,6 +63,7 @@ impl Reconfiguration {
             let stall = self
                 .stall
                 .find(&view, shared.me.id)
+                .or_else(|| (shared.reads_end? <= shared.now).then(|| READS_HAVE_ENDED.into()))
                 .or_else(|| replica.sequencer()?.stall(shared.now))
                 .or_else(|| self.stall.sequencers_finding(now));
             stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));

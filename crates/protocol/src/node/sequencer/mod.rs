@@ -173,7 +173,9 @@ impl Sequencer {
         self.close(shared, role, applier);
         self.settle(shared, role);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
-        if self.open.is_none() && shared.is_due(self.next_draft) {
+        // C11: a snapshot or a scan begins with the latest state too.
+        let may_be_read = shared.reads_end.is_none_or(|end| shared.now < end);
+        if self.open.is_none() && may_be_read && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
         }
         let reads_end = shared.reads_end.map(|end| end.min(shared.now + ASSURANCE_MAX));

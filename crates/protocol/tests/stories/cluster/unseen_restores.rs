@@ -4,8 +4,17 @@ use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
 use farline_protocol::map::Configuration;
+use farline_protocol::model::metadata::Pin;
 use farline_protocol::wire::message::Command;
 use rig::CLIENT;
+
+stories! {
+    C11: one_of_three_that_was_left_behind_waits_for_the_others,
+    C11: so_do_two_of_three,
+    C11: so_do_two_of_four,
+    C11: so_does_either_side_of_five_if_both_have_every_shard,
+    C11: a_map_that_was_forgotten_before_the_others_looked_is_not_read_once_they_take_updates,
+}
 
 /// A cluster with one update, and a backup of its store.
 fn backed_up(mut rig: Rig) -> (Rig, Shape, Configuration) {
@@ -45,6 +54,9 @@ fn assert_no_read_ends(rig: &mut Rig, table: Shape) {
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
     rig.run(FAILOVER_MS);
     assert!(!rig.client.has_done(), "a read has ended");
+    rig.begin_asking(None, &Request::Command(Command::Pin(Pin::ALL)));
+    rig.run(1000);
+    assert!(!rig.client.has_done(), "a snapshot has been taken");
 }
 
 /// The side `ahead` takes an update. The store then goes back at once, and only the side `behind` reaches it.
@@ -79,28 +91,24 @@ fn leave_behind(rig: Rig, behind: &[u16], ahead: &[u16], is_stopped: bool) {
     rig.assert_reads(table, 2);
 }
 
-#[test]
 fn one_of_three_that_was_left_behind_waits_for_the_others() {
     for (left, is_stopped) in [(1, true), (2, true), (1, false), (2, false)] {
         leave_behind(Rig::with_many_shards(3), &[left], &[3 - left, 3, 4], is_stopped);
     }
 }
 
-#[test]
 fn so_do_two_of_three() {
     for is_stopped in [true, false] {
         leave_behind(Rig::with_many_shards(3), &[1, 2, 6], &[3, 4, 5], is_stopped);
     }
 }
 
-#[test]
 fn so_do_two_of_four() {
     for is_stopped in [true, false] {
         leave_behind(Rig::with_many_shards(4), &[1, 2, 5], &[3, 4, 6], is_stopped);
     }
 }
 
-#[test]
 fn so_does_either_side_of_five_if_both_have_every_shard() {
     for is_stopped in [true, false] {
         leave_behind(Rig::new(5), &[1, 4], &[2, 3, 5], is_stopped);
@@ -108,7 +116,6 @@ fn so_does_either_side_of_five_if_both_have_every_shard() {
     }
 }
 
-#[test]
 fn a_map_that_was_forgotten_before_the_others_looked_is_not_read_once_they_take_updates() {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(4));
     stay_with(&mut rig, &[3, 4]);
