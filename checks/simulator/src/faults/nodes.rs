@@ -25,6 +25,8 @@ impl World {
             .filter(|&id| id == node || (extent == Extent::Machine && self.stage[id].machine == machine))
             .collect();
         let until = self.stage.now + lasts.0;
+        // A node may have got its tables since the audit last looked, and an update in them be acknowledged later.
+        self.remember_stores();
         for id in doomed {
             if let Some(host) = self.hosts.remove(&id) {
                 self.network.bury(&mut self.stage, id, farewell);
