@@ -462,7 +462,8 @@ pub struct Probe {
     pub is_witness: bool,
     /// Its rank, if it watches a crowd of members in place of the witnesses.
     pub rank: Option<u16>,
-    /// Whether it has hardly run since a long pause.
+    /// Whether it has hardly run since a long pause. One that wants a new map and cannot use the configuration store
+    /// says so too, since neither must keep the others from watching.
     pub has_just_woken: bool,
     /// How much longer than is usual it takes to hear from all members. One that becomes a monitor begins with that.
     pub spread_us: u32,

@@ -77,9 +77,14 @@ pub struct Reconfiguration {
     wanting_since: Option<Time>,
     /// Why no map can follow this one, as this node or a witness has found.
     obstacle: Option<String>,
+    /// C11: whether only the missing members or an operator can let this node believe the store again.
+    has_lapsed: bool,
     stall: Stall,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
+    /// The same, if those count that may be unable to change the map, and whether that was lately.
+    heard_witness_at: Time,
+    hears_a_witness: bool,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
     /// The count of changes to tables when the map opened.
@@ -107,8 +112,11 @@ impl Reconfiguration {
             is_proposing: false,
             wanting_since: None,
             obstacle: None,
+            has_lapsed: false,
             stall: Stall::default(),
             probed_at: Time::ZERO,
+            heard_witness_at: Time::ZERO,
+            hears_a_witness: false,
             probes_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
@@ -137,7 +145,7 @@ impl Reconfiguration {
     /// Whether a large cluster is changing its map, and this node can count on being told of the next.
     pub fn expects_map(&self, replica: &Replica, is_witness: bool) -> bool {
         replica.is_sealed()
-            && (is_witness || !self.is_monitor || self.proposal.is_some())
+            && (is_witness || !self.is_monitor || self.hears_a_witness || self.proposal.is_some())
             && self.obstacle.is_none()
             && replica.map().is_some_and(|map| map.is_large())
     }

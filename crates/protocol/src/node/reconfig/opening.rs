@@ -149,6 +149,7 @@ impl Reconfiguration {
         self.end_proposal();
         self.wanting_since = None;
         self.obstacle = None;
+        self.has_lapsed = false;
         self.stall.end();
         shared.strain = Strain::new(shared.now, old.is_some());
         self.probed_at = shared.clock.now;

@@ -41,13 +41,18 @@ impl Reconfiguration {
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
             let obstacle = choice.as_ref().err().filter(|_| view.missing().next().is_some());
-            let has_lapsed = (reason.is_some() || shared.vouchers.are_awaited())
+            self.has_lapsed = (reason.is_some() || shared.vouchers.are_awaited())
                 && !self.vigilance.holds(now, &view)
                 && view.missing().next().is_some()
                 && view.may_be_outdated()
                 && !is_behind
                 && self.custody.trouble.is_none();
-            set_obstacle(&mut self.obstacle, obstacle.cloned().or_else(|| has_lapsed.then(|| view.lapse())));
+            // An obstacle turns new clients away, so a map that still serves reads has none.
+            let is_stuck = self.has_lapsed
+                && (shared.vouchers.are_awaited()
+                    || view.is_half_changed()
+                    || map.active().any(|it| !view.is_heard(it.index())));
+            set_obstacle(&mut self.obstacle, obstacle.cloned().or_else(|| is_stuck.then(|| view.lapse())));
         }
         let is_witness = map.index_of(shared.me.id).is_some_and(|me| map.witnesses().contains(&me));
         let may_be_taken_over = is_witness && !map.makes_cuts();

@@ -49,7 +49,8 @@ impl Reconfiguration {
         if (probe.is_witness || outranks)
             && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map)
         {
-            // Witnesses that only run now and then must not keep the members that are well from watching.
+            self.heard_witness_at = shared.clock.now;
+            // Witnesses that may be unable to change the map must not keep the members that are well from watching.
             if !probe.has_just_woken {
                 self.probed_at = shared.clock.now;
             }

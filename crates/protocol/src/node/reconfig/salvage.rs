@@ -34,7 +34,7 @@ impl Reconfiguration {
         let Some(detector) = self.detector.as_ref().filter(|detector| detector.map.epoch == epoch) else {
             return refuse(MAP_IS_CHANGING);
         };
-        let is_waiting = self.obstacle.is_some() || !detector.map.unsealed.is_empty();
+        let is_waiting = self.obstacle.is_some() || self.has_lapsed || !detector.map.unsealed.is_empty();
         if !is_waiting && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
             return refuse("it can reach a complete replica of every shard");
         }

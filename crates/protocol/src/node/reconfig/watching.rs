@@ -23,6 +23,7 @@ impl Reconfiguration {
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
         self.is_monitor =
             is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
+        self.hears_a_witness = now < self.heard_witness_at + SILENCE_LIMIT;
         self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
         if me.is_none() || (!self.is_monitor && may_be_left_behind) || self.custody.trouble.is_some() {
@@ -34,6 +35,7 @@ impl Reconfiguration {
             self.next_application = shared.now + POLL_INTERVAL;
             apply_to_join(shared, outbox, map);
         }
+        self.has_lapsed &= self.is_monitor;
         self.wanting_since = self.wanting_since.filter(|_| self.is_monitor);
         // A member that trails probes too, so that it does not come back while a link of its own is down.
         // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
@@ -64,6 +66,7 @@ impl Reconfiguration {
                 .stall
                 .find(&view, shared.me.id)
                 .or_else(|| (shared.reads_end? <= shared.now).then(|| READS_HAVE_ENDED.into()))
+                .or_else(|| self.has_lapsed.then(|| view.lapse()))
                 .or_else(|| replica.sequencer()?.stall(shared.now))
                 .or_else(|| self.stall.sequencers_finding(now));
             stall.iter().for_each(|reason| self.stall.note(now, reason.clone()));
@@ -79,7 +82,8 @@ impl Reconfiguration {
                 rank: self.rank.filter(|_| {
                     self.is_monitor && (replica.has_metadata() || !me.is_some_and(|me| map.is_active(me)))
                 }),
-                has_just_woken: shared.clock.has_just_woken(),
+                has_just_woken: shared.clock.has_just_woken()
+                    || (self.wanting_since.is_some() && self.store.is_out_of_reach(shared.now)),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
                 obstacle: self.obstacle.clone(),

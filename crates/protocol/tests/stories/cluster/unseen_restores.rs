@@ -195,4 +195,18 @@ fn two_machines_that_have_given_notice_serve_reads_without_the_store_for_good() 
     give_the_store_to(&mut rig, &[]);
     rig.run(3 * NOTICE_MS);
     rig.assert_reads(table, 1);
+
+    // Node 3 may have taken over meanwhile, so only an operator lets a new node in.
+    rig.cut_off_from_store.clear();
+    rig.start(4);
+    rig.run(2 * NOTICE_MS);
+    assert!(!rig.is_active(4) && rig.activity(1).stall.is_some_and(|it| it.contains("farline salvage")));
+    stay_with(&mut rig, &[1, 2, 3, 4]);
+    rig.describe();
+    rig.assert_reads(table, 1);
+    rig.run_until(FAILOVER_MS, |rig| {
+        rig.give_up_the_missing(1);
+        rig.is_active(4)
+    });
+    rig.add(table);
 }
