@@ -40,6 +40,7 @@ byte map[2];
 bool updated[2];                  /* it has acknowledged an update */
 byte unwatched[2], longest_gap[2];
 bool contested[2];
+byte last_age[2];                 /* the most that the age of the last proposal can be */
 byte seen[2];                     /* the highest epoch that the store has shown it */
 bool proposing[2];
 byte proposal_age[2];
@@ -78,6 +79,7 @@ inline look(s) {
         stored = map[s]; proposed = MAX(proposed, seen[s]); proposer = NOBODY; in_doubt = true
     :: else
     fi;
+    last_age[s] = (proposed > seen[s] -> unwatched[s] : last_age[s]);
     seen[s] = MAX(seen[s], proposed);
     if
     :: is_in_order(s) ->
@@ -85,13 +87,15 @@ inline look(s) {
         proposal_age[s] = (unwatched[s] > RESTORING_MIN -> 0 : proposal_age[s]);
 #endif
 #ifndef WITHOUT_C11_CONTEST
-        contested[s] = contested[s] || (unwatched[s] > RESTORING_MIN && proposer == 1 - s);
+        contested[s] = contested[s] || (unwatched[s] > RESTORING_MIN && proposer == 1 - s
+                                        && last_age[s] > UNWATCHED_MAX);
 #endif
         longest_gap[s] = MAX(longest_gap[s], unwatched[s]); unwatched[s] = 0;
         noticed[s] = noticed[s] || shown_for[s] >= NOTICE;
         shown[s] = (map[s] == READING(s))
     :: else -> shown[s] = false; shown_for[s] = 0
     fi;
+    last_age[s] = (proposer == 1 - s -> last_age[s] : LONG);
     if
     :: !is_in_order(s) || proposer != s -> proposing[s] = false; proposal_age[s] = 0
     :: else
@@ -144,7 +148,8 @@ end:
 #define age(time, runs) time = ((runs) -> MIN(time + 1, LONG) : 0)
 
 inline pass_time(s) {
-    age(unwatched[s], true); age(proposal_age[s], proposing[s]); age(shown_for[s], shown[s])
+    age(unwatched[s], true); age(last_age[s], true);
+    age(proposal_age[s], proposing[s]); age(shown_for[s], shown[s])
 }
 
 active proctype surroundings() {

@@ -453,6 +453,11 @@ mod without {
     }
 
     fn some_run_does_harm(rule: Rule, script_of: impl Fn(u64) -> Script + Sync) {
+        // For its first seconds, C11 also guards a map of two machines, and would hide the loss of these.
+        let run = |script: &Script, detail| match rule {
+            Rule::C9 | Rule::C10 => Rule::C11.without(|| run(script, detail)),
+            _ => run(script, detail),
+        };
         let summary = sweep(0..RUNS_MAX, cores().min(4), 1, |index| {
             let mut report = rule.without(|| run(&script_of(index), Detail::Quiet));
             report.violation.take_if(|violation| !is_harm(rule, violation));

@@ -136,7 +136,7 @@ mod sabotage {
 
         /// Runs `body` with this rule out on the calling thread.
         pub fn without<T>(self, body: impl FnOnce() -> T) -> T {
-            let before = REMOVED.replace(1 << self as u8);
+            let before = REMOVED.replace(REMOVED.get() | 1 << self as u8);
             let result = body();
             REMOVED.set(before);
             result

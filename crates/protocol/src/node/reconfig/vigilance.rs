@@ -26,7 +26,9 @@ pub struct Vigilance {
     longest_gap: Duration,
     /// Whether another member's proposal may have run its course in one of them.
     was_contested: bool,
-    /// When the last of them ended in which the store could have been restored.
+    /// The last epoch that it has seen proposed, and the earliest moment at which that can have been done.
+    proposed: (Epoch, Time),
+    /// When the last gap ended in which the store could have been restored.
     back_at: Time,
     /// The members' answers to the probes since then are being collected.
     asking_since: Time,
@@ -85,9 +87,15 @@ impl Vigilance {
             self.assure(moment);
         }
         self.shown = Some((self.shown.map_or(now, |(first, _)| first), asked_at));
+        if found.proposed != self.proposed.0 {
+            self.proposed = (found.proposed, self.looked_at);
+        }
         let gap = now - self.looked_at;
         if gap > STORE_RESTORING_MIN {
-            self.was_contested |= found.proposed > own.epoch
+            // A proposal needs no notice to count on a member that it has sealed.
+            let may_be_over = self.sealed.0 > own.epoch || now > self.proposed.1 + UNWATCHED_MAX;
+            self.was_contested |= may_be_over
+                && found.proposed > own.epoch
                 && found.coordinator != me
                 && own.index_of(found.coordinator).is_some();
             self.back_at = now;
@@ -166,6 +174,7 @@ impl View<'_> {
         if !chosen[count..].contains(&true)
             || map.machines_of(map.indexes().filter(|&it| !is_left_out(it))) >= COPIES
             || !self.have_every_shard(is_left_out)
+            || !Rule::C11.holds()
         {
             return None;
         }
