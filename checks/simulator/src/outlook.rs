@@ -1,7 +1,8 @@
 //! What the faults in force leave possible, and so what the cluster can be required to do.
 //!
 //! It is worked out from the faults and the configuration store alone. The nodes are never asked, or one that had
-//! wrongly given up would excuse itself. What they are seen to do can only end an excuse.
+//! wrongly given up would excuse itself. What they are seen to do can only end an excuse. The one exception is a node
+//! that a fault has kept from the store. It is believed when it says that this lasted too long for C11.
 
 use super::network::paths::{REGISTER, machine_of};
 use super::stage::{Health, ProcessId};
@@ -106,12 +107,21 @@ impl World {
             missing.extend(outside.map(|(member, _)| machine_of(member.address)));
             map.makes_cuts() && missing.len() < COPIES
         };
+        // C11 never holds up three machines of the map that miss at most two.
+        let lapsed = those(&|id| self.watch.lapsed.contains(&id));
+        let has_lapsed = |group: Group| {
+            let machines = |is_in: bool| {
+                map.machines_of(map.indexes().filter(|it| (of_member[it.index()] & group != 0) == is_in))
+            };
+            group & lapsed != 0 && (machines(true) < COPIES || machines(false) >= COPIES)
+        };
         // A group is *able* if it has every shard. Machines beyond three make no difference.
         let machines_if_able = |group: Group| {
             let machines: BTreeSet<_> = positions(group).map(|position| machine(healthy[position])).collect();
             let is_able = lacks_at_most_two(group)
                 || holders_of_shards.iter().flatten().all(|holders| holders & group != 0);
-            is_able.then(|| machines.len().min(if can_stop_reads(group) { COPIES } else { COPIES - 1 }))
+            (is_able && !has_lapsed(group))
+                .then(|| machines.len().min(if can_stop_reads(group) { COPIES } else { COPIES - 1 }))
         };
         let owes_notice = |group: Group| {
             let is_left_out = |it: MemberIndex| successor(&it) & group == 0;

@@ -71,6 +71,10 @@ pub struct Watch {
     pub has_stalled_outside_envelope: bool,
     /// When the latest fault of any kind struck.
     pub struck: Time,
+    /// The nodes that a fault has ever kept from watching the configuration store.
+    blinded: BTreeSet<ProcessId>,
+    /// C11: those of them that wait for the missing members, or for an operator.
+    pub lapsed: BTreeSet<ProcessId>,
     /// C11: since when updates have waited for nothing but a notice.
     notice_from: Time,
     /// The moments at which more was wrong than stopped workers.
@@ -162,6 +166,7 @@ impl World {
     /// Looks at how long every open operation has waited, and at its deadline.
     pub fn patrol(&mut self) -> Result<(), Violation> {
         self.stage.schedule(self.stage.now + PATROL_INTERVAL, Event::Patrol);
+        self.note_lapses();
         self.note_whether_troubled();
         self.excuse_the_unserved();
         if !self.outlook().is_inside_envelope {
@@ -171,6 +176,21 @@ impl World {
             worker.awaited().try_for_each(|open| self.watch.time(&self.stage, id, open))?;
         }
         Ok(())
+    }
+
+    fn note_lapses(&mut self) {
+        let sees_store = |id: ProcessId| {
+            self.stage[id].is_healthy()
+                && self.config_store.works()
+                && self.config_store.is_reached(&self.network.paths, self.stage[id].machine)
+        };
+        self.watch.blinded.extend(self.hosts.keys().filter(|&&id| !sees_store(id)));
+        let has_lapsed = |id: &ProcessId| self.hosts.get(id).is_some_and(|host| host.node.has_lapsed());
+        let lapsed = BTreeSet::from_iter(self.watch.blinded.iter().copied().filter(has_lapsed));
+        if lapsed != self.watch.lapsed {
+            self.watch.lapsed = lapsed;
+            self.watch.reconsider();
+        }
     }
 
     /// A cluster that has been whole and calm for a while must survive two failures afresh.

@@ -74,7 +74,9 @@ impl World {
                     .add("operator: has given up doubted records", rescued.all_doubted().count() as u64);
                 return Ok(true);
             }
-            if self.watch.crashed_since_whole.len() < COPIES {
+            if !self.watch.lapsed.is_empty() {
+                self.stage.diary.count("operator: is needed since the register went unwatched");
+            } else if self.watch.crashed_since_whole.len() < COPIES {
                 continue;
             }
             // The others watch the cluster only if no witness is left.

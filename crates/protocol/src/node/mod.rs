@@ -221,6 +221,11 @@ impl Node {
             .any(|it| it.shard == place.shard() && it.base == Base::Complete)
     }
 
+    /// For those who audit it: whether C11 keeps it from changing the map, since it has not watched the store.
+    pub fn has_lapsed(&self) -> bool {
+        self.reconfig.has_lapsed()
+    }
+
     /// The records that it knows to have been rescued, for those who audit it.
     pub fn rescued(&self) -> Option<&Rescued> {
         self.replica.metadata().map(|metadata| &metadata.rescued)

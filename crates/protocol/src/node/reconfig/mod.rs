@@ -129,6 +129,10 @@ impl Reconfiguration {
         self.obstacle.clone()
     }
 
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed
+    }
+
     pub fn stall(&self) -> Option<String> {
         self.stall.reason()
     }

@@ -171,6 +171,18 @@ fn fewer_serve_reads_after_any_two_crashes_and_an_election() {
 }
 
 #[test]
+fn a_member_that_was_paused_briefly_takes_over_from_two_that_crashed_while_giving_notice() {
+    let (mut rig, table, _) = backed_up(Rig::with_many_shards(3));
+    rig.freeze(3);
+    rig.start(4);
+    rig.run(4000);
+    assert!(rig.configuration.proposed > rig.map().epoch);
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.thaw(3);
+    rig.assert_reads(table, 1);
+}
+
+#[test]
 fn after_a_long_outage_they_say_that_they_wait_for_a_restart_or_an_operator() {
     for is_restarted in [true, false] {
         let (mut rig, table) = crash_with_the_store(3, &[3], NOTICE_MS);
