@@ -19,8 +19,14 @@ use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+thread_local! {
+    /// When the call was made that this thread is carrying out for another.
+    static CALL_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 #[pyclass(frozen, module = "farline._native")]
 pub struct Snapshot(pub farline::Snapshot);
@@ -69,6 +75,7 @@ impl Client {
         listening(python, || {
             self.flights.with_unless(python, is_needless, |flights, waited| {
                 flights.client.count_calls_from(waited);
+                flights.client.count_waited(CALL_BEGAN.get().map(|began| began.elapsed()));
                 flights.client.take_calls_from(origin);
                 work(flights)
             })
@@ -180,7 +187,7 @@ impl Client {
     /// Ends all that is in flight, or only `array` if another thread has the client.
     fn abandon(&self, python: Python<'_>, array: &UpdateArray) -> PyResult<()> {
         let has_ended_aside = || {
-            self.side_door.abandon(array);
+            self.side_door.abandon([array]);
             array.is_over()
         };
         let abandon = |flights: &mut Flights, _| {
@@ -190,12 +197,22 @@ impl Client {
         self.flights.with_unless(python, has_ended_aside, abandon).map(drop)
     }
 
-    /// Ends the rows of `array` as their deadline would, and lets no more be submitted. It needs no turn.
-    fn call_off(&self, python: Python<'_>, array: &UpdateArray) {
-        python.detach(|| {
-            array.call_off();
-            self.side_door.abandon(array);
-        });
+    /// Ends the rows of `arrays` that are in flight as their deadline would. It needs no turn.
+    fn end_rows(&self, python: Python<'_>, arrays: Vec<Py<UpdateArray>>) {
+        python.detach(|| self.side_door.abandon(arrays.iter().map(Py::get)));
+    }
+
+    /// Whether `outcome` would answer at once. Otherwise it fails as that does, once the caller has waited for the timeout.
+    fn is_decided(&self, python: Python<'_>, update: &UpdateId, waited_seconds: f64) -> PyResult<bool> {
+        let (Knowledge::Lacking(update), waited) = (&update.0, duration(waited_seconds)?) else {
+            return Ok(true);
+        };
+        self.call(python, |client| match client.is_decided(*update) {
+            false if waited >= client.timeout() => {
+                Err(Error::Unknown { reason: "the cluster has not said".into(), update: Some(*update) })
+            }
+            is_decided => Ok(is_decided),
+        })
     }
 
     fn collect(&self, python: Python<'_>) {
@@ -351,6 +368,14 @@ impl Client {
             flights.client.take_calls_from(Some(origin));
             if is_whole { flights.submit_whole(array, &steps) } else { flights.submit_array(array, &steps) }
         })
+    }
+
+    /// Takes this wait from the timeout of the thread's following calls, until it is given `None`.
+    #[staticmethod]
+    fn count_waited(seconds: Option<f64>) -> PyResult<()> {
+        CALL_BEGAN
+            .set(seconds.map(duration).transpose()?.and_then(|waited| Instant::now().checked_sub(waited)));
+        Ok(())
     }
 
     fn poll(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {

@@ -4,7 +4,7 @@ use crate::connection::Connection;
 use crate::driver::Driver;
 use crate::guard::Guard;
 use crate::intake::Sets;
-use crate::late_refusals::LateRefusals;
+use crate::late_answers::LateAnswers;
 use crate::results::{AWAITED, IN_FLIGHT_MAX};
 use crate::{
     CLUSTER_VARIABLE, Completion, Error, Handover, InHand, Options, Outcome, RecordId, Records, Result,
@@ -28,7 +28,7 @@ pub struct Client {
     pub(crate) call_began: Option<Time>,
     /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
     pub(crate) open_ended_work: Option<InHand>,
-    pub(crate) late_refusals: LateRefusals,
+    pub(crate) late_answers: LateAnswers,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
     pub(crate) untaken: usize,
@@ -98,7 +98,7 @@ impl Client {
             guard: Guard::default(),
             call_began: None,
             open_ended_work: None,
-            late_refusals: LateRefusals::new(),
+            late_answers: LateAnswers::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
             untaken: 0,
@@ -187,7 +187,7 @@ impl Client {
     /// Queues an update. Unless this fails, one [`Completion`] with `tag` will follow.
     #[inline]
     pub fn submit_update(&mut self, tag: u64, update: Update) -> Result<()> {
-        let token = self.token(tag)?;
+        let token = self.token(tag).inspect_err(|_| update.blank_receipts())?;
         self.start_update(token, None, &update).map(|()| self.untaken += 1)
     }
 
@@ -195,7 +195,7 @@ impl Client {
     /// if the client has been paused for too long at any time since `handover`.
     #[inline]
     pub fn submit_part(&mut self, handover: Handover, tag: u64, update: Update) -> Result<()> {
-        let token = self.token(tag)?;
+        let token = self.token(tag).inspect_err(|_| update.blank_receipts())?;
         self.start_update(token, Some(handover), &update).map(|()| self.untaken += 1)
     }
 

@@ -26,7 +26,7 @@ impl Client {
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
-        let deadline = self.connection.deadline();
+        let (deadline, update) = (self.connection.deadline(), self.late_answers.latest(update));
         loop {
             let outcome = self.filed().results.take_outcome(update);
             if let Some(outcome) = outcome {
@@ -41,6 +41,14 @@ impl Client {
             };
             self.connection.poll(wait, |_| false);
         }
+    }
+
+    /// For the bindings: whether [`outcome`](Self::outcome) has its answer. It does not wait.
+    #[doc(hidden)]
+    pub fn is_decided(&mut self, update: UpdateId) -> bool {
+        self.connection.poll(std::time::Duration::ZERO, |_| false);
+        let update = self.late_answers.latest(update);
+        self.filed().results.is_decided(update)
     }
 
     /// Turns the `error` of one step into that of the whole call. The step may itself be a call of many.
@@ -62,10 +70,14 @@ impl Client {
 }
 
 impl Results {
+    fn is_decided(&self, id: UpdateId) -> bool {
+        let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
+        further.chain([&id]).all(|step| self.late.contains_key(step))
+    }
+
     /// `None` while any step of the call is undecided.
     fn take_outcome(&mut self, id: UpdateId) -> Option<Result<Option<Outcome>>> {
-        let further = self.rests_of_calls.get(&id).into_iter().flat_map(|rest| &rest.undecided);
-        if !further.chain([&id]).all(|step| self.late.contains_key(step)) {
+        if !self.is_decided(id) {
             return None;
         }
         let RestOfCall { decided, undecided } = self.rests_of_calls.remove(&id).unwrap_or_default();

@@ -37,7 +37,8 @@ fn bounded_counters(client: &mut Client, count: u64) -> (Table, Field<u64>) {
     (table, field)
 }
 
-/// The error of a `call` whose first update is ready just as all nodes stall, until its deadline has passed.
+/// The error of a `call` whose first update is ready just as all nodes stall, until its deadline has passed. The
+/// member holds the task of the queue `held`.
 fn stalled<T: std::fmt::Debug>(
     cluster: &LocalCluster,
     call: impl FnOnce(&mut Group, &mut Client) -> farline::Result<T>,
@@ -46,6 +47,7 @@ fn stalled<T: std::fmt::Debug>(
     let stall = move || nodes.iter().copied().for_each(common::stop);
     let (mut client, fuse) = striking_at(cluster.name(), CommitStep::Ready, stall);
     let mut group = join_alone(&mut client);
+    group.claim(&mut client, "held", 1).unwrap();
     fuse.store(1, SeqCst);
     client.set_timeout(Duration::from_secs(3));
     let error = call(&mut group, &mut client).unwrap_err();
@@ -62,16 +64,16 @@ fn outcome(client: &mut Client, error: Error) -> farline::Result<Option<Outcome>
 }
 
 #[test]
-fn the_outcome_of_a_first_piece_is_not_given_for_the_whole() {
+fn the_outcome_of_a_large_update_is_all_of_it_or_none() {
     let cluster = common::cluster(Disorder::Mild);
     let ((table, count), mut large) =
         (counters(&mut common::connect(&cluster), "counts", 140_000), Update::new());
     (0..140_000).for_each(|id| _ = large.add(id, count, 1));
     let (mut group, ref mut client, error) =
         stalled(&cluster, |group, client| group.apply(client, "key", &large));
-    let (answer, added) = (outcome(client, error), counts(client, &table).iter().sum::<u64>());
-    assert!(matches!((&answer, added), (Ok(None), 0) | (Err(Error::Partial(_)), 1..)), "{answer:?}, {added}");
-    assert_eq!(group.apply(client, "key", &large).unwrap(), Applied::Now);
+    let has_happened = outcome(client, error).unwrap() == Some(Outcome::Committed);
+    assert!(counts(client, &table) == vec![u64::from(has_happened); 140_000]);
+    assert_eq!(group.apply(client, "key", &large).unwrap() == Applied::Before, has_happened);
     assert_eq!(counts(client, &table), vec![1; 140_000]);
 }
 
@@ -84,6 +86,29 @@ fn a_late_refusal_names_the_callers_condition() {
     });
     let answer = outcome(client, error);
     assert!(matches!(answer, Ok(None | Some(Outcome::Refused { condition: 0 }))), "{answer:?}");
+}
+
+#[test]
+fn a_task_whose_finish_was_in_doubt_is_held_only_if_it_is_unfinished() {
+    let cluster = common::cluster(Disorder::Mild);
+    let (mut group, ref mut client, error) =
+        stalled(&cluster, |group, client| group.finish(client, "held", 0, &Update::new()));
+    let is_finished = outcome(client, error).unwrap().is_some();
+    assert_eq!(group.claim(client, "held", 1).unwrap().is_none(), is_finished);
+}
+
+#[test]
+fn a_receipt_does_not_keep_the_value_of_an_earlier_call() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, count), mut group, mut update) =
+        (bounded_counters(client, 1), join_alone(client), Update::new());
+    let receipt = update.fetch_add(0, count, 1);
+    let mut apply = || (group.apply(client, "key", &update).unwrap(), receipt.get());
+    assert_eq!([apply(), apply()], [(Applied::Now, Some(0)), (Applied::Before, None)]);
+    assert!(client.update(update.clone()).is_ok());
+    client.drop_table(&table).unwrap();
+    assert!(client.update(update).is_err() && receipt.get().is_none());
 }
 
 #[test]
@@ -146,6 +171,7 @@ fn pauser() {
     let finished = group.finish(client, "tasks", 0, &addition(0, count));
     assert!(matches!([applied, finished], [Err(Error::Paused), Err(Error::Paused)]));
     assert_eq!(group.apply(client, "key", &addition(1, count)).unwrap(), Applied::Now);
+    assert_eq!(group.claim(client, "tasks", 1).unwrap(), Some(0));
     assert_eq!(group.finish(client, "tasks", 0, &addition(1, count)).unwrap(), Applied::Now);
 }
 
@@ -248,6 +274,9 @@ fn a_stage_that_is_done_again_finds_what_it_had_forgotten() {
     assert_eq!(["group/kept/", "group/queue/"].map(|it| super::table_names(client, it).len()), [0, 1]);
     group.join(client).unwrap();
     assert_eq!(drain(&mut group, client, "x", 5), 0);
+    group.forget(client, "x").unwrap();
+    group.commit_with_next_call(3, &[]).unwrap();
+    assert_eq!(drain(&mut group, client, "x", 5), 5);
 }
 
 /// How many tasks of the queue were left to do.

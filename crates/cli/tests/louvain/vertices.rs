@@ -98,6 +98,7 @@ fn an_index_is_noticed_wherever_it_begins_and_however_it_is_shuffled() {
 fn a_point_that_may_set_off_thousands_is_refused() {
     let scene = Scene::new();
     refuse(&scene, "", "from;to;weight\n1;2;900\n2;3;1.200\n", "line 3: \"1.200\" may have a fraction");
+    refuse(&scene, "", &("1\t2\t1.200\n".repeat(2000) + "2\t3\t900\n"), "line 2001: the weight \"900\"");
     assert_read_as(&scene, "", "1;2;0.5\n2;3;1.200\n", "1 2 0.5\n2 3 1.2\n", 0, "");
 }
 
@@ -125,4 +126,13 @@ fn input_that_asks_for_too_much_is_refused_at_once_in_little_memory() {
     file.set_len(0).and_then(|()| file.write_all(&b"\n".repeat(15_000_000))).unwrap();
     common::fail(&mut limited(), "the graph has no edges");
     assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+#[ignore = "a known issue: the file is also an ordinary list of another graph"]
+fn the_header_that_pandas_gives_to_columns_with_no_names_is_no_edge() {
+    let scene = Scene::new();
+    scene.write("graph", "0,1\n0,2\n1,2\n");
+    let printed = scene.start("louvain graph --workers 1").wait_with_output().unwrap().stdout;
+    assert!(!String::from_utf8_lossy(&printed).contains("3 edges"));
 }
