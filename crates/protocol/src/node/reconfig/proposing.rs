@@ -137,7 +137,7 @@ impl Reconfiguration {
             return self.store.poll(shared, POLL_INTERVAL);
         }
         let mut base = Configuration { proposed_machines, ..self.store.known.clone() };
-        if self.suspects_store(shared, replica) || self.vigilance.has_looked_away() {
+        if self.suspects_store(shared, replica) || (self.vigilance.has_looked_away() && Rule::C11.holds()) {
             // If others have gone on after all, the two histories at least share no epoch.
             base = base.trusted(shared.random.u32(..));
         }
