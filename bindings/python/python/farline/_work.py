@@ -90,7 +90,7 @@ def _follow_into_threads(kind: Any) -> None:
 
 
 def _follow_into_calls(kind: Any, method: str, **functions: int) -> None:
-    """For a `method` that takes `functions`, by these names or at these places, for another thread to call."""
+    """For a `method` that takes `functions`, by name or by place, for another thread to call."""
     plain = getattr(kind, method)
 
     @functools.wraps(plain)
