@@ -12,15 +12,18 @@ The manual's etcd and the systemd settings now use certificates. Those commands 
 | A value without the seal | What becomes of it, and why |
 | --- | --- |
 | It has a map. | It is an error. To take it for empty would let a node with the wrong secret write over a running cluster's map. |
-| It has a stop's vacancy. | A process that has seen no map keeps the vacancy alone, since 1839ed06 left it so, and so does a change of the secret. Its epoch must be below 2^31. |
+| It has a stop's vacancy. | A process that has seen no map keeps the vacancy alone, since 1839ed06 left it so, and so does a change of the secret. Its epoch must be below 2^24. |
 | Any other without a map | It counts as empty, which a stranger could bring about anyway. |
 
 **A try that failed on paper.** A process could believe any value until it has first seen a seal. But a node that restarts would then enter itself in the forgery, and seal it for all the others.
 
 **A try that failed a tester.** At first the stop was believed only until a node had entered itself. A model then started one node with the former secret, and the others wrote over all that the stop had left.
 
+**A wrong guess.** The limit on an unproven epoch was first 2^31, which was taken for half of all. But the protocol allows no more than that, and the same model stopped a cluster for good with a vacancy just below it.
+
 **Tests.** `no_node_gives_up_its_records_at_the_word_of_somebody_without_the_secret` and `the_stop_of_a_release_without_seals_still_opens` in `cli/tests/failover/forgetful_store.rs`. The latter has a value that 1839ed06 wrote.
 
 **Cost.** 74 bytes and one hash for each value. `farline repair` now needs the secret.
 
 **What is left.** Whoever can write to etcd can still delete the value, put an earlier one back, or forge a vacancy. Only certificates prevent that.
+A member that a stop has missed can write its old map over the list of founders who have a new secret. They are then refused until it has been ended and the keys deleted.

@@ -10,8 +10,8 @@ use crate::{Backend, ClusterName, ConfigStore, Error, HEADING_BYTES, Version};
 const FIELD: &str = r#","seal":""#;
 const END: &str = r#""}"#;
 const SEAL_BYTES: usize = FIELD.len() + 2 * blake3::OUT_LEN + END.len();
-/// Epochs go on from that of a stop, so a forged one must not use them up.
-const UNPROVEN_EPOCH_MAX: u64 = 1 << 31;
+/// Epochs go on from that of a stop, so a forged one must not use them up. The protocol allows 2^31.
+const UNPROVEN_EPOCH_MAX: u64 = 1 << 24;
 
 pub(crate) struct Seal {
     key: [u8; 32],
@@ -143,7 +143,9 @@ mod tests {
             reader.open(stop(9).as_bytes()).unwrap().unwrap(),
             br#"{"configuration":null,"vacancy":{"epoch":9}}"#
         );
-        assert_eq!(reader.open(stop(u32::MAX).as_bytes()).unwrap(), None);
+        for epoch in [1 << 24, (1 << 31) - 1, u32::MAX] {
+            assert_eq!(reader.open(stop(epoch).as_bytes()).unwrap(), None);
+        }
         // Founders with two secrets write over each other, and each passes the stop on.
         let founders = br#"{"map":null,"configuration":{"proposed":9,"stopped":{"nodes":3}}}"#;
         reader.open(&seal(1).close(founders)).unwrap();
