@@ -22,6 +22,11 @@ Two cases came up on the way:
 command. `checks/files/test_tables.py` has pandas, Arrow, Polars and NumPy write 400 drawn tables. The old command loaded
 185 of them wrongly with status 0. The new one passed 2,000 seeds.
 
+A model that tested the fix found two faults of it. `--id-column ''` took an index with a title that began again in each
+part, so the parts overwrote each other: the guard had gone by the title, and now goes by the option. And an index of hashes
+was refused where two neighbours had only digits, so integers are now free while words outnumber them. The tests are
+`an_index_that_begins_again_gives_no_ids_whatever_its_title` and `an_index_of_hashes_says_nothing_though_some_have_only_digits`.
+
 The cost is that a Parquet file whose named index has gaps is now refused with `--fields`, as an untitled one always was.
 Four million rows took 2.1 s from Parquet and 3.3 to 3.5 s from CSV in a development build. The old release build took
 1.8 to 2.1 s and 2.9 s. Two builds of one profile were not compared.

@@ -68,6 +68,8 @@ pub struct Index {
     /// The last section into which it has counted on from an earlier one, by the row with which that begins.
     pub continued_into: Option<u64>,
     has_words: bool,
+    /// By how many its words outnumber its integers. Some hashes and names have only digits.
+    lead_of_words: i64,
     /// The number in the last word, if that was like `v12`.
     last_in_word: Option<u64>,
     has_begun_again: bool,
@@ -86,6 +88,7 @@ impl Index {
             last: None,
             continued_into: None,
             has_words: false,
+            lead_of_words: 0,
             last_in_word: None,
             has_begun_again: false,
             has_jumped: false,
@@ -104,6 +107,7 @@ impl Index {
             Ok(integer) => integer,
             Err(why) => return self.take_other(cell, why).map(|()| None),
         };
+        self.lead_of_words -= 1;
         let first = *self.first.get_or_insert(integer);
         if let Some((last, last_row)) = self.last.replace((integer, row)) {
             if last.checked_add((row - last_row).into()) == Some(integer) {
@@ -113,7 +117,7 @@ impl Index {
                 self.has_begun_again = true;
             } else {
                 self.has_jumped = true;
-                let may_jump = matches!(claim, Claim::Ids | Claim::Perhaps);
+                let may_jump = matches!(claim, Claim::Ids | Claim::Perhaps) || self.lead_of_words > 0;
                 ensure!(may_jump, "{self} goes from {last} to {integer}, {}", self.dilemma());
             }
         }
@@ -143,6 +147,7 @@ impl Index {
             Claim::Index if cell.is_missing() => {}
             Claim::Index if self.has_words || !may_be_integer => {
                 self.has_words |= why == Inexact::NoNumber;
+                self.lead_of_words += i64::from(why == Inexact::NoNumber);
                 self.last = None;
             }
             Claim::Index | Claim::CalledId => bail!(

@@ -125,6 +125,7 @@ impl Roles {
             Ids::Column(name) => Some(find_named(name, titles)?),
             Ids::Exported => Some(find_exported(&wanted.table, titles)?),
         };
+        let asks_for_index = matches!(&wanted.ids, Ids::Column(name) if name.trim().is_empty());
         let columns = Column::all_from(&wanted.chosen, wanted.start());
         let (mut positions, mut markers) = (vec![None; columns.len()], Vec::new());
         for (position, title) in titles.iter().enumerate() {
@@ -154,7 +155,7 @@ impl Roles {
             };
             markers.extend(claim.map(|claim| Marker {
                 position,
-                title: title.key(),
+                title: if gives_ids && asks_for_index { String::new() } else { title.key() },
                 claim,
                 origin: title.origin,
             }));

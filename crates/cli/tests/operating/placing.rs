@@ -267,3 +267,19 @@ fn gzip_may_end_in_zeros_and_an_archive_in_it_is_named() {
     lab.refuses("in/twice.csv.gz", "damaged");
     lab.refuses("in/tar.csv.gz", "tar archive");
 }
+
+#[test]
+fn an_index_that_begins_again_gives_no_ids_whatever_its_title() {
+    let lab = Lab::new();
+    lab.folder(&[("0.csv", "Unnamed: 0,label\n0,10\n1,11\n"), ("1.csv", "Unnamed: 0,label\n0,12\n1,13\n")]);
+    lab.refuses("in --id-column=", "each part afresh");
+}
+
+#[test]
+fn an_index_of_hashes_says_nothing_though_some_have_only_digits() {
+    let lab = Lab::new();
+    lab.run("table create t --records 5 label:i64");
+    lab.folder(&[("t.csv", ",label\n3fa9,1\nb207,2\nc0de,3\n4711,4\n1815,5\n")]);
+    lab.run("load t in");
+    assert_eq!(lab.run("export t -"), "label\n1\n2\n3\n4\n5\n");
+}
