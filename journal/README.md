@@ -311,6 +311,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 147: making room on one disk removed a checkpoint from all disks](bugs/bug-147-room-on-one-disk-empties-all.md)
 - [Bug 148: a confirmed checkpoint was removed on a guess of the next one's size](bugs/bug-148-removed-on-a-guess.md)
 - [Bug 149: the last checkpoint of a dropped table went if its name was like `job-42/results`](bugs/bug-149-dropped-job-table.md)
+- [Bug 151: after a clean stop, the next start served with no tables](bugs/bug-151-records-stay-away-after-a-stop.md)
 - [Bug 155: a command that named one cluster was carried out on another](bugs/bug-155-name-reaches-another-cluster.md)
 - [Bug 156: drains destroyed etcd or its quorum, while status said that all was well](bugs/bug-156-drains-destroy-etcd.md)
 - [Bug 157: after etcd was restored during a split, both sides served](bugs/bug-157-restored-etcd-lets-two-sides-serve.md)
