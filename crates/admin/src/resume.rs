@@ -27,9 +27,16 @@ pub enum Stage {
     Stalled(Status),
     /// It was stopped with so many more nodes than it has, and its records wait for those.
     Incomplete(usize),
-    /// This node is the one to [`resume`] it from this checkpoint.
-    Due(String),
-    /// Its records are being restored, or are about to be.
+    /// Any node may [`resume`] it. If several do, the sequencer lets one through.
+    Due {
+        /// What the stop has saved.
+        checkpoint: String,
+        /// That of the map in force. Under another, a restore that has failed may work.
+        epoch: u64,
+        /// How many nodes that answer have their turn before this one.
+        turn: u32,
+    },
+    /// Its records are being restored.
     Restoring {
         /// Whether the nodes are loading them.
         is_loading: bool,
@@ -88,8 +95,10 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     Ok(match saved {
         _ if !status.nodes.iter().any(|it| it.address == node && it.answering) => Stage::Joining,
         Some((_, nodes)) if status.nodes.len() < nodes => Stage::Incomplete(nodes - status.nodes.len()),
-        Some((checkpoint, _)) if status.nodes.iter().all(|it| it.address <= node) => Stage::Due(checkpoint),
-        Some(_) => Stage::Restoring { is_loading: false },
+        Some((checkpoint, _)) => {
+            let turn = status.nodes.iter().filter(|it| it.answering && it.address > node).count() as u32;
+            Stage::Due { checkpoint, epoch: status.epoch, turn }
+        }
         None if is_unfinished => Stage::Restoring { is_loading: status.nodes[0].activity.writers > Some(0) },
         None => Stage::Serving { status, is_empty: tables.is_empty() },
     })

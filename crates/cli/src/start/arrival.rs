@@ -26,12 +26,16 @@ const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the nodes that run may take to make themselves known, since etcd may only just have got its quorum back.
 const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
 const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
+/// Under one map.
 const RESUMING_ATTEMPTS: usize = 3;
+/// How long each machine leaves the restore to the one before it, which may have no supervisor that looks.
+const RESUMING_TURN: Duration = Duration::from_secs(10);
 
 pub fn follow(machine: &Machine) {
     let (plan, cluster) = (&machine.plan, machine.plan.cluster());
     let (mut moved, mut attempts, mut heard) = (Instant::now(), 0, Instant::now());
     let mut lacked = (None, Instant::now());
+    let (mut due_since, mut tried_in) = (None, 0);
     loop {
         let is_seated = machine.is_seated.load(Relaxed);
         let stage = farline_admin::stage(&cluster, plan.endpoint(0));
@@ -40,13 +44,18 @@ pub fn follow(machine: &Machine) {
         }
         let mut lack = None;
         match stage {
-            Ok(Stage::Due(_)) if attempts == RESUMING_ATTEMPTS => return arrive(machine, &unfinished(plan)),
-            Ok(Stage::Due(checkpoint)) => {
+            Ok(Stage::Due { epoch, .. }) if (attempts, tried_in) == (RESUMING_ATTEMPTS, epoch) => {
+                arrive(machine, &unfinished(plan));
+            }
+            Ok(Stage::Due { checkpoint, epoch, turn })
+                if due_since.get_or_insert_with(Instant::now).elapsed() >= RESUMING_TURN * turn =>
+            {
                 match farline_admin::resume(&cluster, checkpoint, |_| {}) {
                     Ok(restored) => tracing::info!(restored.checkpoint, "the records are back"),
                     Err(error) => tracing::warn!("the records have not been restored: {error}"),
                 }
-                (moved, attempts) = (Instant::now(), attempts + 1);
+                attempts = if tried_in == epoch { attempts + 1 } else { 1 };
+                (moved, tried_in) = (Instant::now(), epoch);
             }
             Ok(Stage::Restoring { is_loading: true }) => moved = Instant::now(),
             Ok(Stage::Serving { status, is_empty }) if is_seated => {
