@@ -15,8 +15,8 @@ const LAG_MAX: Duration = Duration::from_millis(500);
 pub enum Visit {
     /// With a value to swap in, if any.
     Arriving(ProcessId, Option<Box<Configuration>>),
-    /// With the version and its value, unless there is no answer.
-    Returning(ProcessId, Option<(u64, Box<Configuration>)>),
+    /// With the version and its value, and the count of restarts, unless there is no answer.
+    Returning(ProcessId, Option<(u64, Box<Configuration>, u32)>),
 }
 
 #[derive(Debug, Default)]
@@ -28,6 +28,8 @@ pub struct ConfigStore {
     /// All that it has held before.
     backups: Vec<Configuration>,
     pub has_gone_back: bool,
+    /// How often it has been started anew, as it must be to go back.
+    pub restarts: u32,
     pub version: u64,
     /// How many faults keep it down, and how many make it lose answers.
     pub outages: usize,
@@ -57,9 +59,10 @@ impl ConfigStore {
     }
 
     pub fn go_back(&mut self, changes: usize) {
-        let backup = self.backups[self.backups.len().saturating_sub(changes)].clone();
-        self.has_gone_back = true;
-        self.replace(backup);
+        (self.has_gone_back, self.restarts) = (true, self.restarts + 1);
+        if let Some(backup) = self.backups.get(self.backups.len().saturating_sub(changes)) {
+            self.replace(backup.clone());
+        }
     }
 
     /// Undoes any going back, as a perfect backup would.
@@ -111,7 +114,10 @@ impl ConfigStore {
                     travel(
                         stage,
                         self.lag,
-                        Visit::Returning(process, Some((self.version, Box::new(self.value().clone())))),
+                        Visit::Returning(
+                            process,
+                            Some((self.version, Box::new(self.value().clone()), self.restarts)),
+                        ),
                     );
                 } else {
                     let timeout = stage.now + stage.dice.time(millis(1), millis(1000));
@@ -119,8 +125,11 @@ impl ConfigStore {
                 }
             }
             Visit::Returning(process, response) => {
-                self.known.extend(response.as_ref().map(|&(version, _)| (process, version)));
-                stage.give(process, Input::ConfigStore(response.map(|(_, value)| value)));
+                self.known.extend(response.as_ref().map(|&(version, ..)| (process, version)));
+                stage.give(
+                    process,
+                    Input::ConfigStore(response.map(|(_, value, restarts)| (value, restarts))),
+                );
             }
         }
         before

@@ -22,9 +22,18 @@ impl World {
         for (&id, host) in self.hosts.iter_mut().filter(|_| store.has_gone_back) {
             if self.stage[id].thread_runs() && self.stage.now >= host.next_look {
                 host.next_look = self.stage.now + LOOKOUT_INTERVAL;
-                if store.is_reached(&self.network.paths, self.stage[id].machine)
-                    && host.node.watched().is_some_and(|own| store.value().calls_for(own))
+                if !store.is_reached(&self.network.paths, self.stage[id].machine) {
+                    continue;
+                }
+                let is_due = |looks: u64| {
+                    (self.stage.now.as_secs() / LOOKOUT_INTERVAL.as_secs()).is_multiple_of(looks)
+                };
+                if host.node.looks_per_store_check().is_some_and(is_due)
+                    && host.checked_restarts != Some(store.restarts)
                 {
+                    host.node.check_config_store();
+                }
+                if host.node.watched().is_some_and(|own| store.value().calls_for(own)) {
                     host.node.read_config_store();
                     self.stage.rouse(id);
                 }

@@ -5,9 +5,9 @@ use super::network::paths::machine_of;
 use super::stage::{Input, ProcessId, Stage};
 use super::{Violation, config_store};
 use farline_protocol::Time;
-use farline_protocol::map::Member;
+use farline_protocol::map::{Configuration, Member};
 use farline_protocol::model::ids::NodeId;
-use farline_protocol::node::{Effect, Node, Settings};
+use farline_protocol::node::{Effect, Node, Settings, StoreCheck};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_verbs::outbox::Header;
 use farline_verbs::{Memory, Outbox};
@@ -28,6 +28,9 @@ pub struct Host {
     pub has_left: bool,
     /// When its lookout next looks at the configuration store.
     pub next_look: Time,
+    wants_store_check: bool,
+    /// The configuration store's restarts at the last check.
+    pub checked_restarts: Option<u32>,
 }
 
 impl Host {
@@ -60,7 +63,14 @@ impl Host {
             records_applied: 0,
             has_left: false,
             next_look: Time::ZERO,
+            wants_store_check: false,
+            checked_restarts: None,
         }
+    }
+
+    fn ask_store(&mut self, stage: &mut Stage, value: Option<Box<Configuration>>) {
+        self.wants_store_check = self.node.wants_store_check();
+        config_store::ask(stage, self.id, value);
     }
 
     /// Takes one turn, and carries out all that the node asks for.
@@ -71,7 +81,17 @@ impl Host {
                     self.node.on_response(stage.clock(self.id), tag, result.as_deref().map_err(Clone::clone))
                 }
                 Input::Rpc(rpc, message) => self.node.rpc(rpc, &message),
-                Input::ConfigStore(configuration) => {
+                Input::ConfigStore(response) => {
+                    let (configuration, restarts) = response.unzip();
+                    if let Some(restarts) =
+                        restarts.filter(|_| self.wants_store_check || self.checked_restarts.is_none())
+                    {
+                        self.node.config_store_checked(match self.checked_restarts.replace(restarts) {
+                            None => StoreCheck::First,
+                            Some(before) if before == restarts => StoreCheck::Unbroken,
+                            Some(_) => StoreCheck::Broken,
+                        });
+                    }
                     self.node.config_store_holds(configuration.map(|boxed| *boxed))
                 }
             }
@@ -91,8 +111,8 @@ impl Host {
                 Effect::Report(rpc) => {
                     network.response_rpc(stage, rpc, message::encode(&Response::Reported(Report::default())))
                 }
-                Effect::ReadConfiguration => config_store::ask(stage, self.id, None),
-                Effect::SwapConfiguration(value) => config_store::ask(stage, self.id, Some(value)),
+                Effect::ReadConfiguration => self.ask_store(stage, None),
+                Effect::SwapConfiguration(value) => self.ask_store(stage, Some(value)),
                 Effect::Prefault(..) => {
                     self.prefaulting_until = stage.now + stage.dice.up_to(stage.weather.touch)
                 }

@@ -54,8 +54,8 @@ pub enum Event {
 pub enum Input {
     Response(Tag, Result<Vec<u64>, Fault>),
     Rpc(RpcId, Vec<u64>),
-    /// `None` if the configuration store did not answer.
-    ConfigStore(Option<Box<Configuration>>),
+    /// What the configuration store holds and how often it has been started anew, unless it did not answer.
+    ConfigStore(Option<(Box<Configuration>, u32)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,9 +9,10 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use crate::continuity::Life;
 use crate::{DRAFT_PREFIX, Error, Version, is_copy};
 
 const HEAD: &str = "head";
@@ -69,6 +70,18 @@ impl Directory {
             Some(expected) => self.replace(expected, value),
         }
         .map_err(|cause| self.error(cause))
+    }
+
+    /// The head keeps its inode and its time of birth through every swap, and a copy of it has others.
+    pub(crate) fn life(&self) -> Option<Life> {
+        for _ in 0..LOOKS_MAX {
+            let (head, _) = self.current().ok()??;
+            if let Some(file) = unless_missing(fs::metadata(head.path(&self.folder, HEAD))).ok()? {
+                let began = format!("{} {:?}", file.ino(), file.created().ok());
+                return Some(Life { part: HEAD.into(), began: Some(began) });
+            }
+        }
+        None
     }
 
     /// The head and its value. A name that a listing returns was there at some instant of the listing.

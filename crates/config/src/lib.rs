@@ -5,6 +5,7 @@
 
 mod addresses;
 mod compression;
+mod continuity;
 mod directory;
 mod error;
 mod etcd;
@@ -28,6 +29,7 @@ mod tls;
 
 pub use addresses::also_remember_in;
 pub use compression::as_in_etcd;
+pub use continuity::{Break, Continuity};
 pub use error::Error;
 pub use etcd::LARGE_VALUE_BYTES;
 pub use generation::Generation;

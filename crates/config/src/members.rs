@@ -103,7 +103,7 @@ impl Failure {
 
 impl Line {
     pub(crate) fn ask(&self, call: &str, request: &Value) -> Result<Value, Failure> {
-        let url = format!("{}/{}{call}", self.url, if call.contains('/') { "" } else { "kv/" });
+        let url = format!("{}/v3/{}{call}", self.url, if call.contains('/') { "" } else { "kv/" });
         let response =
             self.http.post(url).config().timeout_global(Some(self.timeout)).build().send_json(request);
         match response.and_then(|mut it| Ok((it.status(), it.body_mut().read_to_vec()?))) {
@@ -124,6 +124,16 @@ impl Line {
     /// The same from its own data, which needs no other member.
     pub(crate) fn read_locally(&self) -> Result<Value, Failure> {
         self.ask("range", &json!({ "key": "AA==", "count_only": true, "serializable": true }))
+    }
+
+    /// Its page of metrics, which is empty if a proxy does not pass that on.
+    pub(crate) fn metrics(&self) -> Option<String> {
+        let request = self.http.get(format!("{}/metrics", self.url));
+        let mut response = request.config().timeout_global(Some(self.timeout)).build().call().ok()?;
+        match response.status() {
+            status if status.is_success() => response.body_mut().read_to_string().ok(),
+            status => (!status.is_server_error() || status == StatusCode::NOT_IMPLEMENTED).then(String::new),
+        }
     }
 
     /// The members that it knows of.
@@ -279,6 +289,11 @@ impl Members {
         Ok(())
     }
 
+    /// Those of all the members that it would ask.
+    pub(crate) fn endpoints(&mut self) -> Vec<String> {
+        self.follow().map_or_else(|_| Vec::new(), |()| self.endpoints.clone())
+    }
+
     /// Asks these too from now on.
     pub(crate) fn learn(&mut self, voters: Vec<String>) {
         self.listed = voters;
@@ -287,11 +302,7 @@ impl Members {
     /// Gives the way to the one member at an endpoint, with a limit for each request.
     pub(crate) fn lines(&self) -> impl Fn(&str, Duration) -> Line + Sync + use<> {
         let (http, scheme) = (self.http.clone(), if self.uses_tls == Ok(false) { "http" } else { "https" });
-        move |endpoint, timeout| Line {
-            http: http.clone(),
-            url: format!("{scheme}://{endpoint}/v3"),
-            timeout,
-        }
+        move |endpoint, timeout| Line { http: http.clone(), url: format!("{scheme}://{endpoint}"), timeout }
     }
 
     fn send(

@@ -1,30 +1,46 @@
 //! Talks to the configuration store on a thread of its own, so that a slow store never holds the node up.
 
 use crate::whereabouts::Whereabouts;
-use farline_config::{ConfigStore, Version};
+use farline_config::{Break, ConfigStore, Continuity, Version};
 use farline_protocol::map::Configuration;
+use farline_protocol::node::{Node, StoreCheck};
 use farline_protocol::wire::version::Unusable;
 use farline_transport::Waker;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
+
+struct Request {
+    /// What to swap in before reading.
+    value: Option<Box<Configuration>>,
+    /// Whether a failover may be waiting for it.
+    is_urgent: bool,
+    /// Whether to find out afterwards if the store has had a break.
+    wants_check: bool,
+}
+
+/// What the store holds, and the result of any check.
+type Found = (Configuration, Option<StoreCheck>);
 
 /// The node asks one thing at a time, which bounds both channels.
 pub struct ConfigClient {
-    /// A value to swap in, if any, before reading, and whether a failover may be waiting for that.
-    requests: Sender<(Option<Box<Configuration>>, bool)>,
-    responses: Receiver<anyhow::Result<Result<Configuration, String>>>,
+    requests: Sender<Request>,
+    responses: Receiver<anyhow::Result<Result<Found, String>>>,
     /// Why the last read failed, and the last swap. A store that is full fails only the latter.
     failures: [Option<String>; 2],
     is_swapping: bool,
 }
 
 impl ConfigClient {
-    pub fn start(cluster: Whereabouts, waker: Waker) -> std::io::Result<ConfigClient> {
-        let ((requests, asked), (response, responses)) =
-            (channel::<(Option<Box<Configuration>>, bool)>(), channel());
+    pub fn start(
+        cluster: Whereabouts,
+        continuity: Arc<Continuity>,
+        waker: Waker,
+    ) -> std::io::Result<ConfigClient> {
+        let ((requests, asked), (response, responses)) = (channel::<Request>(), channel());
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
             let (mut last, mut has_found_a_value) = (None, false);
             let mut config_store = cluster.name().config_store();
-            for (value, is_urgent) in asked {
+            for Request { value, is_urgent, wants_check } in asked {
                 if let Whereabouts::Directory(_) = cluster {
                     config_store = cluster.name().config_store();
                 }
@@ -32,7 +48,11 @@ impl ConfigClient {
                 let result = exchange(&mut config_store, &mut last, value.as_deref());
                 has_found_a_value |= last.is_some();
                 let _node_may_be_gone = response.send(match result {
-                    Ok(configuration) => Ok(Ok(configuration)),
+                    Ok(configuration) => {
+                        let is_due = wants_check || (is_urgent && !continuity.has_begun());
+                        let found = is_due.then(|| continuity.check(&mut config_store)).flatten();
+                        Ok(Ok((configuration, found.map(as_check))))
+                    }
                     // A node that has been in a cluster may hold records, and stays.
                     Err(error) if is_of_another_cluster(&error) && !has_found_a_value => Err(error),
                     Err(error) => Ok(Err(format!("{error:#}"))),
@@ -43,31 +63,40 @@ impl ConfigClient {
         Ok(ConfigClient { requests, responses, failures: [None, None], is_swapping: false })
     }
 
-    pub fn read(&mut self, is_urgent: bool) {
-        self.is_swapping = false;
-        self.requests.send((None, is_urgent)).expect("the config client runs as long as the node");
+    /// Reads the store for the `node`, after swapping in any `value`.
+    pub fn ask(&mut self, node: &Node, value: Option<Box<Configuration>>) {
+        self.is_swapping = value.is_some();
+        let (is_urgent, wants_check) = (self.is_swapping || !node.is_in_crowd(), node.wants_store_check());
+        let request = Request { value, is_urgent, wants_check };
+        self.requests.send(request).expect("the config client runs as long as the node");
     }
 
-    pub fn swap(&mut self, value: Box<Configuration>) {
-        self.is_swapping = true;
-        self.requests.send((Some(value), true)).expect("the config client runs as long as the node");
-    }
-
-    /// A response is what the configuration store holds, or `None` if it could not be used. An error means that this
-    /// node can never join.
-    pub fn next_response(&mut self) -> anyhow::Result<Option<Option<Configuration>>> {
-        let Some(response) = self.responses.try_recv().ok().transpose()? else { return Ok(None) };
+    /// Hands the `node` the response, if that has come. An error means that it can never join.
+    pub fn deliver(&mut self, node: &mut Node) -> anyhow::Result<()> {
+        let Some(response) = self.responses.try_recv().ok().transpose()? else { return Ok(()) };
         let failure = response.as_ref().err().cloned();
         if let Some(reason) = failure.as_ref().filter(|_| !self.failures.contains(&failure)) {
             tracing::warn!("cannot use the configuration store: {reason}");
         }
         self.failures[usize::from(self.is_swapping)] = failure;
-        Ok(Some(response.ok()))
+        let (configuration, check) = response.ok().unzip();
+        check.flatten().into_iter().for_each(|check| node.config_store_checked(check));
+        node.config_store_holds(configuration);
+        Ok(())
     }
 
     /// Why the configuration store could not be used when this node last tried, in the store's own words.
     pub fn failure(&self) -> Option<&String> {
         self.failures.iter().flatten().next()
+    }
+}
+
+fn as_check(found: Break) -> StoreCheck {
+    match found {
+        Break::None => StoreCheck::Unbroken,
+        Break::Unknown => StoreCheck::First,
+        Break::Partial => StoreCheck::PartlyBroken,
+        Break::Whole => StoreCheck::Broken,
     }
 }
 

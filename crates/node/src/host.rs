@@ -147,6 +147,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     endpoint.take_ferries_at(&agent);
+    let continuity = Arc::default();
     let host = Host {
         agent,
         generation,
@@ -156,10 +157,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         called_back: Vec::new(),
         memory_bytes: me.memory_bytes,
         metrics,
-        lookout: Lookout::start(cluster.clone(), waker.clone())?,
+        lookout: Lookout::start(cluster.clone(), Arc::clone(&continuity), waker.clone())?,
         guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
-        config_client: ConfigClient::start(cluster, waker)?,
+        config_client: ConfigClient::start(cluster, continuity, waker)?,
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,
@@ -220,16 +221,12 @@ impl Host {
                 !self.generation.as_ref().is_some_and(Generation::has_passed),
                 "its machine has been loaded from a snapshot, so it may be a copy of a node that still runs"
             );
-            while let Some(configuration) = self.config_client.next_response()? {
-                self.node.config_store_holds(configuration);
-            }
+            self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
             self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
             self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
-            if self.lookout.calls(self.node.watched()) {
-                self.node.read_config_store();
-            }
+            self.lookout.confer(&mut self.node);
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
                     return Ok(());
@@ -288,8 +285,10 @@ impl Host {
                 let report = self.report();
                 self.respond(rpc, &message::encode(&Response::Reported(report)));
             }
-            Effect::ReadConfiguration => self.config_client.read(!self.node.is_in_crowd()),
-            Effect::SwapConfiguration(configuration) => self.config_client.swap(configuration),
+            Effect::ReadConfiguration => self.config_client.ask(&self.node, None),
+            Effect::SwapConfiguration(configuration) => {
+                self.config_client.ask(&self.node, Some(configuration))
+            }
             Effect::Prefault(region, range) => self.prefaulter.touch(&region, range),
             Effect::Release(region) => self.prefaulter.release(region),
             Effect::Scan(command, scan) => self.checkpoint_store.scan(command, scan),

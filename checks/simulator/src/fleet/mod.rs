@@ -256,7 +256,9 @@ impl Fleet {
 
     fn step_etcd(&mut self) {
         match self.etcd.step(&mut self.stage, &mut self.network) {
-            Some((Asker::Node(id), found)) => self.stage.give(id, Input::ConfigStore(found)),
+            Some((Asker::Node(id), found)) => {
+                self.stage.give(id, Input::ConfigStore(found.map(|it| (it, 0))))
+            }
             Some((Asker::Worker(id), found)) => self.end_lookup(id, found.as_deref()),
             Some((Asker::Guide(machine), found)) => self.end_glance(Machine(machine), found.as_deref()),
             Some((Asker::Lookout(_), _)) | None => {}

@@ -108,7 +108,7 @@ impl Configuration {
             ));
         }
         self.is_in_doubt.then(|| {
-            "the configuration store went back or was emptied, and the map that was put back may not be the last; \
+            "the configuration store went back, was emptied or was restarted, and its map may not be the last; \
              no map can follow until the missing members answer, or `farline repair --confirm-ended` says that they \
              have ended"
                 .into()

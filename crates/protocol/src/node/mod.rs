@@ -26,6 +26,7 @@ mod strain;
 mod waiting_clients;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
+pub use reconfig::StoreCheck;
 pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;
 
@@ -118,6 +119,27 @@ impl Node {
     /// Takes what the configuration store holds, or `None` if it could not be reached.
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.reconfig.config_store_holds(configuration);
+    }
+
+    /// C11: whether the host is to check the configuration store after the request that it has just been given.
+    pub fn wants_store_check(&self) -> bool {
+        self.reconfig.wants_store_check(&self.shared, &self.replica)
+    }
+
+    /// Takes the result of such a check, just before the response after which it was made.
+    pub fn config_store_checked(&mut self, check: StoreCheck) {
+        self.reconfig.config_store_checked(check);
+    }
+
+    /// Once in how many looks the host is to watch for a break, if at all. That costs each member of etcd a few milliseconds.
+    pub fn looks_per_store_check(&self) -> Option<u64> {
+        let map = self.replica.map().filter(|map| !map.is_large() || self.watched().is_some())?;
+        Some(if map.has_few_machines() { 1 } else { 10 }).filter(|_| !self.is_in_crowd())
+    }
+
+    /// Has it ask for a check soon. The host does that when it has noticed a break.
+    pub fn check_config_store(&mut self) {
+        self.reconfig.check_config_store();
     }
 
     /// Has it ask what the configuration store holds, unless it is doing so or has just done so.

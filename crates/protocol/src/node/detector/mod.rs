@@ -188,7 +188,7 @@ impl FailureDetector {
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
                 let mut member = status.member.clone();
-                observed.status = Some(status);
+                (observed.status, observed.status_asked_at) = (Some(status), observed.asked_at);
                 member.draining =
                     self.nodes[index].member.draining || (member.draining && self.can_spare(index));
                 self.nodes[index].member = member;
@@ -268,6 +268,7 @@ impl FailureDetector {
                 let peer = outbox.peer(observed.member.address);
                 outbox.priority_rpc(peer, tags::tag(purpose::PROBE, serial, 0), &message);
                 gauge.ask(now);
+                observed.asked_at = shared.now;
             }
         }
     }

@@ -49,6 +49,9 @@ pub struct Observed {
     pub member: Member,
     /// What it last said, under any map.
     pub status: Option<Status>,
+    /// When the probe was sent that this answered, and the last probe, by the clock that counts this node's stops.
+    pub status_asked_at: Time,
+    pub(super) asked_at: Time,
     pub verdict: Verdict,
     /// Whether the other process that last responded at its address [proves](Member::succeeds) that it has ended.
     pub is_succeeded: bool,
@@ -84,6 +87,8 @@ impl Observed {
         Observed {
             member,
             status: None,
+            status_asked_at: Time::ZERO,
+            asked_at: Time::ZERO,
             verdict: Verdict::Prompt,
             is_succeeded: false,
             is_lost: false,

@@ -20,6 +20,16 @@ pub fn has_had_tables(replica: &Replica) -> bool {
     replica.metadata().is_some_and(|metadata| metadata.table_changes > 0)
 }
 
+/// Which of the members that have been restarted are vouched for by the processes at their addresses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Successors {
+    /// Only a minority. Otherwise the cluster may have moved to other addresses.
+    #[default]
+    SpeakForFew,
+    /// A part of the store has run on, so nobody has restored it. Its other machines have been restarted, with their nodes.
+    SpeakForAll,
+}
+
 #[derive(Debug, Default)]
 struct Knowledge {
     opened: Option<Arc<Opened>>,
@@ -136,10 +146,11 @@ impl Custody {
     }
 
     /// Whether the doubt is over, by a `view` that has been taken since it began.
-    pub fn can_end_doubt(&self, now: Time, view: &View) -> bool {
+    pub fn can_end_doubt(&self, now: Time, view: &View, successors: Successors) -> bool {
         let Some((since, _)) = self.doubt else { return false };
-        let is_whole = view.map().indexes().all(|member| view.vouches(member));
-        !view.shows_later_map() && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated()))
+        let is_whole = view.map().indexes().all(|member| view.vouches(member, successors));
+        !view.shows_later_map()
+            && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated(successors)))
     }
 }
 
@@ -150,9 +161,8 @@ impl View<'_> {
         maps.into_iter().any(|(_, epoch)| epoch > self.map().epoch)
     }
 
-    /// Whether a member knows of no later map. If it has been restarted, its successor speaks for it, so long as most
-    /// speak for themselves. Otherwise the cluster may have moved to other addresses.
-    fn vouches(&self, member: MemberIndex) -> bool {
+    /// Whether a member knows of no later map. If it has been restarted, its successor may speak for it.
+    pub fn vouches(&self, member: MemberIndex, successors: Successors) -> bool {
         let (map, nodes) = (self.map(), &self.detector.nodes);
         let is_successor = |node: usize| {
             nodes[node].member.address == map.members[member.index()].address && self.is_heard(node)
@@ -164,18 +174,20 @@ impl View<'_> {
         self.is_heard(member.index())
             || (self.has_ended(member.index())
                 && (map.members.len()..nodes.len()).any(is_successor)
-                && are_most_heard())
+                && (successors == Successors::SpeakForAll || are_most_heard()))
     }
 
     /// Whether a later map may have served without those who vouch for this one. It has sealed a witness, unless this
     /// one made no cuts (C2, C9), and a replica of every shard (C4). Its reads need its witnesses to have opened it,
     /// and its cuts all its active members. So a member that has been sealed counts only if too few others are left to be
     /// its witnesses.
-    fn may_be_outdated(&self) -> bool {
+    pub fn may_be_outdated(&self, successors: Successors) -> bool {
         let map = self.map();
-        let are_few_missed = map.machines_of(map.indexes().filter(|&it| !self.vouches(it))) < COPIES;
+        let are_few_missed =
+            map.machines_of(map.indexes().filter(|&it| !self.vouches(it, successors))) < COPIES;
         let is_sealed = |it: MemberIndex| self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch);
-        let took_no_part = |it: MemberIndex| self.vouches(it) && (are_few_missed || !is_sealed(it));
+        let took_no_part =
+            |it: MemberIndex| self.vouches(it, successors) && (are_few_missed || !is_sealed(it));
         let witnesses_vouch = map.makes_cuts() && map.witnesses().iter().copied().all(took_no_part);
         !witnesses_vouch && !map.shards.iter().any(|placement| placement.replicas().all(took_no_part))
     }
@@ -183,7 +195,10 @@ impl View<'_> {
     /// Whether the store may have gone back to this very map while it was out of reach, which nothing in it would show.
     /// The members that are missed may then have gone on, by themselves or, given the time, through a salvage.
     pub fn suspects(&self, store: &ConfigStore) -> bool {
-        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member));
-        store.outage.is_some_and(|it| self.may_be_outdated() || (it >= LONG_STORE_OUTAGE && is_any_missed()))
+        let successors = Successors::SpeakForFew;
+        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member, successors));
+        store.outage.is_some_and(|it| {
+            self.may_be_outdated(successors) || (it >= LONG_STORE_OUTAGE && is_any_missed())
+        })
     }
 }

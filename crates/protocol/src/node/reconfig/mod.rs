@@ -6,10 +6,12 @@
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
 //!
 //! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
-//! `custody` keeps the map when the store loses it. A healthy cluster needs the store only for changes, and so serves without it.
+//! `custody` keeps the map when the store loses it, and `continuity` says when that could not have gone unseen.
+//! A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod casting;
+mod continuity;
 mod custody;
 mod deputies;
 mod footprint;
@@ -35,14 +37,17 @@ use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
-use crate::timing::{POLL_INTERVAL, TICK};
+use crate::timing::{LONG_STORE_OUTAGE, POLL_INTERVAL, TICK};
 use crate::wire::message::Response;
 use crate::wire::tags::Label;
 use bootstrap::Bootstrap;
 use casting::Casting;
+use continuity::Continuity;
+pub use continuity::StoreCheck;
 use custody::Custody;
 use farline_verbs::{Fault, Outbox};
 use proposal::Proposal;
+use selection::View;
 use stall::Stall;
 use std::io;
 use std::net::SocketAddr;
@@ -53,6 +58,7 @@ pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
     custody: Custody,
+    continuity: Continuity,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
@@ -91,6 +97,7 @@ impl Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
             custody: Custody::default(),
+            continuity: Continuity::default(),
             casting: Casting::default(),
             forgotten: None,
             detector: None,
@@ -157,6 +164,26 @@ impl Reconfiguration {
         self.store.on_response(configuration);
     }
 
+    pub fn config_store_checked(&mut self, check: StoreCheck) {
+        self.continuity.on_check(check);
+    }
+
+    pub fn check_config_store(&mut self) {
+        self.continuity.is_check_due = true;
+    }
+
+    /// A check takes time, so it is made only where a change of map or a read may come to wait for it.
+    pub fn wants_store_check(&self, shared: &Shared, replica: &Replica) -> bool {
+        let may_need_it = |detector: &FailureDetector| {
+            let view = View::new(shared.clock.now, detector, replica.floor);
+            ((self.intent.is_some() || self.proposal.is_some()) && detector.map.has_few_machines())
+                || view.may_be_left_behind(self.continuity.successors)
+        };
+        self.continuity.wants_check()
+            || shared.vouchers.are_awaited()
+            || (self.is_monitor && !self.is_in_crowd() && self.detector.as_ref().is_some_and(may_need_it))
+    }
+
     pub fn read_config_store(&mut self, shared: &mut Shared, replica: &Replica) {
         self.store.poll_promptly(shared, POLL_INTERVAL);
         self.custody.note_request(&self.store, replica);
@@ -187,12 +214,28 @@ impl Reconfiguration {
         if let Some(is_reached) = self.store.take_response(shared.now) {
             let intent = self.intent.take();
             if is_reached {
-                self.learn(shared, replica, outbox, intent)?;
+                let had_break =
+                    self.continuity.note_response(shared.now, &self.store.known, replica.map().is_some());
+                if had_break {
+                    // It may have forgotten a map of that very epoch.
+                    self.end_proposal();
+                    self.custody.note_doubt(shared.now, None);
+                    self.store.outage = Some(LONG_STORE_OUTAGE);
+                }
+                self.learn(shared, replica, outbox, intent.filter(|_| !had_break))?;
+                if replica.map().is_none_or(|map| map.index_of(shared.me.id).is_none()) {
+                    self.continuity.forget_break();
+                }
+                let is_small = replica.map().is_some_and(|map| map.has_few_machines());
+                if self.continuity.is_broken() && self.store.known.is_in_doubt && is_small {
+                    self.put_in_doubt(shared, replica);
+                }
                 self.settle_doubt(shared, replica);
-                let may_vouch = self.may_rely_on_store(shared, replica);
+                let may_vouch = self.may_rely_on_store(shared, replica) && self.may_vouch(shared);
                 self.store.vouch_for(shared, replica.map().filter(|_| may_vouch));
             } else {
                 self.custody.note_failure();
+                self.continuity.has_sent_doubt = false;
                 self.stall.note_store_trouble("the configuration store cannot be used");
             }
             self.next_tick = Time::ZERO;

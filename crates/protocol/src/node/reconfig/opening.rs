@@ -31,7 +31,9 @@ impl Reconfiguration {
         let is_of_one_history = |own: &Arc<Map>| {
             own.cluster == opened.map.cluster && (opened.map.epoch <= own.epoch || opened.descends_from(own))
         };
-        if replica.map().map_or(names_this_node, is_of_one_history) {
+        if replica.map().map_or(names_this_node, is_of_one_history)
+            && !self.continuity.withholds(opened.map.epoch)
+        {
             return self.opened(shared, replica, outbox, opened);
         }
         self.store.poll(shared, POLL_INTERVAL);
@@ -71,6 +73,13 @@ impl Reconfiguration {
             return Ok(());
         };
         let (map, old) = (&opened.map, replica.map().cloned());
+        if !self.continuity.lets_open(map.epoch) {
+            self.end_proposal();
+            if self.continuity.is_broken() {
+                self.put_in_doubt(shared, replica);
+            }
+            return Ok(());
+        }
         let is_own = self.bootstrap.end() || self.proposal.as_ref().is_some_and(|it| it.epoch == map.epoch);
         let witnesses = map.witnesses().iter().map(|witness| &map.members[witness.index()]);
         if is_own {
@@ -129,6 +138,7 @@ impl Reconfiguration {
         self.forgotten =
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
+        self.continuity.note_map();
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);

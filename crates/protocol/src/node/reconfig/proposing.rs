@@ -51,6 +51,11 @@ impl Reconfiguration {
         {
             takeover::object(shared, &view, chosen, &mut self.store);
         }
+        let cannot_wait = (reason.is_some() || shared.vouchers.are_awaited())
+            && self.continuity.is_broken()
+            && view.misses_those_who_may_have_gone_on(self.continuity.successors)
+            && self.store.known.map() == replica.map()
+            && !is_behind;
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
         if let (Ok(chosen), Some(reason), Some(since)) = (&choice, reason, self.wanting_since)
             && turn(&view, chosen, shared, replica, &self.stall).is_some_and(|turn| now >= since + turn)
@@ -60,6 +65,9 @@ impl Reconfiguration {
             let left_out =
                 map.active().filter(|it| !chosen[it.index()]).map(|it| map.members[it.index()].address);
             self.propose(shared, replica, reason, view.machines(chosen), left_out.collect(), Vec::new());
+        }
+        if cannot_wait {
+            self.put_in_doubt(shared, replica);
         }
         if is_behind
             || may_be_cleared
@@ -121,7 +129,7 @@ impl Reconfiguration {
             }
             return self.store.poll_promptly(shared, POLL_INTERVAL);
         }
-        if !self.may_rely_on_store(shared, replica) {
+        if !self.may_rely_on_store(shared, replica) || (self.continuity.is_broken() && given_up.is_empty()) {
             return self.store.poll(shared, POLL_INTERVAL);
         }
         let mut base = Configuration { proposed_machines, ..self.store.known.clone() };
@@ -170,6 +178,16 @@ impl Reconfiguration {
                 tracing::warn!(epoch = %proposal.epoch, "giving the proposal up");
                 self.end_proposal();
             }
+            Stage::Drawn(opened)
+                if !proposal.is_salvage() && !self.continuity.admit(&detector.map, &opened.map) =>
+            {
+                self.is_proposing = !self.store.is_out_of_reach(shared.now) && !self.continuity.is_broken();
+                if !self.continuity.is_broken() && !std::mem::replace(&mut self.continuity.is_check_due, true)
+                {
+                    self.store.next_poll = Time::ZERO;
+                }
+                self.store.poll_promptly(shared, POLL_INTERVAL)
+            }
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
                 // A salvage may make up a table, and a sequencer takes any table for proof that this has been recorded.
@@ -191,6 +209,23 @@ impl Reconfiguration {
             && (self.store.has_settled() || !self.suspects_store(shared, replica))
     }
 
+    /// C11: whether the last response shows that no map has followed this node's, if it has none.
+    pub(super) fn may_vouch(&mut self, shared: &Shared) -> bool {
+        let is_proven = self.continuity.is_proven();
+        self.continuity.is_check_due |= !is_proven && shared.vouchers.are_awaited();
+        is_proven
+    }
+
+    /// C11: leaves it to the missing members, or to an operator, to say whether the store's map is the last.
+    pub(super) fn put_in_doubt(&mut self, shared: &mut Shared, replica: &Replica) {
+        let known = &self.store.known;
+        if self.store.can_swap(shared.now) {
+            self.continuity.has_sent_doubt = true;
+            let proposed = known.proposed.max(self.custody.used(replica)).next();
+            self.store.swap(shared, Configuration { proposed, is_in_doubt: true, ..known.clone() });
+        }
+    }
+
     fn suspects_store(&self, shared: &Shared, replica: &Replica) -> bool {
         let suspects = |detector| View::new(shared.clock.now, detector, replica.floor).suspects(&self.store);
         self.detector.as_ref().is_some_and(suspects) && Rule::C10.holds()
@@ -205,7 +240,8 @@ impl Reconfiguration {
             detector.rest(shared.clock.now);
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
-        if can_coordinate(view.map(), shared.me.id, replica) && self.custody.can_end_doubt(shared.now, &view)
+        if can_coordinate(view.map(), shared.me.id, replica)
+            && self.custody.can_end_doubt(shared.now, &view, self.continuity.successors)
         {
             let (machines, trusted) =
                 (view.map().machines_of(view.map().active()), known.trusted(shared.random.u32(..)));

@@ -71,6 +71,12 @@ impl ConfigStore {
         self.asked_at.is_some()
     }
 
+    /// Whether its last request has failed, or has gone unanswered for too long.
+    pub fn is_out_of_reach(&self, now: Time) -> bool {
+        self.failing_since.is_some()
+            || self.asked_at.is_some_and(|it| now >= it + SILENCE_LIMIT + self.response_time)
+    }
+
     /// Whether any cluster that reaches it has had the time to put its map back, and `known` would show that.
     pub fn has_settled(&self) -> bool {
         self.answering_since.is_some_and(|since| self.known_at >= since + PUTTING_BACK_TIME)

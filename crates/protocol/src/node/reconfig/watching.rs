@@ -24,7 +24,11 @@ impl Reconfiguration {
             is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
         self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
-        if me.is_none() || (!self.is_monitor && may_be_left_behind) || self.custody.trouble.is_some() {
+        if me.is_none()
+            || (!self.is_monitor && may_be_left_behind)
+            || self.custody.trouble.is_some()
+            || self.continuity.is_check_due
+        {
             self.store.poll(shared, POLL_INTERVAL);
         }
         if has_left(&shared.me, map) {
@@ -37,14 +41,22 @@ impl Reconfiguration {
         // A member that trails probes too, so that it does not come back while a link of its own is down.
         // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
         // It goes on for a while, since each new map starts that work afresh, and a link takes longer to judge.
+        // After a break of the store, it asks the others while they are still there to answer (C11).
         if replica.is_stalled(shared.now) {
             self.probes_until = now + PROBING_AFTER_STALL;
         }
-        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && now >= self.probes_until) {
+        if !self.is_monitor
+            && me.is_none_or(|me| {
+                map.is_active(me) && now >= self.probes_until && !self.continuity.is_broken()
+            })
+        {
             return detector.rest(now);
         }
         detector.judge(shared);
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
+        if self.continuity.awaits_answers() {
+            self.continuity.note_answers(&View::new(now, detector, replica.floor));
+        }
         if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
             me.filter(|_| is_witness).into_iter().for_each(|me| self.casting.note(&view, me));

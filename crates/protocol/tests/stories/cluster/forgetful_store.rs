@@ -34,7 +34,7 @@ fn troubled(rig: &mut Rig) -> Vec<u16> {
     nodes
 }
 
-fn assert_no_epoch_has_two_maps(rig: &Rig) {
+pub fn assert_no_epoch_has_two_maps(rig: &Rig) {
     for (_, map) in &rig.maps {
         assert!(rig.maps.iter().all(|(_, other)| other.epoch != map.epoch || other == map));
     }

@@ -8,7 +8,7 @@ use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
-use farline_protocol::node::{Effect, Node, RpcId, Scan, Settings};
+use farline_protocol::node::{Effect, Node, RpcId, Scan, Settings, StoreCheck};
 use farline_protocol::wire::message::{self, Request};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
@@ -79,6 +79,9 @@ pub struct Host {
     /// What it has asked of the configuration store: a swap, or else a read.
     store_request: Option<Option<Configuration>>,
     store_asked_at: Time,
+    wants_store_check: bool,
+    /// The store's restarts at its last check.
+    checked_restarts: Option<u32>,
 }
 
 pub struct Rig {
@@ -94,6 +97,10 @@ pub struct Rig {
     /// What is on its way, or is being held.
     pub wire: Vec<Message>,
     pub configuration: Configuration,
+    /// How often the configuration store has been started anew.
+    pub store_restarts: u32,
+    /// What a node finds after that.
+    pub store_break: StoreCheck,
     /// The nodes whose requests to the configuration store wait.
     pub cut_off_from_store: Vec<u16>,
     /// How long the configuration store takes over each request.
@@ -155,6 +162,8 @@ impl Rig {
             client_behind_ms: 0,
             wire: Vec::new(),
             configuration: Configuration { proposed: map.epoch, opened, ..Configuration::default() },
+            store_restarts: 0,
+            store_break: StoreCheck::Broken,
             cut_off_from_store: Vec::new(),
             store_lag_ms: 0,
             maps: vec![(0, Arc::clone(&map))],
@@ -203,6 +212,8 @@ impl Rig {
             callers: BTreeMap::new(),
             last_read: Configuration::default(),
             store_request: None,
+            wants_store_check: false,
+            checked_restarts: None,
             store_asked_at: Time::ZERO,
         };
         assert!(self.hosts.insert(number, host).is_none(), "node {number} is running");
@@ -402,6 +413,13 @@ impl Rig {
             self.configuration = serde_json::from_slice(&json).expect("what a node stores is sound");
         }
         host.last_read = self.configuration.clone();
+        if host.wants_store_check || host.checked_restarts.is_none() {
+            host.node.config_store_checked(match host.checked_restarts.replace(self.store_restarts) {
+                None => StoreCheck::First,
+                Some(restarts) if restarts == self.store_restarts => StoreCheck::Unbroken,
+                Some(_) => self.store_break,
+            });
+        }
         host.node.config_store_holds(Some(self.configuration.clone()));
     }
 }
@@ -437,6 +455,9 @@ impl Host {
         self.node.drive(now, &mut self.outbox).expect("the node goes on");
         let mut sent = take_messages(number, &mut self.outbox);
         while let Some(effect) = self.node.next_effect() {
+            if matches!(effect, Effect::ReadConfiguration | Effect::SwapConfiguration(_)) {
+                self.wants_store_check = self.node.wants_store_check();
+            }
             match effect {
                 Effect::Response(rpc, words) => {
                     let (caller, tag) = self.callers.remove(&rpc).expect("an RPC gets one response");

@@ -1,0 +1,177 @@
+//! C11: a store that has gone back to a node's very map shows it nothing wrong, though missing members may have gone on.
+//!
+//! A store cannot go back while it runs. So the host finds out whether it has run without a *break*. After one, a node
+//! believes it again only on the members' answers. If it cannot wait for those, it puts the map in doubt (C10).
+
+use super::custody::Successors;
+use super::selection::View;
+use crate::Time;
+use crate::map::{COPIES, Configuration, Map};
+use crate::model::ids::{Epoch, MemberIndex};
+use farline_verbs::rules::Rule;
+
+/// What a host has found out about the configuration store, from its last check until after the present response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoreCheck {
+    /// It has run throughout, and so has forgotten nothing.
+    Unbroken,
+    /// There has been no check before.
+    First,
+    /// Some of its processes have run throughout, but too few to rule out that it has forgotten something.
+    PartlyBroken,
+    /// It has been started anew, perhaps from a backup.
+    Broken,
+}
+
+#[derive(Debug, Default)]
+pub struct Continuity {
+    /// The check that came with a response which has not been acted on.
+    fresh: Option<StoreCheck>,
+    /// Whether the last response came with one.
+    is_checked: bool,
+    /// Whether something waits for a response that does.
+    pub is_check_due: bool,
+    /// When this node learnt of a break that nothing has made up for, by the clock that counts its stops.
+    broken_at: Option<Time>,
+    /// Whether the request under way puts the map in doubt.
+    pub has_sent_doubt: bool,
+    /// For whom they speak, until the next map opens.
+    pub successors: Successors,
+    /// The epoch of a map that this node has sent to the store, and that leaves out members which could go on alone.
+    venture: Option<Epoch>,
+    /// Since when it has kept from opening that, since the store may have gone back before it took the map.
+    withheld_since: Option<Time>,
+}
+
+impl Continuity {
+    pub fn on_check(&mut self, check: StoreCheck) {
+        self.fresh = Some(check);
+    }
+
+    /// Takes the store's response, and returns whether there is known to have been a break before it.
+    pub fn note_response(&mut self, now: Time, found: &Configuration, has_map: bool) -> bool {
+        let check = self.fresh.take();
+        self.is_checked = check.is_some();
+        self.is_check_due &= !self.is_checked;
+        let successors = match check.filter(|_| Rule::C11.holds()) {
+            Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
+            Some(StoreCheck::PartlyBroken) => Some(Successors::SpeakForAll),
+            Some(StoreCheck::Broken) => Some(Successors::SpeakForFew),
+            Some(StoreCheck::First) if has_map => Some(Successors::SpeakForFew),
+            _ => None,
+        };
+        if let Some(successors) = successors {
+            (self.broken_at, self.successors) = (Some(now), successors);
+        } else if found.is_in_doubt && self.has_sent_doubt {
+            // Only fresh answers or an operator's word end that. A doubt that came with a backup could be ended by a
+            // swap that has been on its way since then.
+            self.broken_at = None;
+        }
+        self.has_sent_doubt = false;
+        let has_venture = found.map().is_some_and(|map| Some(map.epoch) == self.venture);
+        self.withheld_since =
+            self.broken_at.or(self.withheld_since.filter(|_| found.is_in_doubt)).filter(|_| has_venture);
+        successors.is_some() && check != Some(StoreCheck::First)
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.is_broken() || self.withheld_since.is_some()
+    }
+
+    /// An answer counts from when its probe was sent, since it may have waited while this node was stopped.
+    pub fn note_answers(&mut self, view: &View) {
+        if self.broken_at.is_some_and(|moment| !view.since(moment).may_be_left_behind(self.successors)) {
+            self.forget_break();
+        }
+        let Some(since) = self.withheld_since else { return };
+        let knows_no_other = |member: MemberIndex| {
+            let observed = &view.detector.nodes[member.index()];
+            let map =
+                observed.status.as_ref().filter(|_| observed.status_asked_at >= since).and_then(|it| it.map);
+            map.is_some_and(|(_, epoch)| epoch == view.map().epoch || Some(epoch) == self.venture)
+        };
+        if !have_every_shard(view.map(), |member| !knows_no_other(member)) {
+            (self.venture, self.withheld_since) = (None, None);
+        }
+    }
+
+    pub fn note_map(&mut self) {
+        (self.venture, self.withheld_since) = (None, None);
+        if self.broken_at.is_none() {
+            self.successors = Successors::default();
+        }
+    }
+
+    /// A node that is no member proposes nothing, and becomes one only through a coordinator that is sure of the store.
+    pub fn forget_break(&mut self) {
+        (self.broken_at, self.successors) = (None, Successors::default());
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.broken_at.is_some()
+    }
+
+    /// Whether the last response is known to have come from a store that has forgotten nothing.
+    pub fn is_proven(&self) -> bool {
+        (self.is_checked && !self.is_broken()) || !Rule::C11.holds()
+    }
+
+    pub fn wants_check(&self) -> bool {
+        self.is_check_due || self.venture.is_some()
+    }
+
+    /// Returns whether the map `next` may be sent to the store now, in place of `old`.
+    pub fn admit(&mut self, old: &Map, next: &Map) -> bool {
+        let is_left_out =
+            |it: MemberIndex| next.index_of(old.members[it.index()].id).is_none_or(|it| !next.is_active(it));
+        if !have_every_shard(old, is_left_out) {
+            return true;
+        }
+        self.venture = Some(next.epoch);
+        self.is_proven()
+    }
+
+    /// Whether the map of this `epoch` is this node's own, and a store that had gone back may have taken it.
+    pub fn withholds(&self, epoch: Epoch) -> bool {
+        self.venture == Some(epoch) && self.withheld_since.is_some()
+    }
+
+    /// Whether the last response is ground enough to open the map of this `epoch`.
+    pub fn lets_open(&mut self, epoch: Epoch) -> bool {
+        let lacks_check = self.venture == Some(epoch) && !self.is_checked;
+        self.is_check_due |= lacks_check;
+        !lacks_check && !self.withholds(epoch)
+    }
+}
+
+impl Map {
+    /// Whether two of its active machines may have every shard, and the others too, however evenly the shards are spread.
+    pub fn has_few_machines(&self) -> bool {
+        self.machines_of(self.active()) <= 2 * (COPIES - 1)
+    }
+}
+
+/// C4: whether these members have what it takes to go on alone.
+fn have_every_shard(map: &Map, is_one: impl Fn(MemberIndex) -> bool) -> bool {
+    map.shards.iter().all(|placement| placement.replicas().any(&is_one))
+}
+
+impl<'a> View<'a> {
+    /// Whether the members that do not vouch for this map could have gone on without the others.
+    pub fn may_be_left_behind(&self, successors: Successors) -> bool {
+        have_every_shard(self.map(), |it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
+    }
+
+    /// The same, once no more answers are to be expected.
+    pub fn misses_those_who_may_have_gone_on(&self, successors: Successors) -> bool {
+        let is_missing = |it: MemberIndex| self.detector.nodes[it.index()].is_missing();
+        have_every_shard(self.map(), is_missing) && self.may_be_left_behind(successors)
+    }
+
+    /// This view with only the answers to probes that were sent from that `moment` on.
+    fn since(&self, moment: Time) -> View<'a> {
+        let answers = self.statuses.iter().zip(&self.detector.nodes);
+        let statuses = answers.map(|(status, it)| status.filter(|_| it.status_asked_at >= moment)).collect();
+        View { statuses, ..*self }
+    }
+}
