@@ -17,10 +17,11 @@
 #endif
 #define ALL (BIT(SIDES) - 1)
 
-/* A map is the set of its own epoch and those of its ancestors. The first is the empty set. */
+/* A map is the set of its own epoch and those of its ancestors. An empty store has the empty set. */
+#define FIRST 1
 #define descends(new, old) (((new) & (old)) == (old))
 
-typedef Value { byte map, proposed, proposer; bool in_doubt };
+typedef Value { byte map = FIRST; byte proposed, proposer; bool in_doubt };
 #define same(a, b) (a.map == b.map && a.proposed == b.proposed && a.proposer == b.proposer && a.in_doubt == b.in_doubt)
 #define set(to, m, p, who, doubt) to.map = m; to.proposed = p; to.proposer = who; to.in_doubt = doubt
 #define copy(to, from) set(to, from.map, from.proposed, from.proposer, from.in_doubt)
@@ -29,13 +30,16 @@ byte bad_two_sides_serve, bad_epoch_used_twice;
 
 Value store, backup;
 byte faults, proposals;
-byte latest;                      /* the last map that its coordinator has opened */
-byte epochs;                      /* the set of those that have opened */
+byte leap;                        /* a leap is taken to pass every epoch that was ever proposed */
+byte epochs;                      /* the set of those that their coordinators have opened */
+byte line;                        /* the same with their ancestors */
 
 #define IDLE     0
 #define SENT     1
 #define ANSWERED 2
-byte map_of[SIDES];
+byte map_of[SIDES] = FIRST;
+byte sealed[SIDES];
+bool is_recording[SIDES];
 bool has_restarted[SIDES];        /* since that side's last check */
 
 #define me (_pid + 1)
@@ -43,8 +47,8 @@ bool has_restarted[SIDES];        /* since that side's last check */
 
 #define swap(m, p, who, doubt) set(message, m, p, who, doubt); phase = SENT; has_sent_doubt = doubt
 
-inline propose() {
-    proposals++; proposal = MAX(known.proposed, used) + 1;
+inline propose(above) {
+    proposals++; proposal = MAX(known.proposed, above) + 1; leap = MAX(leap, proposal);
     swap(own, proposal, me, false)
 }
 
@@ -60,15 +64,12 @@ inline check() {
 #ifndef OLD_RULE                  /* to wait for a while first, as that rule did, excludes no run */
     :: has_restarted[_pid] -> is_broken = true; proposal = 0; ask_afresh()
 #endif
-    :: else ->
-#ifdef WITHOUT_C11_REWRITE
-        is_broken = is_broken && !known.in_doubt
-#else
-        is_broken = is_broken && !(known.in_doubt && has_sent_doubt)
-#endif
+    :: else -> is_broken = is_broken && !(known.in_doubt && has_sent_doubt)
     fi;
     has_restarted[_pid] = false; has_sent_doubt = false
 }
+
+#define is_epoch_used (epochs & venture & ~own)
 
 inline learn() {
     if
@@ -83,22 +84,18 @@ inline learn() {
     if
     :: known.map != own && descends(own, known.map) || (descends(known.map, own) && known.proposed < used) ->
         proposal = 0;
-#ifdef WITHOUT_C10
-        swap(own | known.map, MAX(known.proposed, used), 0, false)
-#else
         swap(own | known.map, MAX(known.proposed, used), 0, true)
-#endif
     :: else ->
         if
         :: known.map != own && descends(known.map, own) && !withholds ->
             if
-            :: known.map == venture ->
+            :: known.map == venture && known.proposer == me ->
 #ifndef EPOCHS_ONLY
-                forbid(bad_two_sides_serve, !descends(venture, latest) && !descends(latest, venture));
+                forbid(bad_two_sides_serve, is_epoch_used || !(descends(venture, line) || descends(line, venture)));
 #endif
-                forbid(bad_epoch_used_twice, epochs & venture & ~own);
+                forbid(bad_epoch_used_twice, is_epoch_used);
                 witness(1, faults == FAULTS && was_broken);
-                latest = latest | venture; epochs = epochs | venture
+                line = line | venture; epochs = epochs | (venture & ~own)
             :: else
             fi;
             own = known.map; venture = 0; proposal = 0; answers = 0; vouchers = BIT(_pid)
@@ -112,11 +109,11 @@ inline learn() {
 
 active [SIDES] proctype side() {
     Value known, message;
-    byte phase, used, proposal, venture, answers, vouchers = BIT(_pid);
+    byte phase, used, highest_seal, proposal, venture, answers, vouchers = BIT(_pid);
     bool is_broken, was_broken, has_sent_doubt, saw_doubt, withholds;
 end:
     do
-    :: d_step { phase == IDLE -> copy(message, store); phase = ANSWERED }
+    :: d_step { phase == IDLE -> copy(message, store); phase = ANSWERED; is_recording[_pid] = withholds }
     :: d_step { phase == SENT ->
             if
             :: same(store, known) -> copy(store, message)
@@ -124,21 +121,27 @@ end:
             fi;
             phase = ANSWERED }
     :: d_step { phase == ANSWERED ->
-            copy(known, message); set(message, 0, 0, 0, false); phase = IDLE;
-            check(); was_broken = WITNESS == 1 && (was_broken || is_broken); learn() }
+            copy(known, message); set(message, FIRST, 0, 0, false); phase = IDLE;
+            check(); was_broken = WITNESS == 1 && (was_broken || is_broken); learn();
+            is_recording[_pid] = withholds && phase != IDLE }
     /* An answer is given, and may be taken much later. */
-#define answer(other) d_step { other < SIDES && !IN(other, vouchers) && map_of[other % SIDES] == own -> answers = answers | BIT(other) }
+#define answer(other) d_step { other < SIDES && !IN(other, vouchers) && map_of[other % SIDES] == own \
+            && !is_recording[other % SIDES] -> \
+            answers = answers | BIT(other); highest_seal = MAX(highest_seal, sealed[other % SIDES]) }
     :: answer(0)
     :: answer(1)
     :: answer(2)
     :: d_step { answers != 0 && (is_broken || saw_doubt) ->
             vouchers = vouchers | answers; answers = 0; is_broken = is_broken && vouchers != ALL }
-    :: d_step { is_current && !known.in_doubt && !is_broken && proposal == 0 && proposals < PROPOSALS -> propose() }
-    :: d_step { is_current && saw_doubt && vouchers == ALL && proposals < PROPOSALS -> propose() }
+    :: d_step { is_current && !known.in_doubt && !is_broken && proposal == 0 && proposals < PROPOSALS -> propose(highest_seal) }
+    :: d_step { is_current && saw_doubt && vouchers == ALL && proposals < PROPOSALS -> propose(leap) }
     :: d_step { is_current && proposal != 0 && !is_broken ->
-            venture = own | BIT(proposal); swap(venture, proposal, me, false) }
+#ifndef WITHOUT_C10_RECORDING
+            is_recording[_pid] = true;
+#endif
+            sealed[_pid] = proposal; venture = own | BIT(proposal); swap(venture, proposal, me, false) }
     :: d_step { phase == IDLE && is_broken && (known.map == own || withholds) && known.proposed < PROPOSALS + 1 ->
-            swap(known.map, MAX(known.proposed, used) + 1, known.proposer, true) }
+            swap(known.map, MAX(known.proposed, used) + 1, known.proposer, true); is_recording[_pid] = withholds }
     od
 }
 
@@ -153,7 +156,7 @@ end:
             :: else
             fi;
             has_restarted[0] = true; has_restarted[1] = true; has_restarted[SIDES - 1] = true }
-    /* Its keys are deleted while it runs. The oldest map that any node could then put back is the first. */
-    :: d_step { faults < FAULTS -> faults++; set(store, 0, 0, 0, true) }
+    /* Its keys are deleted while it runs. */
+    :: d_step { faults < FAULTS -> faults++; set(store, 0, 0, 0, false) }
     od
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing in a store's data can show that, since a backup has it all. But etcd is restored only by starting its members
 //! anew, and each tells in its metrics when its process began. A directory's head is one file for all its life.
+//! To write an old value into a running etcd is a break too.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
@@ -44,6 +45,8 @@ pub(crate) struct Life {
 struct Known {
     /// For each part: when it began, and when it was last seen.
     lives: BTreeMap<String, (Option<String>, Instant)>,
+    /// That of the value in etcd.
+    origin: Option<(u64, u64)>,
     /// The worst that has been found since the last [`Continuity::check`].
     unreported: Break,
 }
@@ -59,9 +62,12 @@ impl Known {
         (count(true), count(false))
     }
 
-    fn note(&mut self, lives: Vec<Life>) {
+    fn note(&mut self, lives: Vec<Life>, origin: Option<(u64, u64)>) {
+        let is_rewritten = self.origin.zip(origin).is_some_and(|(old, new)| old != new);
+        self.origin = origin.or(self.origin);
         let found = match self.tally(&lives) {
             _ if self.lives.is_empty() => Break::Unknown,
+            _ if is_rewritten => Break::Whole,
             (0, _) => Break::Whole,
             (same, other) if same <= other => Break::Partial,
             _ => Break::None,
@@ -80,7 +86,7 @@ impl Known {
 pub struct Continuity(Mutex<Known>);
 
 impl Continuity {
-    /// What has become of the `store` between the last check and this call, unless none of its parts answers.
+    /// What has become of the `store` since the last check, unless none of its parts answers. It must just have been read.
     pub fn check(&self, store: &mut ConfigStore) -> Option<Break> {
         let mut known = self.ask(store, true)?;
         Some(std::mem::take(&mut known.unreported))
@@ -88,7 +94,7 @@ impl Continuity {
 
     /// Keeps up with members that join, or are restarted in turn. Returns whether the next check has anything to report.
     pub fn follow(&self, store: &mut ConfigStore) -> bool {
-        self.ask(store, false).is_some_and(|known| known.unreported != Break::None)
+        store.read().is_ok() && self.ask(store, false).is_some_and(|known| known.unreported != Break::None)
     }
 
     /// Whether there is anything to compare with.
@@ -101,12 +107,12 @@ impl Continuity {
     }
 
     fn ask(&self, store: &mut ConfigStore, is_urgent: bool) -> Option<MutexGuard<'_, Known>> {
-        let lives = match &mut store.0 {
-            Backend::Directory(directory) => Vec::from_iter(directory.life()),
-            Backend::Etcd(etcd) => self.ask_members(&mut etcd.members, is_urgent),
+        let (lives, origin) = match &mut store.0 {
+            Backend::Directory(directory) => (Vec::from_iter(directory.life()), None),
+            Backend::Etcd(etcd) => (self.ask_members(&mut etcd.members, is_urgent), etcd.origin),
         };
         let mut known = (!lives.is_empty()).then(|| self.known())?;
-        known.note(lives);
+        known.note(lives, origin);
         Some(known)
     }
 

@@ -7,6 +7,8 @@
 //!
 //! Most reads find what the last one did. So a reader keeps a large value, and first *glances* at its checksum and revision.
 //! A fourth key has the heading of such a value.
+//!
+//! A fifth counts the swaps. etcd counts all writes, so the difference shows if somebody has put an old value back.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
@@ -31,6 +33,11 @@ pub(crate) struct Etcd {
     checksum_key: String,
     parity_key: String,
     heading_key: String,
+    count_key: String,
+    /// How many swaps the value that was last read or written has behind it.
+    swaps: u64,
+    /// When its key was created, and how often that was written otherwise. No swap changes these.
+    pub origin: Option<(u64, u64)>,
     /// Asks for the value and its checksum.
     range: Value,
     /// Asks for the parity too.
@@ -55,8 +62,9 @@ struct Held {
 impl Etcd {
     pub(crate) fn new(cluster: &ClusterName) -> Self {
         let name = cluster.name_on_links();
-        let [key, checksum_key, heading_key, parity_key, end] = ["", ".crc", ".heading", ".parity", "/"]
-            .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
+        let [key, count_key, checksum_key, heading_key, parity_key, end] =
+            ["", ".count", ".crc", ".heading", ".parity", "/"]
+                .map(|suffix| BASE64_STANDARD.encode(format!("/farline/{name}/map{suffix}")));
         let [range, whole_range] = [&parity_key, &end].map(|end| json!({ "key": key, "range_end": end }));
         Self {
             cluster: cluster.clone(),
@@ -66,6 +74,9 @@ impl Etcd {
             checksum_key,
             parity_key,
             heading_key,
+            count_key,
+            swaps: 0,
+            origin: None,
             range,
             whole_range,
             last: None,
@@ -155,6 +166,7 @@ impl Etcd {
             put(&self.checksum_key, checksum(value)),
             put(&self.parity_key, BASE64_STANDARD.encode(parity::of(value))),
             json!({ "request_range": self.range }),
+            put(&self.count_key, BASE64_STANDARD.encode(self.swaps.wrapping_add(1).to_string())),
         ];
         if plain.len() >= LARGE_VALUE_BYTES {
             success.push(put(&self.heading_key, BASE64_STANDARD.encode(&plain[..HEADING_BYTES])));
@@ -179,8 +191,13 @@ impl Etcd {
         Ok(Some(body))
     }
 
-    fn held(&self, range: &Value) -> Result<Option<Held>, Error> {
+    fn held(&mut self, range: &Value) -> Result<Option<Held>, Error> {
+        let swaps =
+            find(range, &self.count_key).and_then(|it| str::from_utf8(&bytes(it)?).ok()?.parse().ok());
+        (self.swaps, self.origin) = (swaps.unwrap_or(0), None);
         let Some(found) = find(range, &self.key) else { return Ok(None) };
+        let other_writes = number(&found["version"]).map(|writes| writes.wrapping_sub(self.swaps));
+        self.origin = number(&found["create_revision"]).zip(other_writes);
         // An older build writes no checksum, and its value must be read for its versions to be named.
         let beside = |key| find(range, key).filter(|it| it["mod_revision"] == found["mod_revision"]);
         let value = bytes(found).and_then(|value| match beside(&self.checksum_key) {

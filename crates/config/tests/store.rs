@@ -1,5 +1,7 @@
 //! The configuration store's contract, in a directory and in a real etcd.
 
+#[path = "store/continuity.rs"]
+mod continuity;
 mod etcd_server;
 
 use std::io::{self, Read, Write};

@@ -131,6 +131,31 @@ fn one_command_keeps_the_records_where_a_missing_member_could_have_gone_on_alone
 }
 
 #[test]
+fn a_member_that_was_left_behind_does_not_go_on_after_etcd_has_gone_back_to_its_very_map() {
+    let mut lab = Lab::start(3);
+    let (snapshot, left) = (lab.etcd.snapshot(), lab.nodes[0].id());
+    stop(left);
+    wait_until_trails(&lab.name, left);
+    lab.add_nodes(1);
+    succeed(&mut lab.farline("update t 0.x=8"));
+    let others = Vec::from_iter(lab.nodes[1..].iter().map(Child::id));
+    others.iter().copied().for_each(stop);
+    lab.etcd.restore(&snapshot);
+    signal(left, Signal::CONT);
+    wait_until("it has put its map in doubt", || {
+        let output = lab.farline("repair --json").output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("--confirm-ended")
+    });
+    let (_, stored) = lab.etcd.cluster("lab").config_store().read().unwrap().unwrap();
+    assert_eq!(Configuration::from_stored(&stored).unwrap().map().unwrap().active().count(), 3);
+    others.iter().for_each(|&pid| signal(pid, Signal::CONT));
+    wait_until("the others have put theirs back", || {
+        json(&mut lab.farline("repair"))["store_trouble"].is_null()
+    });
+    assert!(succeed(&mut lab.farline("get t 0")).contains("x=8"));
+}
+
+#[test]
 fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
     let mut lab = Lab::start(3);
     let first = map(&lab.name);

@@ -94,12 +94,20 @@ impl EtcdServer {
         self.child = self.command.spawn().unwrap();
     }
 
+    /// Kills it, and starts it again with its own data.
+    #[allow(dead_code, reason = "not every test program that shares this file does")]
+    pub fn restart(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+        self.child = self.command.spawn().unwrap();
+    }
+
     /// Deletes every key.
     pub fn empty(&self) {
         self.control(&["del", "--prefix", "/"]);
     }
 
-    fn control(&self, arguments: &[&str]) {
+    /// Runs `etcdctl`, and returns what it prints.
+    pub fn control(&self, arguments: &[&str]) -> Vec<u8> {
         let mut command = Command::new("etcdctl");
         command
             .env("ETCDCTL_API", "3")
@@ -107,6 +115,7 @@ impl EtcdServer {
             .current_dir(self.folder.path());
         let output = command.args(arguments).output().expect("etcdctl runs (scripts/check installs it)");
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        output.stdout
     }
 
     fn is_leader(&self) -> bool {

@@ -513,6 +513,8 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
+    /// Whether the configuration store may be about to tell it that a map of its own has been recorded.
+    pub is_recording: bool,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.

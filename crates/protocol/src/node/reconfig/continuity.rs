@@ -127,8 +127,13 @@ impl Continuity {
         if !have_every_shard(old, is_left_out) {
             return true;
         }
-        self.venture = Some(next.epoch);
+        self.venture = Some(next.epoch).filter(|_| self.is_proven()).or(self.venture);
         self.is_proven()
+    }
+
+    /// Whether this node has sent a map to replace what the store was `known` to hold, or withholds one.
+    pub fn has_ventured_on(&self, known: &Configuration) -> bool {
+        (self.venture == Some(known.proposed) && !known.is_in_doubt) || self.withheld_since.is_some()
     }
 
     /// Whether the map of this `epoch` is this node's own, and a store that had gone back may have taken it.

@@ -82,6 +82,8 @@ pub struct Reconfiguration {
     stall: Stall,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
+    /// The same, if those count that may be unable to change the map, unless that is long ago.
+    heard_witness_at: Option<Time>,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
     /// The count of changes to tables when the map opened.
@@ -111,6 +113,7 @@ impl Reconfiguration {
             obstacle: None,
             stall: Stall::default(),
             probed_at: Time::ZERO,
+            heard_witness_at: None,
             probes_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
@@ -139,7 +142,7 @@ impl Reconfiguration {
     /// Whether a large cluster is changing its map, and this node can count on being told of the next.
     pub fn expects_map(&self, replica: &Replica, is_witness: bool) -> bool {
         replica.is_sealed()
-            && (is_witness || !self.is_monitor || self.proposal.is_some())
+            && (is_witness || !self.is_monitor || self.heard_witness_at.is_some() || self.proposal.is_some())
             && self.obstacle.is_none()
             && replica.map().is_some_and(|map| map.is_large())
     }

@@ -37,6 +37,7 @@ impl Reconfiguration {
             is_starved: shared.clock.is_starved(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
+            is_recording: self.store.is_asked() && self.continuity.has_ventured_on(&self.store.known),
             is_settling: shared.strain.is_settling(shared.now),
             is_log_overdue: shared.strain.is_log_overdue,
             witnesses_lateness_us: self.casting.report(),
@@ -48,7 +49,8 @@ impl Reconfiguration {
         if (probe.is_witness || outranks)
             && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map)
         {
-            // Witnesses that only run now and then must not keep the members that are well from watching.
+            self.heard_witness_at = Some(shared.clock.now);
+            // Witnesses that may be unable to change the map must not keep the members that are well from watching.
             if !probe.has_just_woken {
                 self.probed_at = shared.clock.now;
             }

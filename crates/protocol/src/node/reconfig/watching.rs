@@ -22,6 +22,7 @@ impl Reconfiguration {
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
         self.is_monitor =
             is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
+        self.heard_witness_at.take_if(|moment| now >= *moment + SILENCE_LIMIT);
         self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
         if me.is_none()
@@ -84,7 +85,9 @@ impl Reconfiguration {
                 rank: self.rank.filter(|_| {
                     self.is_monitor && (replica.has_metadata() || !me.is_some_and(|me| map.is_active(me)))
                 }),
-                has_just_woken: shared.clock.has_just_woken(),
+                // One that cannot use the store is as little to be counted on.
+                has_just_woken: shared.clock.has_just_woken()
+                    || (self.wanting_since.is_some() && self.store.is_out_of_reach(shared.now)),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
                 obstacle: self.obstacle.clone(),

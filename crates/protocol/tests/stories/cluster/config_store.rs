@@ -32,6 +32,21 @@ fn a_coordinator_that_loses_the_store_after_its_proposal_is_overtaken() {
 }
 
 #[test]
+fn a_member_that_reaches_the_store_makes_the_map_if_no_witness_does() {
+    let cases: [(&[usize], &[usize]); 4] =
+        [(&[0], &[1, 2]), (&[1], &[0, 2]), (&[2], &[0, 1]), (&[0, 1, 2], &[6])];
+    for (cut_off, crashed) in cases {
+        let mut rig = Rig::with_many_shards(7);
+        let (table, witnesses) = (rig.create(4), rig.witnesses());
+        let order = [witnesses.clone(), (1..=7).filter(|it| !witnesses.contains(it)).collect()].concat();
+        rig.cut_off_from_store = cut_off.iter().map(|&rank| order[rank]).collect();
+        crashed.iter().for_each(|&rank| rig.crash(order[rank]));
+        rig.add(table);
+        rig.assert_reads(table, 1);
+    }
+}
+
+#[test]
 fn an_order_to_salvage_gets_through_to_a_slow_store() {
     let mut rig = Rig::new(5);
     rig.create(4);
