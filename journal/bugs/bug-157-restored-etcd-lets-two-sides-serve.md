@@ -1,9 +1,5 @@
 # Bug 157: after etcd was restored during a split, both sides served
 
-**This bug is still open.** The fix below, with its model and its tests, is at commit 60f12361, which the history keeps
-though the store does not have it. It has the simulator excuse new waits, and changes seven stories and a saved script.
-Nobody else has judged those changes or tried to break the fix, and most tests with real processes have not run on it.
-
 ## Who found it, and how it showed
 
 The README admitted it as a limit. Two models that tested 1839ed06 showed it on the real programs. On three nodes, one was stopped, the others took in a fourth and acknowledged an update, and etcd was restored.
@@ -16,48 +12,43 @@ It was asked only after a request had failed, so a node that had been stopped di
 
 ## The fix
 
-Rule C11 in `docs/design.md`, and `node/reconfig/vigilance.rs`. It applies only where the missing members could have gone on alone.
+[The earlier entry](../store-goes-back.md) held that no rule can tell this from the crash of the others. That is true of the store's data, but not of the store: it cannot go back while it runs.
+So a node finds out whether it has had a *break* (C11). Each member of etcd gives the start of its process in `/metrics`. A key beside the map counts the swaps, and etcd counts all writes, so an old value that is put back shows too.
 
-1. A node proposes, records or vouches for a map only if its looks at the store have been at most 10 s apart, since the members' answers last showed that map to be the last. An answer counts from when its probe was sent, so one that waited in a socket proves nothing.
-2. Fewer than three machines take in a new node only after their proposal has stood in the store for 10 s. So nobody who watches can miss a map that makes cuts.
-3. Until their map has stood there for 10 s, it may be read only within 10 s of a look. That uses R13's moment, so it holds for a node that is stopped, too.
-4. Three machines give no notice, or they would miss the 5 s. So those who miss three machines may look away for only 2 s. So may those who find a proposal that could have run its course.
+1. A map that leaves out members with a replica of every shard is sent to the store only after a check that found no break. It is opened only after another, since a swap can be on its way for any time.
+2. After a break, a node asks the members afresh. An answer counts from when its probe was sent.
+3. If it needs a new map, and those that could have gone on do not answer, it puts the map in doubt. From there C10 applies, with its message, its leap and `farline repair --confirm-ended`.
 
-A node that may not go on says so, and `farline salvage` is the operator's word. Nothing stored has changed. `Status` has one more field.
-
-## What remains
-
-- **Clause 4 is an assumption about time.** Where three machines and the members that they left behind each have a replica of every shard, a store that records a map and goes back between two looks 2 s apart still lets both serve.
-  The model shows it (`THREE INSTANT`). It takes five machines or more with lopsided shards. To close it, either the three must wait in every such failover, or the others may never go on alone. The second gives up C9's maps of two out of five, and was not tried.
-- **A successor still speaks for the process at its address** (K9), and a member whose address another process has taken is given no notice.
-- A coordinator that is stopped between its last check and its swap can record a map, if the backup was taken during that very proposal. The model makes those one step.
-- A node's clock must count its stops. It does for a stopped process, but not for a suspended machine.
-- A store that is restored to a map from before a salvage still depends on the operator's word having been true.
+No time is assumed, and the sizes of the sides play no part. No limit of the simulator and no older story has changed.
 
 ## What it costs
 
-Nothing for two crashes among five machines of about the same size, however long etcd is away. No step is added to a read or a commit. With three or four machines:
+- With three or four machines, a restart of etcd while one of three or two of four are missing needs them back, or an operator. That includes a new node for two machines whose third has been dead for long.
+  To restart the missing node at its address is enough if most members still run, or if some member of etcd has run on. The same goes for larger clusters whose missing members have every shard.
+- Five machines with even shards survive two crashes during a restart of etcd, and their failover waits for no check.
+- A check is a page of 146 KB from each member of etcd, which took 3 to 5 ms with 3.4.23. A failover among four machines or fewer has two. So has a round of reads that asks the store (C9) one.
+  Each node of such a cluster checks once a second. In larger ones it is every 10 s.
+- `Status` has one more field, and etcd one more small key.
 
-- A new node at a new address waits 10 s if fewer than three machines are left, and so do updates. That includes a node that was already waiting to join. A restart at the old address waits for nothing, unless a second member is still missing.
-- A crash together with over 10 s without etcd needs the member back, or an operator. So does a new node for two machines that have been without etcd for as long, and a member that was paused for as long while both others crashed.
-- If etcd fails within 10 s after such a failover, reads stop 10 s later.
-- While a member is missing there, each monitor reads the store once a second.
+## What remains
+
+- **A successor still speaks for the process at its address.** That is wrong if the process had first gone on alone and handed over to new nodes, and if those reach neither etcd nor the old members after the restore.
+  Without it, the reboot of a machine that has one node of three and the only member of etcd would need an operator.
+- An etcd that is loaded from a snapshot with its memory has had no restart. Behind a proxy that keeps `/metrics` back, a gap of 3 s stands in for one. The manual names both.
+- A coordinator opens its map before the second check if another member has read it from the store and tells it so within those few milliseconds.
 
 ## The tests
 
-`model/restore.pml` finds the stale read and the lost update under the old rule, nothing in 7.4 million states under the new, and a stale read without any one of six clauses.
-Five stories in `stories/cluster/unseen_restores.rs` fail without C11. The others there hold the rule to its costs. Both testers' scripts pass unchanged, and so do their controls.
-
-Seven older stories took in a new node, or read without the store, within the 10 s. They now let that time pass. The simulator excuses the notice, and a group that rightly waits for an operator.
-Its runs without C9 or C10 now leave C11 out too, on both sides of the comparison, since it hid the harm.
+`model/restore.pml` finds two sides that serve, and an epoch that is used twice, under the old rule. Under the new it finds nothing in 4.6 million states with one restore or emptying, and in 21.7 million with two. It fails without any one of three clauses.
+Six stories in `stories/cluster/unseen_restores.rs` fail without C11, and five more hold it to its costs. `config/tests/store/continuity.rs` and a test in `cli/tests/failover/forgetful_store.rs` use a real etcd.
 
 ## Failed tries and wrong guesses
 
+- **To believe the store only while watching it**, with looks at most 10 s apart and a notice of 10 s before new nodes are taken in, was built first, and is at commit 60f12361.
+  It made every replacement in a small cluster wait 10 s, and called an operator after any long pause. It changed seven stories and the simulator's limits. And three machines could give no notice, so it had to assume that a restore takes 2 s.
 - **A majority of the old members** needs no timer, but gives up two crashes among three or four. Not built.
-- **To wait before proposing a new node** is not enough: a member that trails can take over from the map that waited. The proposal itself has to stand in the store. Found on paper.
-- **To put the map in doubt in the store**, as the review proposed, lets one member that was paused stop the failovers of a side that is well. Not built.
-- **Spin refuted the first rule.** A backup from the middle of a proposal revives it after it was overtaken, with its notice half served. So the notice begins again after any gap of 2 s.
-- **At first any proposal of another member cut the 10 s to 2 s.** But proposals now last long, and seeds 5000000101 and 5000000137 called an operator after a pause of 3 s.
-- **At first only the sequencer's own looks counted for its reads.** In `severed.rs` it alone lacked the store, and reads stopped for good. A witness now passes on that notice has been given.
-- **At first the wait was always an obstacle**, which turns new clients away, even from a map that serves reads. It showed because a story did not fail without the rule.
-- **Seed 757 seemed to acknowledge an update that only two machines had.** The third had joined, applied it and crashed before the audit had ever looked at its tables. The audit now looks before each crash.
+- **etcd's term, or the time left of a lease,** changes at every election, and a machine of three that crashes often has the leader. A restore can also give the same term again. Not built.
+- **The age of etcd's processes** needs no memory of them, but is known only to a second or two. Not built.
+- **One member of etcd that has run on is no proof**, since two that come back from old disks outvote it. But to demand most would call an operator when two machines of three reboot. Hence the partial break, in which successors speak for all.
+- **Spin refuted the first rule twice, and C10 with it.** A coordinator vouched for its old map while the store's answer about its new one was on its way, and then opened that. So did one that was withholding its map. Neither vouches now.
+- At first a coordinator that found late that it needed a check waited for its next poll, and a rival overtook it. An older story showed it.

@@ -134,7 +134,7 @@ impl Etcd {
                 // It may have been only the response that was damaged, and another swap has built on this one.
                 None => break,
             };
-            match self.held(&body["responses"][0]["response_txn"]["responses"][3]["response_range"])? {
+            match self.held(&body["responses"][0]["response_txn"]["responses"][4]["response_range"])? {
                 Some(Held { version, value: Some(held) }) if held == value => {
                     self.keep(version, plain);
                     return Ok(Some(version));
@@ -165,8 +165,8 @@ impl Etcd {
             put(&self.key, BASE64_STANDARD.encode(value)),
             put(&self.checksum_key, checksum(value)),
             put(&self.parity_key, BASE64_STANDARD.encode(parity::of(value))),
-            json!({ "request_range": self.range }),
             put(&self.count_key, BASE64_STANDARD.encode(self.swaps.wrapping_add(1).to_string())),
+            json!({ "request_range": self.range }),
         ];
         if plain.len() >= LARGE_VALUE_BYTES {
             success.push(put(&self.heading_key, BASE64_STANDARD.encode(&plain[..HEADING_BYTES])));

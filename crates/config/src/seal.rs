@@ -41,8 +41,8 @@ impl Seal {
         [body, self.ending(body).as_bytes()].concat()
     }
 
-    /// Returns what may be believed of a stored value.
-    fn open(&mut self, value: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+    /// Returns what may be believed of a stored value, by a process that has a map of this `epoch`.
+    fn open(&mut self, value: &[u8], epoch: Option<u32>) -> Result<Option<Vec<u8>>, Error> {
         let (body, ending) = value.split_at(value.len().saturating_sub(SEAL_BYTES));
         // Hashes compare in constant time.
         if blake3::hash(ending) == blake3::hash(self.ending(body).as_bytes()) {
@@ -53,6 +53,12 @@ impl Seal {
         let value =
             serde_json::from_slice::<Value>(value).ok().filter(|it| it.get("map") == Some(&Value::Null));
         let vacancy = vacancy_in(value.ok_or(Error::Unproven)?);
+        // The stop has missed this member, and those who have come after it have another secret. Its map would lock them out.
+        if ending.starts_with(FIELD.as_bytes())
+            && epoch.is_some_and(|it| vacancy["epoch"].as_u64() >= Some(it.into()))
+        {
+            return Err(Error::Unproven);
+        }
         // A stop may have been that of an earlier release, or have come before a change of the secret.
         let is_believed =
             !self.has_seen_map && vacancy["epoch"].as_u64().is_some_and(|it| it < UNPROVEN_EPOCH_MAX);
@@ -80,8 +86,19 @@ impl ConfigStore {
     /// As [`read`](Self::read), for whoever acts on the value. A value that does not prove the secret is an error if it has a
     /// map. Otherwise only what a stop has left in it is returned, and without that the store counts as empty.
     pub fn read_proven(&mut self) -> Result<(Option<Version>, Option<Vec<u8>>), Error> {
+        self.read_proven_with_map(None)
+    }
+
+    /// The same for a node that has a map of this `epoch`. A later stop under another secret is an error too.
+    pub fn read_proven_with_map(
+        &mut self,
+        epoch: Option<u32>,
+    ) -> Result<(Option<Version>, Option<Vec<u8>>), Error> {
         let Some((version, value)) = self.read()? else { return Ok((None, None)) };
-        Ok((Some(version), if let Some(seal) = self.seal()? { seal.open(&value)? } else { Some(value) }))
+        Ok((
+            Some(version),
+            if let Some(seal) = self.seal()? { seal.open(&value, epoch)? } else { Some(value) },
+        ))
     }
 
     /// As [`swap`](Self::swap), for a JSON object that [`read_proven`](Self::read_proven) is to return.
@@ -128,10 +145,10 @@ mod tests {
         let object = br#"{"map":"1","configuration":7}"#;
         let sealed = seal(1).close(object);
         assert_eq!(serde_json::from_slice::<Value>(&sealed).unwrap()["configuration"], 7);
-        assert_eq!(seal(1).open(&sealed).unwrap().unwrap(), object);
+        assert_eq!(seal(1).open(&sealed, None).unwrap().unwrap(), object);
         let changed = String::from_utf8(sealed).unwrap().replace(":7", ":8").into_bytes();
         for forged in [&object[..], &changed, &seal(2).close(object), b"nonsense", b""] {
-            assert!(matches!(seal(1).open(forged), Err(Error::Unproven)));
+            assert!(matches!(seal(1).open(forged, None), Err(Error::Unproven)));
         }
     }
 
@@ -140,19 +157,28 @@ mod tests {
         let stop = |epoch: u32| format!(r#"{{"map":null,"configuration":7,"vacancy":{{"epoch":{epoch}}}}}"#);
         let mut reader = seal(1);
         assert_eq!(
-            reader.open(stop(9).as_bytes()).unwrap().unwrap(),
+            reader.open(stop(9).as_bytes(), None).unwrap().unwrap(),
             br#"{"configuration":null,"vacancy":{"epoch":9}}"#
         );
         for epoch in [1 << 24, (1 << 31) - 1, u32::MAX] {
-            assert_eq!(reader.open(stop(epoch).as_bytes()).unwrap(), None);
+            assert_eq!(reader.open(stop(epoch).as_bytes(), None).unwrap(), None);
         }
         // Founders with two secrets write over each other, and each passes the stop on.
         let founders = br#"{"map":null,"configuration":{"proposed":9,"stopped":{"nodes":3}}}"#;
-        reader.open(&seal(1).close(founders)).unwrap();
+        reader.open(&seal(1).close(founders), None).unwrap();
         let kept: Value =
-            serde_json::from_slice(&reader.open(&seal(2).close(founders)).unwrap().unwrap()).unwrap();
+            serde_json::from_slice(&reader.open(&seal(2).close(founders), None).unwrap().unwrap()).unwrap();
         assert_eq!(kept, json!({ "configuration": null, "vacancy": { "nodes": 3, "epoch": 9 } }));
-        reader.open(&seal(1).close(br#"{"map":"1"}"#)).unwrap();
-        assert_eq!(reader.open(stop(9).as_bytes()).unwrap(), None);
+        reader.open(&seal(1).close(br#"{"map":"1"}"#), None).unwrap();
+        assert_eq!(reader.open(stop(9).as_bytes(), None).unwrap(), None);
+    }
+
+    #[test]
+    fn a_member_leaves_alone_the_founders_who_have_followed_its_stop_under_another_secret() {
+        let founders = br#"{"map":null,"configuration":{"proposed":9,"stopped":{"nodes":3}}}"#;
+        assert!(matches!(seal(1).open(&seal(2).close(founders), Some(9)), Err(Error::Unproven)));
+        // A backup from before its own cluster is written over, and so is what nobody has sealed.
+        assert!(seal(1).open(&seal(2).close(founders), Some(10)).is_ok());
+        assert!(seal(1).open(founders, Some(9)).is_ok());
     }
 }

@@ -16,6 +16,8 @@ struct Request {
     is_urgent: bool,
     /// Whether to find out afterwards if the store has had a break.
     wants_check: bool,
+    /// That of the node's map.
+    epoch: Option<u32>,
 }
 
 /// What the store holds, and the result of any check.
@@ -40,12 +42,12 @@ impl ConfigClient {
         std::thread::Builder::new().name("config-store".into()).spawn(move || {
             let (mut last, mut has_found_a_value) = (None, false);
             let mut config_store = cluster.name().config_store();
-            for Request { value, is_urgent, wants_check } in asked {
+            for Request { value, is_urgent, wants_check, epoch } in asked {
                 if let Whereabouts::Directory(_) = cluster {
                     config_store = cluster.name().config_store();
                 }
                 config_store.set_patient(!is_urgent);
-                let result = exchange(&mut config_store, &mut last, value.as_deref());
+                let result = exchange(&mut config_store, &mut last, value.as_deref(), epoch);
                 has_found_a_value |= last.is_some();
                 let _node_may_be_gone = response.send(match result {
                     Ok(configuration) => {
@@ -67,7 +69,7 @@ impl ConfigClient {
     pub fn ask(&mut self, node: &Node, value: Option<Box<Configuration>>) {
         self.is_swapping = value.is_some();
         let (is_urgent, wants_check) = (self.is_swapping || !node.is_in_crowd(), node.wants_store_check());
-        let request = Request { value, is_urgent, wants_check };
+        let request = Request { value, is_urgent, wants_check, epoch: node.map().map(|map| map.epoch.0) };
         self.requests.send(request).expect("the config client runs as long as the node");
     }
 
@@ -110,6 +112,7 @@ fn exchange(
     config_store: &mut ConfigStore,
     last: &mut Option<(Version, Configuration)>,
     value: Option<&Configuration>,
+    epoch: Option<u32>,
 ) -> anyhow::Result<Configuration> {
     let (mut doubt, version) = (None, last.as_ref().map(|&(version, _)| version));
     if let Some(value) = value {
@@ -122,7 +125,7 @@ fn exchange(
             Err(error) => doubt = Some(error),
         }
     }
-    let (found, bytes) = config_store.read_proven()?;
+    let (found, bytes) = config_store.read_proven_with_map(epoch)?;
     let is_unchanged = found == version;
     // A swap in doubt is over once the configuration store has moved on, and the node sees from the value whose it is.
     if let Some(error) = doubt.filter(|_| is_unchanged) {

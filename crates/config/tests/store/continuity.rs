@@ -68,11 +68,14 @@ fn members_may_be_restarted_in_turn_and_the_leader_may_go_but_a_majority_must_ru
 }
 
 #[test]
-fn old_values_that_are_written_into_a_running_etcd_are_a_break_and_the_swaps_of_others_are_none() {
+fn old_values_that_are_written_into_a_running_etcd_are_a_break_and_swaps_are_none() {
     let etcd = EtcdServer::start();
     let (mut store, mut other) = (etcd.cluster("c").config_store(), etcd.cluster("c").config_store());
     store.swap(None, b"first").unwrap();
     let continuity = begin(&mut store);
+    let version = store.read().unwrap().map(|(version, _)| version);
+    store.swap(version, b"second").unwrap().unwrap();
+    assert_eq!(continuity.check(&mut store), Some(Break::None));
     let keys = ["", ".crc", ".count"].map(|suffix| format!("/farline/c/map{suffix}"));
     let backup = keys.each_ref().map(|key| etcd.control(&["get", "--print-value-only", key]));
     for (count, is_emptied) in [(2, false), (3, false), (3, true)] {
