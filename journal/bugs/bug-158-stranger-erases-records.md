@@ -26,4 +26,4 @@ The manual's etcd and the systemd settings now use certificates. Those commands 
 **Cost.** 74 bytes and one hash for each value. `farline repair` now needs the secret.
 
 **What is left.** Whoever can write to etcd can still delete the value, put an earlier one back, or forge a vacancy. Only certificates prevent that.
-A member that a stop has missed can write its old map over the list of founders who have a new secret. They are then refused until it has been ended and the keys deleted.
+A member that a stop has missed can write its old map over the list of founders who have a new secret. That became [bug 266](bug-266-late-member-locks-a-new-secret-out.md).

@@ -431,7 +431,7 @@ mod without {
     /// C10 is there to keep a second map from opening, and B6 to let a writer learn its outcomes. Without any other rule, that is not enough.
     fn is_harm(rule: Rule, violation: &str) -> bool {
         HARM.iter().any(|harm| violation.contains(harm))
-            || (rule == Rule::C10 && violation.contains("a second map"))
+            || (matches!(rule, Rule::C10 | Rule::C11) && violation.contains("a second map"))
             || (rule == Rule::B6 && violation.contains("Err(Unknown("))
     }
 
@@ -495,6 +495,7 @@ mod without {
         c9_no_cuts_beside_unsealed_witnesses: C9 in |index| super::map_of_two(6 * index),
         c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
         c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
+        c11_a_store_that_has_had_a_break_is_not_believed: C11 in script(include_str!("store-restored-beside-a-minority.ron")),
         b1_only_what_happens_is_counted: B1 in bounded(RACING_SEEDS),
         b2_refused_entries_change_nothing: B2 in bounded(RACING_SEEDS),
         b3_no_decision_on_a_copy_in_doubt: B3 in script(include_str!("trading.ron")),

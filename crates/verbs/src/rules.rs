@@ -50,6 +50,8 @@ pub enum Rule {
     C10,
     /// Members that the others could have left behind believe the configuration store only if it has run without a break.
     C11,
+    /// Reads need a lease from every active member, which a salvage without any witness waits out.
+    C12,
     /// Only a cut with nothing but updates closes before it has settled.
     D1,
     /// A replica's answer is used only if that has applied the state which is read.
@@ -120,8 +122,8 @@ mod sabotage {
         use Rule::*;
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
-            R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11, D1,
-            D2, D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
+            R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, C11,
+            C12, D1, D2, D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

@@ -179,6 +179,8 @@ pub struct Shared {
     /// On the sequencer: how long each member takes over the cuts.
     pub cut_delays: Delays,
     pub vouchers: Vouchers,
+    /// C12: no read of the latest state may begin after this moment.
+    pub leased_until: Option<Time>,
     pub strain: Strain,
     pub totals: Totals,
     pub hottest: Busiest,

@@ -92,6 +92,7 @@ impl Node {
                 gone: Vec::new(),
                 cut_delays: Default::default(),
                 vouchers: Default::default(),
+                leased_until: None,
                 strain: Default::default(),
                 totals: Totals::default(),
                 hottest: Busiest::default(),

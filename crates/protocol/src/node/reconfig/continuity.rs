@@ -53,7 +53,7 @@ impl Continuity {
         let check = self.fresh.take();
         self.is_checked = check.is_some();
         self.is_check_due &= !self.is_checked;
-        let successors = match check.filter(|_| Rule::C11.holds()) {
+        let successors = match check.filter(|_| Rule::C10.holds() && Rule::C11.holds()) {
             Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
             Some(StoreCheck::PartlyBroken) => Some(Successors::SpeakForAll),
             Some(StoreCheck::Broken) => Some(Successors::SpeakForFew),

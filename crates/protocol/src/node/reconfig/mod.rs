@@ -7,7 +7,7 @@
 //!
 //! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
 //! `custody` keeps the map when the store loses it, and `continuity` says when that could not have gone unseen.
-//! A healthy cluster needs the store only for changes, and so serves without it.
+//! `lease` ends the reads of witnesses that have been given up. A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod casting;
@@ -15,6 +15,7 @@ mod continuity;
 mod custody;
 mod deputies;
 mod footprint;
+mod lease;
 mod opening;
 mod participant;
 mod proposal;
@@ -46,6 +47,7 @@ use continuity::Continuity;
 pub use continuity::StoreCheck;
 use custody::Custody;
 use farline_verbs::{Fault, Outbox};
+use lease::Lease;
 use proposal::Proposal;
 use selection::View;
 use stall::Stall;
@@ -59,6 +61,7 @@ pub struct Reconfiguration {
     store: ConfigStore,
     custody: Custody,
     continuity: Continuity,
+    lease: Lease,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
@@ -100,6 +103,7 @@ impl Reconfiguration {
             store: ConfigStore::default(),
             custody: Custody::default(),
             continuity: Continuity::default(),
+            lease: Lease::default(),
             casting: Casting::default(),
             forgotten: None,
             detector: None,
@@ -214,6 +218,7 @@ impl Reconfiguration {
         replica: &mut Replica,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
+        self.lease.note_seal(shared.now, replica.sealed);
         if let Some(is_reached) = self.store.take_response(shared.now) {
             let intent = self.intent.take();
             if is_reached {
@@ -260,6 +265,7 @@ impl Reconfiguration {
         if std::mem::take(&mut self.has_news) {
             self.pursue_proposal(shared, replica, outbox);
         }
+        shared.leased_until = self.lease.readable_until(shared.now);
         // This comes last, so that however many reads wait for it, a swap gets its turn.
         self.store.read_if_needed(shared);
         self.custody.note_request(&self.store, replica);

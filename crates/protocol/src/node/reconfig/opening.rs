@@ -139,6 +139,7 @@ impl Reconfiguration {
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
         self.continuity.note_map();
+        self.lease.note_map(shared.now, &map);
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);

@@ -188,6 +188,12 @@ impl Reconfiguration {
                 }
                 self.store.poll_promptly(shared, POLL_INTERVAL)
             }
+            Stage::Drawn(opened)
+                if proposal.is_salvage()
+                    && self.lease.forbids(shared.now, shared.me.id, &detector.map, &opened.map) =>
+            {
+                self.is_proposing = true
+            }
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
                 // A salvage may make up a table, and a sequencer takes any table for proof that this has been recorded.

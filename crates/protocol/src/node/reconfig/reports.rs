@@ -49,6 +49,9 @@ impl Reconfiguration {
         if (probe.is_witness || outranks)
             && replica.map().is_some_and(|map| (map.cluster, map.epoch) == probe.map)
         {
+            if probe.is_witness && !replica.is_sealed() {
+                self.lease.grant(shared.now);
+            }
             self.heard_witness_at = Some(shared.clock.now);
             // Witnesses that may be unable to change the map must not keep the members that are well from watching.
             if !probe.has_just_woken {

@@ -62,6 +62,7 @@ impl Reconfiguration {
             let view = View::new(now, detector, replica.floor);
             me.filter(|_| is_witness).into_iter().for_each(|me| self.casting.note(&view, me));
             let floors = replica.sequencer().and_then(|sequencer| {
+                self.lease.note_answers(&view);
                 sequencer.throttle(view.log_percent() >= 100);
                 shared.strain.note_log(shared.now, view.log_percent());
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();

@@ -176,7 +176,8 @@ impl Sequencer {
         if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
         }
-        let readable_until = self.sessions.readable_until(shared.now);
+        let readable_until =
+            self.sessions.readable_until(shared.now).into_iter().chain(shared.leased_until).min();
         self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
         self.spreading.drive(shared, role, applier, outbox);
         if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())

@@ -32,7 +32,7 @@ fn restore(rig: &mut Rig, backup: Configuration) {
 }
 
 /// Parts the nodes on this `side` from all others, and gives it a new client.
-fn stay_with(rig: &mut Rig, side: &[u16]) {
+pub fn stay_with(rig: &mut Rig, side: &[u16]) {
     rig.wire.retain(|message| ![message.from, message.to].contains(&CLIENT));
     rig.client = ClientEngine::new(rig.now_ms);
     rig.client.introduce(side.iter().map(|&node| member(node).address).collect());

@@ -180,8 +180,10 @@ fn reads_go_on_while_a_cut_with_no_update_is_held_up() {
     let table = rig.create(4);
     rig.add(table);
     rig.cut_off_from_store = (1..=5).collect();
-    hold_the_cut_up(&mut rig);
-    for _ in 0..10 {
+    // For as long as the members answer probes, and then for as long as their lease lasts (C12).
+    rig.hold(|it| [4, 5].contains(&it.to) && !matches!(it.request(), Some(Request::Probe(_))));
+    for second in 0..14 {
+        (second == 10).then(|| hold_the_cut_up(&mut rig));
         rig.run(1000);
         rig.assert_reads(table, 1);
     }

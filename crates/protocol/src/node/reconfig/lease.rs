@@ -1,0 +1,70 @@
+//! C12: witnesses that an operator has given up by mistake must not serve reads beside the members that go on.
+//!
+//! No seal reaches them. So each active member that answers their probes grants them a *lease*, and reads need the
+//! lease of every one. A member that gives up all the witnesses first lets its own grant run out.
+
+use super::selection::View;
+use crate::Time;
+use crate::map::Map;
+use crate::model::ids::{Epoch, NodeId};
+use crate::timing::{ASSURANCE_MAX, PROMISED_FAILOVER, TICK};
+use farline_verbs::rules::Rule;
+use std::time::Duration;
+
+/// No read waits for a lease while a failover is still in time.
+const LEASE: Duration = PROMISED_FAILOVER;
+
+/// Its times are by the clock that goes on while the node is stopped.
+#[derive(Debug, Default)]
+pub struct Lease {
+    /// The epoch for which this node was last sealed, and when.
+    sealed: (Epoch, Time),
+    /// Every active member has granted the lease at this moment or later.
+    held_from: Time,
+    /// When this node last did.
+    granted_at: Time,
+}
+
+impl Lease {
+    pub fn note_seal(&mut self, now: Time, sealed: Epoch) {
+        if sealed != self.sealed.0 {
+            self.sealed = (sealed, now);
+        }
+    }
+
+    /// To open a map is to grant the lease, and nobody has done that before the sequencer was sealed for it.
+    pub fn note_map(&mut self, now: Time, map: &Map) {
+        let (epoch, sealed_at) = self.sealed;
+        (self.held_from, self.granted_at) = (if epoch == map.epoch { sealed_at } else { now }, now);
+    }
+
+    pub fn grant(&mut self, now: Time) {
+        self.granted_at = now;
+    }
+
+    pub fn note_answers(&mut self, view: &View) {
+        let map = view.map();
+        let granted_at = |node: usize| match view.statuses[node] {
+            Some(status) if status.sealed <= map.epoch => view.detector.nodes[node].status_asked_at,
+            _ => Time::ZERO,
+        };
+        let others = map.active().filter(|member| !map.witnesses().contains(member));
+        let earliest = others.map(|member| granted_at(member.index())).min();
+        self.held_from = self.held_from.max(earliest.unwrap_or(Time::MAX));
+    }
+
+    /// The latest moment that the sequencer may publish under R13, unless only witnesses are active.
+    pub fn readable_until(&self, now: Time) -> Option<Time> {
+        let end = self.held_from.checked_add(LEASE).filter(|_| Rule::C12.holds())?;
+        Some(end.min(now + ASSURANCE_MAX))
+    }
+
+    /// Whether the witnesses of `old` could still serve on this node's grant, if `next` were recorded now.
+    pub fn forbids(&self, now: Time, me: NodeId, old: &Map, next: &Map) -> bool {
+        old.witnesses().iter().all(|it| next.index_of(old.members[it.index()].id).is_none())
+            && old.index_of(me).is_some_and(|me| old.is_active(me))
+            // The clocks' rates differ by less than that.
+            && now < self.granted_at + LEASE + TICK
+            && Rule::C12.holds()
+    }
+}
