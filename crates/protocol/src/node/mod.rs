@@ -134,8 +134,13 @@ impl Node {
 
     /// Once in how many looks the host is to watch for a break, if at all. That costs each member of etcd a few milliseconds.
     pub fn looks_per_store_check(&self) -> Option<u64> {
-        let map = self.replica.map().filter(|map| !map.is_large() || self.watched().is_some())?;
-        Some(if map.has_few_machines() { 1 } else { 10 }).filter(|_| !self.is_in_crowd())
+        match self.replica.map() {
+            _ if self.is_in_crowd() => None,
+            Some(map) if map.is_large() && self.watched().is_none() => None,
+            Some(map) if !map.has_few_machines() => Some(10),
+            // Founders have to keep up with an etcd that is only now getting its members.
+            _ => Some(1),
+        }
     }
 
     /// Has it ask for a check soon. The host does that when it has noticed a break.
