@@ -1,6 +1,6 @@
 //! C12: an operator gives up witnesses that are only cut off.
 
-use super::unseen_restores::stay_with;
+use super::unseen_restores::{assert_no_read_ends, stay_with};
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
@@ -36,4 +36,21 @@ fn witnesses_that_were_given_up_serve_no_read_once_the_others_have_gone_on() {
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[place], None);
     rig.run(FAILOVER_MS);
     assert!(!rig.client.has_done(), "a read has ended");
+}
+
+#[test]
+#[ignore = "it is a known issue: a member that trails grants no lease"]
+fn nor_do_they_serve_after_a_salvage_from_a_member_that_trails() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    stay_with(&mut rig, &[4]);
+    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(4));
+    rig.cut_off_from_store = vec![1, 2, 3];
+    rig.run(FAILOVER_MS);
+    rig.run_until(FAILOVER_MS, |rig| {
+        rig.give_up_the_missing(4);
+        rig.map().members.len() == 1
+    });
+    stay_with(&mut rig, &[1, 2, 3]);
+    assert_no_read_ends(&mut rig, table);
 }

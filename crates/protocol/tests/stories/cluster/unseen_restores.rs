@@ -53,7 +53,7 @@ fn start_the_new(rig: &mut Rig, side: &[u16]) {
 }
 
 #[track_caller]
-fn assert_no_read_ends(rig: &mut Rig, table: Shape) {
+pub fn assert_no_read_ends(rig: &mut Rig, table: Shape) {
     rig.begin_asking(None, &Request::Command(Command::Describe));
     rig.run(500);
     rig.client.next_done();
@@ -65,18 +65,22 @@ fn assert_no_read_ends(rig: &mut Rig, table: Shape) {
     assert!(!rig.client.has_done(), "a snapshot has been taken");
 }
 
+fn go_on_with(rig: &mut Rig, table: Shape, side: &[u16]) {
+    stay_with(rig, side);
+    give_the_store_to(rig, side);
+    start_the_new(rig, side);
+    rig.run_until(FAILOVER_MS, |rig| (1..10).all(|node| rig.is_active(node) == side.contains(&node)));
+    rig.describe();
+    rig.add(table);
+}
+
 /// The side `ahead` takes an update. The store then goes back at once, and only the side `behind` reaches it.
 fn leave_behind(rig: Rig, behind: &[u16], ahead: &[u16], is_stopped: bool) {
     let (mut rig, table, backup) = backed_up(rig);
     let stopped =
         Vec::from_iter(behind.iter().copied().filter(|it| is_stopped && rig.hosts.contains_key(it)));
     stopped.iter().for_each(|&node| rig.freeze(node));
-    stay_with(&mut rig, ahead);
-    give_the_store_to(&mut rig, ahead);
-    start_the_new(&mut rig, ahead);
-    rig.run_until(FAILOVER_MS, |rig| rig.map().makes_cuts() && !rig.is_active(behind[0]));
-    rig.describe();
-    rig.add(table);
+    go_on_with(&mut rig, table, ahead);
 
     let maps = rig.maps.len();
     restore(&mut rig, backup);
@@ -229,4 +233,18 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
         rig.assert_reads(table, 1);
         rig.add(table);
     }
+}
+
+#[test]
+#[ignore = "it is a known issue: a new process knows nothing of the one before it"]
+fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    go_on_with(&mut rig, table, &[3, 4, 5]);
+    restore(&mut rig, backup);
+    stay_with(&mut rig, &[1, 2, 3]);
+    give_the_store_to(&mut rig, &[1, 2, 3]);
+    rig.crash(3);
+    rig.start(3);
+    rig.run(FAILOVER_MS);
+    assert_no_read_ends(&mut rig, table);
 }
