@@ -12,3 +12,5 @@ A model that read 1839ed06 found it.
 
 **What no store can fix.** Without the hypervisor's word, a copy that was made with its memory has every byte that the original has, its keys and its random state too. Take one history in which the original is cut off and the copy takes its place, and one in which no copy was made.
 The other members get the same messages in both. So they count the copy as the member, while the original still answers the clients that reach it.
+
+The lease of [bug 162](bug-162-given-up-witnesses-serve-old-records.md) does not help, since the copy renews it or grants it in the original's place. To outvote one process that says two things, while two more may crash, would take more than the three holders that are promised.
