@@ -428,10 +428,12 @@ mod without {
     /// A stall or a panic might only show that the code around the rule expects it. These show harm.
     const HARM: [&str; 4] = ["no serial order", "saw bit", "was acknowledged when", "the replicas of"];
 
-    /// C10 is there to keep a second map from opening, and B6 to let a writer learn its outcomes. Without any other rule, that is not enough.
+    /// C10 is there to keep a second map from opening, C11 to keep two from serving, and B6 to let a writer learn its
+    /// outcomes. Without any other rule, that is not enough.
     fn is_harm(rule: Rule, violation: &str) -> bool {
         HARM.iter().any(|harm| violation.contains(harm))
-            || (matches!(rule, Rule::C10 | Rule::C11) && violation.contains("a second map"))
+            || (rule == Rule::C10 && violation.contains("a second map"))
+            || (rule == Rule::C11 && violation.contains("both serve"))
             || (rule == Rule::B6 && violation.contains("Err(Unknown("))
     }
 
