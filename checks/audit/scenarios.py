@@ -940,7 +940,7 @@ LINES = ["suspecting a member", "proposing an epoch", "sealed", "a map has opene
 @scenario("random-two", 2, 6, tables=True)
 @scenario("random-any", 5, 6, envelope=False, disorder="harsh", tables=True)
 @scenario("random-any-long", 5, 20, envelope=False, standard=False, tables=True)
-@scenario("random-tls", 5, 12, envelope=False, standard=False, tables=True, tls=True)
+@scenario("random-without-tls", 5, 12, envelope=False, standard=False, tables=True, tls=False)
 @scenario("random-small-log", 5, 12, envelope=False, log_mib=8, standard=False, tables=True)
 @scenario("random-three-nodes", 3, 12, nodes=3, envelope=False, standard=False, tables=True)
 @scenario("random-four-nodes", 4, 6, nodes=4, envelope=False, tables=True)

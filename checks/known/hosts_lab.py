@@ -54,7 +54,7 @@ class Lab:
     c0 and c1 have only clients.
     """
 
-    def __init__(self, folder, count, etcds=0, options="--history 16MiB --log 256MiB", tls=False):
+    def __init__(self, folder, count, etcds=0, options="--history 16MiB --log 256MiB"):
         self.dir, self.options, self.members = Path(folder), options, [f"n{i}" for i in range(count)]
         self.ip = {host: f"10.7.0.{10 + i}" for i, host in enumerate(self.members)} | {
             "c0": "10.7.0.100",
@@ -66,7 +66,6 @@ class Lab:
         self.env = {key: value for key, value in os.environ.items() if "proxy" not in key.lower()} | dict(
             HOME=str(self.dir),
             RUST_BACKTRACE="1",
-            FARLINE_TLS="on" if tls else "off",
             FARLINE_CLUSTER="etcd://" + ",".join(f"{self.ip[it]}:2379" for it in self.etcd_hosts) + "/lab",
         )
         self.all, self.node, self.etcd = [], {}, {}

@@ -52,9 +52,9 @@ trap clean_up EXIT
 trap 'exit 143' TERM INT
 
 export FARLINE_SECRET_FILE=$folder/secret
-# TLS keeps whoever can tap the network from reading or changing records. It is off because a move then takes 12.9 µs
-# of processor time in place of 10.5 (journal/tls.md). Set FARLINE_TLS=on where the network is not trusted.
-export FARLINE_TLS=${FARLINE_TLS:-off}
+# TLS keeps whoever can tap the network from reading or changing records. FARLINE_TLS=off saves processor time where
+# the network is trusted.
+export FARLINE_TLS=${FARLINE_TLS:-on}
 read -ra options <<<"${FARLINE_NODE_OPTIONS-}"
 
 # A step for each machine, so that one machine's end takes nothing else with it.

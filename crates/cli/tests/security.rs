@@ -5,9 +5,11 @@ mod common;
 mod etcd_server;
 
 use std::fs;
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread;
 
 use common::{Sandbox, assert_serves, fail, json, signal, succeed, wait_until};
 use etcd_server::EtcdServer;
@@ -41,6 +43,60 @@ fn a_cluster_under_tls_works_survives_a_death_and_turns_others_away() {
         );
     }
     succeed(&mut farline("down", "on"));
+}
+
+/// Passes connections on to `node`, and adds all that goes either way to `seen`.
+fn eavesdrop(node: SocketAddr, seen: &Arc<Mutex<Vec<u8>>>) -> SocketAddr {
+    let (listener, seen) = (TcpListener::bind("127.0.0.1:0").unwrap(), seen.clone());
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(onward) = TcpStream::connect(node) else { continue };
+            for ends in [[&caller, &onward], [&onward, &caller]] {
+                let ([mut from, mut to], seen) = (ends.map(|end| end.try_clone().unwrap()), seen.clone());
+                thread::spawn(move || {
+                    let mut bytes = [0; 1 << 16];
+                    while let Ok(count @ 1..) = from.read(&mut bytes) {
+                        seen.lock().unwrap().extend(&bytes[..count]);
+                        let _ = to.write_all(&bytes[..count]);
+                    }
+                    let _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    address
+}
+
+/// Whether the proxies before three nodes of a cluster in etcd see a record that is written and read.
+fn is_overheard(tls: Option<&str>) -> bool {
+    const VALUE: &str = "7a1c5e93d2b8f046";
+    let (sandbox, etcd, seen) = (Sandbox::new(), EtcdServer::start(), Arc::default());
+    let farline = |arguments: &str| {
+        let mut command = sandbox.farline(&format!("{arguments} --cluster etcd://{}/lab", etcd.endpoint));
+        command.env_remove(TLS_VARIABLE).envs(tls.map(|value| (TLS_VARIABLE, value)));
+        command
+    };
+    succeed(&mut farline("secret"));
+    let nodes = ["a", "b", "c"].map(|machine| {
+        let listen = etcd_server::free_endpoint().parse().unwrap();
+        let place = format!("--machine {machine} --listen {listen} --advertise {}", eavesdrop(listen, &seen));
+        farline(&format!("node --nodes 3 --agent-threads 1 {place}")).stderr(Stdio::null()).spawn().unwrap()
+    });
+    succeed(&mut farline("table create t --records 10 x:bytes8"));
+    succeed(&mut farline(&format!("update t 0.x={VALUE}")));
+    assert!(succeed(&mut farline("get t 0")).contains(VALUE));
+    for mut node in nodes {
+        node.kill().and_then(|()| node.wait()).unwrap();
+    }
+    let value = u64::from_str_radix(VALUE, 16).unwrap().to_be_bytes();
+    seen.lock().unwrap().windows(8).any(|bytes| bytes == value)
+}
+
+#[test]
+fn the_network_between_machines_sees_no_record_unless_tls_is_switched_off() {
+    assert!(is_overheard(Some("off")));
+    assert!(!is_overheard(None));
 }
 
 #[test]

@@ -9,10 +9,9 @@ use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConf
 
 use crate::{ClusterName, Error};
 
-// TLS keeps whoever can tap the network from reading or changing records. It is off because a move then takes 12.9
-// µs of processor time in place of 10.5 (journal/tls.md). Turn it on, in every node and client, where the network is
-// not trusted.
-/// The environment variable that switches TLS on for links: `on`, or `off` by default.
+// TLS keeps whoever can tap the network from reading or changing records, and costs processor time (journal/tls.md).
+// A cluster in a directory has no network to tap. Turn it off elsewhere only if the network is trusted.
+/// The environment variable that switches TLS on links `on` or `off`. By default only a cluster on one machine has none.
 pub const TLS_VARIABLE: &str = "FARLINE_TLS";
 // It keeps the network from reading or forging the map. It is unset because it needs an etcd with certificates. Set
 // it wherever others can reach etcd's network. Its cost was not measured (journal/tls.md).
@@ -33,7 +32,7 @@ impl ClusterName {
             etcd_config(self).map_err(Error::Tls)?;
         }
         match env::var_os(TLS_VARIABLE) {
-            None => Ok(false),
+            None => Ok(matches!(self, Self::Etcd { .. })),
             Some(value) if value == "on" || value == "off" => Ok(value == "on"),
             Some(value) => Err(Error::Tls(format!("{TLS_VARIABLE} must be on or off, not {value:?}"))),
         }

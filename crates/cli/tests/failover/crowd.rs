@@ -34,7 +34,7 @@ impl Crowd {
     pub fn new(cluster: &ClusterName, map: &Map) -> Crowd {
         let sequencer = map.members[map.sequencer().index()].address;
         let secret = Secret::from_bytes(cluster.secret().unwrap()).with_cluster(cluster.name_on_links());
-        let endpoint = Endpoint::new(secret.with_protocol(PROTOCOL));
+        let endpoint = Endpoint::new(secret.with_protocol(PROTOCOL).with_tls(cluster.uses_tls().unwrap()));
         Crowd { endpoint, outbox: Outbox::default(), sequencer, waiting: 0 }
     }
 
