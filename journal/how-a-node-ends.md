@@ -36,6 +36,8 @@ A burst of updates that takes too much memory is bug 16, which has its own entry
 
 ## Causes that still reach all nodes
 
+[Bug 194](bugs/bug-194-one-limit-ends-all-nodes.md) has since taken refused memory and `ulimit -t` off this list.
+
 - **A broken invariant in applying a cut.** The asserts in `model/metadata.rs`, `node/applier` and `node/recovery/log.rs` run on the same cut on every member. A cut from a
   peer is checked before it is taken, so only a bug in farline leads there, and none is known. To go on would risk wrong answers.
 - **A broken invariant in the sequencer or the combiner** ends one node, but clients send the same work to the next. None is known.

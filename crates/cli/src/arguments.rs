@@ -67,14 +67,14 @@ pub struct Tuning {
     // More lets a snapshot or an export last longer under updates (journal/older-versions.md), by how much was not
     // measured. It is unset because the room comes out of the tables'. Raise it when snapshots end as too old.
     /// A node's room for the older versions that snapshots read. It keeps as much again for exports, and a
-    /// quarter as much for ordinary reads [default: 512MiB]
+    /// quarter as much for ordinary reads [default: 512MiB, or less on a small machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub history: Option<u64>,
     // More lets a member trail, or a rebuild last, for longer before updates wait (journal/trailing.md and
     // journal/bugs/bug-69-log-fills-in-rebuild.md), by how much was not measured. It is unset because the room comes out
     // of the tables'. Raise it when updates wait during a rebuild.
     /// A node's room for the log, from which a member that trails catches up. At half, that member's shards are
-    /// copied to others, and when it is full, updates wait [default: 1GiB]
+    /// copied to others, and when it is full, updates wait [default: 1GiB, or less on a small machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_bytes)]
     pub log: Option<u64>,
     // `harsh` makes torn reads common, so that a test meets them: 71 million in 20 billion reads

@@ -41,6 +41,9 @@ use std::process::ExitCode;
 use clap::{CommandFactory, Parser};
 use farline_graph::Method;
 
+#[global_allocator]
+static ALLOCATOR: farline_verbs::shortage::Allocator = farline_verbs::shortage::Allocator;
+
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
 #[command(name = "farline", version = &*farline::version().leak(), max_term_width = 110, after_help = exit::STATUSES)]

@@ -45,6 +45,9 @@ pub struct Arguments {
     /// Leave the terminal and the process group of the command that started this node
     #[arg(long, hide = true)]
     detach: bool,
+    /// The cluster ends with the command that started this node
+    #[arg(long, hide = true)]
+    temporary: bool,
     #[command(flatten)]
     settings: Settings,
 }
@@ -134,6 +137,7 @@ fn serve(arguments: Arguments, log: LogQueue) -> Result<()> {
         cluster,
         listen: arguments.listen,
         advertise: arguments.advertise,
+        is_temporary: arguments.temporary,
         founders: settings.nodes,
         machine: settings.machine,
         memory_bytes: settings.memory,

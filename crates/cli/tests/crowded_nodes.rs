@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::Duration;
 
 use common::{Sandbox, assert_serves, map, signal, succeed, wait_until};
+use farline_admin::local::ClusterDirectory;
 use farline_config::ClusterName;
 use farline_protocol::wire::message::{self, Request};
 use farline_protocol::wire::version::PROTOCOL;
@@ -13,16 +15,19 @@ use farline_transport::{Endpoint, Secret};
 use farline_verbs::{Outbox, Tag};
 use rustix::process::Signal;
 
-#[test]
-fn idle_clients_leave_the_descriptors_that_a_failover_needs() {
-    const DESCRIPTORS: usize = 128;
-    let sandbox = Sandbox::new();
-    let up = sandbox.farline("up --nodes 4 --cluster lab");
+const DESCRIPTORS: usize = 128;
+
+fn start_with_few_descriptors(sandbox: &Sandbox, options: &str) -> String {
+    let up = sandbox.farline(&format!("up --nodes 4 --cluster lab{options}"));
     let mut limited = Command::new("prlimit");
     limited.arg(format!("--nofile={DESCRIPTORS}")).arg(up.get_program()).args(up.get_args());
     succeed(limited.current_dir(sandbox.path("")).env("TMPDIR", sandbox.path("").components().as_path()));
-    let cluster = sandbox.path("lab").to_str().unwrap().to_owned();
-    let (before, secret) = (map(&cluster), cluster.parse::<ClusterName>().unwrap().secret().unwrap());
+    sandbox.path("lab").to_str().unwrap().to_owned()
+}
+
+/// Connects idle clients until many have been turned away, and returns them with the reasons.
+fn crowd(cluster: &str) -> (Vec<Endpoint>, Vec<String>) {
+    let (before, secret) = (map(cluster), cluster.parse::<ClusterName>().unwrap().secret().unwrap());
 
     let (mut idlers, mut reasons) = (Vec::new(), Vec::new());
     while idlers.len() < DESCRIPTORS && reasons.len() < 40 {
@@ -40,6 +45,30 @@ fn idle_clients_leave_the_descriptors_that_a_failover_needs() {
         }
         idlers.push(idler);
     }
+    (idlers, reasons)
+}
+
+#[test]
+fn a_crowd_of_clients_keeps_no_scheduled_checkpoint_from_being_taken() {
+    let sandbox = Sandbox::new();
+    let cluster = start_with_few_descriptors(&sandbox, " --checkpoint-every 1s");
+    succeed(&mut sandbox.farline("table create kept --records 10 label:u64 --cluster lab"));
+    let taken = || ClusterDirectory::new(&sandbox.path("lab")).checkpoints().unwrap_or_default();
+    // A checkpoint that is under way leaves its descriptors free as it ends, so the crowd keeps growing.
+    let (mut crowds, mut seen) = (Vec::new(), BTreeSet::new());
+    for _ in 0..3 {
+        crowds.push(crowd(&cluster));
+        seen.extend(taken());
+        wait_until("another checkpoint has been taken", || !taken().is_subset(&seen));
+    }
+    assert!(crowds[2].1.iter().any(|reason| reason.contains("no descriptors left")), "{:?}", crowds[2].1);
+}
+
+#[test]
+fn idle_clients_leave_the_descriptors_that_a_failover_needs() {
+    let sandbox = Sandbox::new();
+    let cluster = start_with_few_descriptors(&sandbox, "");
+    let (before, (idlers, reasons)) = (map(&cluster), crowd(&cluster));
     let victim = &before.members[3];
     signal(victim.pid, Signal::KILL);
     wait_until("the node has left the map", || map(&cluster).index_of(victim.id).is_none());

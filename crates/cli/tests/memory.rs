@@ -1,11 +1,13 @@
-//! A table takes no more memory than is counted for it, and is refused if some node has no addresses for it.
+//! A table takes no more memory than is counted for it, and is refused if some node has no addresses for it. No limit
+//! that all nodes share ends them together.
 
 mod common;
 
 use std::fs;
+use std::process::Command;
 
-use common::{assert_serves, calm_map, cluster_with, connect};
-use farline::{Schema, Type};
+use common::{Sandbox, assert_serves, calm_map, cluster_with, connect, fail, succeed, wait_until};
+use farline::{Schema, Type, Update};
 use farline_admin::local::Plan;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
@@ -15,10 +17,13 @@ fn status_bytes(pid: u32, name: &str) -> u64 {
     kibibytes.unwrap().trim().parse::<u64>().unwrap() << 10
 }
 
+fn limit(pid: u32, resource: Resource, current: Option<u64>) {
+    let maximum = getrlimit(resource).maximum;
+    prlimit(Pid::from_raw(pid as i32), resource, Rlimit { current: current.or(maximum), maximum }).unwrap();
+}
+
 fn limit_address_space(pid: u32, current: Option<u64>) {
-    let maximum = getrlimit(Resource::As).maximum;
-    prlimit(Pid::from_raw(pid as i32), Resource::As, Rlimit { current: current.or(maximum), maximum })
-        .unwrap();
+    limit(pid, Resource::As, current);
 }
 
 #[test]
@@ -38,6 +43,58 @@ fn a_table_is_refused_if_members_other_than_the_sequencer_have_no_addresses_for_
 
     pids.iter().for_each(|&pid| limit_address_space(pid, None));
     client.create_table("middling", &schema, 1 << 19).unwrap();
+}
+
+#[test]
+fn even_the_smallest_table_is_refused_if_the_nodes_have_no_addresses_for_their_logs() {
+    let cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
+    for pid in cluster.pids() {
+        limit_address_space(pid, Some(status_bytes(pid, "VmSize:") + (256 << 20)));
+    }
+    let error =
+        connect(&cluster).create_table("t", &Schema::new().plain("value", Type::U64), 1).err().unwrap();
+    assert!(error.to_string().contains("short of address space") && !error.may_have_happened(), "{error}");
+}
+
+#[test]
+fn nodes_that_are_refused_memory_keep_their_records_until_they_get_it() {
+    const RECORDS: u64 = 50_000;
+    let cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
+    let (members, mut client) = (calm_map(cluster.name()).members, connect(&cluster));
+    let table = client.create_table("t", &Schema::new().plain("value", Type::U64), RECORDS).unwrap();
+    let value = table.field::<u64>("value").unwrap();
+    let mut first = Update::new();
+    first.set(0, value, 7);
+    client.update(first).unwrap();
+
+    cluster.pids().into_iter().for_each(|pid| limit(pid, Resource::Data, Some(1)));
+    let mut large = Update::new();
+    (1..RECORDS).for_each(|id| _ = large.set(id, value, id));
+    std::thread::scope(|scope| {
+        // Whether this one succeeds depends on how long the nodes wait.
+        scope.spawn(|| _ = client.update(large));
+        wait_until("some node has been refused memory", || {
+            let mut logs = fs::read_dir(format!("{}/logs", cluster.name())).unwrap();
+            logs.any(|log| fs::read_to_string(log.unwrap().path()).unwrap().contains("waits for memory"))
+        });
+        cluster.pids().into_iter().for_each(|pid| limit(pid, Resource::Data, None));
+    });
+    assert_eq!(client.read(&table, &[0]).unwrap().get(0, value), 7);
+    assert_serves(cluster.name());
+    assert_eq!(calm_map(cluster.name()).members, members);
+}
+
+#[test]
+fn only_a_temporary_cluster_starts_under_a_hard_limit_on_processor_time() {
+    let sandbox = Sandbox::new();
+    let limited = |arguments: &str| {
+        let (farline, mut limited) = (sandbox.farline(arguments), Command::new("prlimit"));
+        limited.arg("--cpu=3600").arg(farline.get_program()).args(farline.get_args());
+        limited.current_dir(sandbox.path("")).env("TMPDIR", sandbox.path("").components().as_path());
+        limited
+    };
+    fail(&mut limited("up --nodes 3 --cluster lab"), "ulimit -t");
+    succeed(&mut limited("bench moves --records 1000 --workers 1 --seconds 1"));
 }
 
 #[test]

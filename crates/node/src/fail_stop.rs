@@ -32,6 +32,16 @@ pub fn end_process_on_panic() {
     }));
 }
 
+/// A lack of memory breaks no invariant, and may reach all nodes alike. So one that holds records does not end for it.
+pub fn wait_if_refused_memory() {
+    farline_verbs::shortage::wait_from_now_on(|| {
+        log_without_waiting(
+            b"the node waits for memory, and keeps its records: raise its limits with `prlimit --as --data`, \
+              or free some memory\n",
+        );
+    });
+}
+
 /// Neither a full pipe nor another thread that holds the lock of standard error may keep the node alive.
 fn log_without_waiting(message: &[u8]) {
     let log = std::io::stderr();

@@ -1,5 +1,6 @@
 //! The node's own thread: it feeds the state machine, and carries out what that asks for.
 
+use crate::budget::Budget;
 use crate::checkpoint_store::{CheckpointStore, Scheduling};
 use crate::config_client::ConfigClient;
 use crate::directions::Guide;
@@ -35,9 +36,6 @@ const RPCS_PER_TURN: usize = 256;
 /// Every lane of the applier scans all of a cut's entries, so more than this gains nothing.
 const LANES_MAX: usize = 4;
 
-/// Updates wait while the log is full, so a size that has lost its unit must not be taken at its word.
-const LOG_BYTES_MIN: u64 = 1 << 20;
-
 /// How to run a node.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -49,6 +47,8 @@ pub struct Options {
     pub advertise: Option<SocketAddr>,
     /// How many nodes the first map waits for.
     pub founders: usize,
+    /// Whether the cluster ends with the command that has started it, so that nobody counts on its records.
+    pub is_temporary: bool,
     /// The name of its machine. The default is the host name.
     pub machine: Option<String>,
     /// What it may spend on tables. The default is what the history and the log leave of the machine's memory.
@@ -75,32 +75,20 @@ pub struct Options {
 pub fn run(options: Options) -> anyhow::Result<()> {
     fail_stop::end_process_on_panic();
     ensure!((1..=MEMBERS_MAX).contains(&options.founders), "a cluster has from 1 to {MEMBERS_MAX} nodes");
-    let mut settings = Settings { founders: options.founders, ..Settings::default() };
+    if !options.is_temporary {
+        machine::refuse_a_limit_on_time()?;
+    }
+    let Options { memory_bytes, history_bytes, log_bytes, founders, .. } = options;
+    let budget = Budget { memory_bytes, history_bytes, log_bytes }.complete(1)?;
+    let mut settings = Settings { founders, log_bytes: budget.log_bytes, ..Settings::default() }
+        .with_history(budget.history_bytes);
     settings.may_have_forerunner = !is_brand_new(&options.cluster);
-    if let Some(bytes) = options.history_bytes {
-        let (least, most) = Settings::HISTORY_BYTES.into_inner();
-        ensure!(
-            Settings::HISTORY_BYTES.contains(&bytes),
-            "a node's history takes from {} KiB to {} GiB, not {bytes} bytes",
-            least >> 10,
-            most >> 30
-        );
-        settings = settings.with_history(bytes);
-    }
-    if let Some(bytes) = options.log_bytes {
-        ensure!(
-            bytes >= LOG_BYTES_MIN,
-            "a node's log takes at least {} MiB, not {bytes} bytes",
-            LOG_BYTES_MIN >> 20
-        );
-        settings.log_bytes = bytes;
-    }
     let generation = Generation::of_this_machine().unwrap_or_else(|error| {
         tracing::warn!("this node cannot tell if its machine is copied: {error}");
         None
     });
+    farline_transport::act_as_node();
     let secret = Secret::from_bytes(options.cluster.secret()?)
-        .for_node()
         .with_protocol(PROTOCOL)
         .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);
@@ -122,7 +110,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         pid: std::process::id(),
         network: if claim.is_ok() { Presence::network() } else { 0 },
         draining: false,
-        memory_bytes: options.memory_bytes.unwrap_or_else(|| machine::memory_for_tables_bytes(&settings, 1)),
+        memory_bytes: budget.memory_bytes,
     };
     let _presence = Presence::show(me.id.0).context("cannot show this machine that the node runs")?;
     let mut metrics = options.metrics.map(|listen| Metrics::start(listen, &options.cluster)).transpose()?;
@@ -241,6 +229,9 @@ impl Host {
             if let Some(map) = self.node.map()
                 && self.introduced.replace((map.epoch, is_held_up)) != Some((map.epoch, is_held_up))
             {
+                if map.active().any(|member| map.members[member.index()].id == self.id) {
+                    fail_stop::wait_if_refused_memory();
+                }
                 self.guide.follow(map);
                 self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));

@@ -2,6 +2,7 @@
 
 pub mod machine;
 
+mod budget;
 mod checkpoint_store;
 mod config_client;
 mod control_groups;
@@ -17,6 +18,7 @@ mod thread_pool;
 mod trailing_log;
 mod whereabouts;
 
+pub use budget::Budget;
 pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use host::{Options, run};
 pub use log_queue::LogQueue;

@@ -1,29 +1,27 @@
 //! What a node finds out about the machine that it runs on.
 
 use crate::control_groups;
-use farline_protocol::node::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
-
-/// Left for batches in transit, the workers beside the node, and the system.
-const MEMORY_RESERVE_BYTES: u64 = 1280 << 20;
 
 /// How many cores this process may use.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
 }
 
-/// What each of `nodes` may spend on tables: the machine's memory, or what a job scheduler or container allows of it,
-/// less their histories, their logs and a reserve. Those are seldom all full, so they get a quarter at most.
-pub fn memory_for_tables_bytes(settings: &Settings, nodes: u64) -> u64 {
+/// The machine's memory, or what a job scheduler or container allows of it.
+pub(crate) fn memory_bytes() -> u64 {
     let system = rustix::system::sysinfo();
-    let bytes =
-        (system.totalram * u64::from(system.mem_unit)).min(control_groups::limit_bytes().unwrap_or(u64::MAX));
-    let each =
-        settings.log_bytes.saturating_add(2 * settings.pinned_history_bytes + settings.recent_history_bytes);
-    // Under a snapshot, a slot of 64 bytes may have a link of 4 beside it.
-    let reserve = MEMORY_RESERVE_BYTES + bytes / 17;
-    (bytes - each.saturating_mul(nodes).saturating_add(reserve).min(bytes / 4)) / nodes
+    (system.totalram * u64::from(system.mem_unit)).min(control_groups::limit_bytes().unwrap_or(u64::MAX))
+}
+
+/// The kernel would kill every node at about the same moment.
+pub(crate) fn refuse_a_limit_on_time() -> anyhow::Result<()> {
+    let Some(seconds) = getrlimit(Resource::Cpu).maximum else { return Ok(()) };
+    anyhow::bail!(
+        "the node would be killed after {seconds} s of processor time, and its records lost: \
+         run it where the hard `ulimit -t` is unlimited"
+    )
 }
 
 pub(crate) fn cpu_seconds_used() -> f64 {

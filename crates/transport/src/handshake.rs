@@ -22,6 +22,7 @@ use farline_verbs::Fault;
 use farline_verbs::VERSION;
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use zerocopy::IntoBytes;
 
@@ -44,6 +45,14 @@ pub type Proof = [u64; PROOF_WORDS];
 /// What an agent says before its proof: two random words, its age in microseconds, and its hints.
 type Statement = [u64; 4];
 
+static IS_IN_NODE: AtomicBool = AtomicBool::new(false);
+
+/// Says that this process is a node, so every secret that it makes from now on is [a node's](Secret::for_node). That
+/// covers the clients with which it takes and restores checkpoints.
+pub fn act_as_node() {
+    IS_IN_NODE.store(true, Relaxed);
+}
+
 /// What every member and client of one cluster knows, and nobody else.
 #[derive(Clone)]
 pub struct Secret {
@@ -62,7 +71,13 @@ impl Secret {
 
     /// The secret that [`to_bytes`](Self::to_bytes) gave.
     pub fn from_bytes(bytes: [u8; 32]) -> Secret {
-        Secret { bytes, uses_tls: false, is_for_node: false, protocol: 0, cluster: String::new() }
+        Secret {
+            bytes,
+            uses_tls: false,
+            is_for_node: IS_IN_NODE.load(Relaxed),
+            protocol: 0,
+            cluster: String::new(),
+        }
     }
 
     /// Says whether the links made with this secret use TLS. Both ends of a link must agree.

@@ -39,7 +39,7 @@ pub use disorder::Disorder;
 pub use endpoint::{Endpoint, FORMER_RELAY_SILENCE_LIMIT, RELAY_RETRY_AFTER};
 pub use farline_verbs::VERSION;
 pub use ferry::Ferry;
-pub use handshake::Secret;
+pub use handshake::{Secret, act_as_node};
 pub use machine::machine_back_off;
 pub use paths::timing::{BRIDGED_INTERVAL, DIRECT_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
 pub use paths::{Neighbours, RelayHealth, stall_detector};

@@ -24,6 +24,7 @@ pub mod outbox;
 mod peers;
 mod region;
 pub mod rules;
+pub mod shortage;
 pub mod sizes;
 
 pub use back_off::BackOff;

@@ -3,11 +3,12 @@
 //! No processor promises that a 64-byte copy is atomic, so every line is guarded by a sequence
 //! lock. The locks are striped: one per line would add to every record, and one per region would
 //! make all threads queue. All access is through atomic words, so there is no data race even when a
-//! reader has to try again. This file holds the only `unsafe` code outside the C binding.
+//! reader has to try again.
 #![allow(unsafe_code)]
 
 use crate::rules::Rule;
-use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
+use crate::shortage;
+use memmap2::{Advice, MmapMut, MmapOptions, MmapRaw, UncheckedAdvice};
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -56,18 +57,20 @@ struct Mapping {
     start: u64,
 }
 
+fn map_anonymous(bytes: u64) -> io::Result<MmapMut> {
+    MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon()
+}
+
 impl Mapping {
     fn reserve(start: u64, bytes: u64, pages: Advice) -> io::Result<Mapping> {
         let bytes = bytes.max(1).checked_next_multiple_of(LINE_BYTES).ok_or(io::ErrorKind::OutOfMemory)?;
-        let map = MmapRaw::from(
-            MmapOptions::new().len(bytes as usize).no_reserve_swap().map_anon().map_err(|error| {
-                let why = format!(
-                    "cannot reserve {} MiB of address space, which `ulimit -v` may limit: {error}",
-                    bytes >> 20
-                );
-                io::Error::new(error.kind(), why)
-            })?,
-        );
+        let map = MmapRaw::from(shortage::obtain(|| map_anonymous(bytes)).map_err(|error| {
+            let why = format!(
+                "cannot reserve {} MiB of address space, which `ulimit -v` may limit: {error}",
+                bytes >> 20
+            );
+            io::Error::new(error.kind(), why)
+        })?);
         // Only a hint: where huge pages are off, the region works the same.
         let _ = map.advise(pages);
         Ok(Mapping { map, start })
@@ -106,6 +109,11 @@ impl Region {
     /// As [`new`](Self::new), for a region of which only scattered parts will be used.
     pub fn sparse(bytes: u64) -> io::Result<Region> {
         Mapping::reserve(0, bytes, Advice::NoHugePage).map(Region::of)
+    }
+
+    /// Whether there are addresses for so large a region now. This never [waits](shortage) for them.
+    pub fn would_fit(bytes: u64) -> bool {
+        map_anonymous(bytes).is_ok()
     }
 
     /// The first `bytes` of a file, which must stay that long, in common with all who map it. The locks of lines are each

@@ -13,8 +13,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_node::machine;
-use farline_protocol::node::Settings;
+use farline_node::{Budget, machine};
 use farline_transport::Disorder;
 use rustix::process::{Pid, Signal};
 
@@ -179,8 +178,7 @@ impl LocalCluster {
         } = self.plan;
         // Each counts twice, since the applier gets as many, and the workers need cores too.
         let agent_threads = agent_threads.unwrap_or_else(|| (machine::cores() / (3 * nodes)).max(1));
-        let memory_bytes = memory_bytes
-            .unwrap_or_else(|| machine::memory_for_tables_bytes(&Settings::default(), nodes as u64));
+        let budget = Budget { memory_bytes, history_bytes, log_bytes }.complete(nodes as u64)?;
         let is_own = self.reaper.is_none() || self.directory.identity() == self.identity;
         ensure!(is_own, "the cluster at {} has been taken down", self.name);
         let (number, log) = self.directory.create_log()?;
@@ -191,9 +189,9 @@ impl LocalCluster {
             .args(site.listen.map(|address| format!("--listen={address}")))
             .args(site.advertise.map(|address| format!("--advertise={address}")))
             .args(site.source.map(|address| format!("--source={address}")))
-            .args(["--memory", &memory_bytes.to_string()])
-            .args(history_bytes.map(|bytes| format!("--history={bytes}")))
-            .args(log_bytes.map(|bytes| format!("--log={bytes}")))
+            .args(["--memory", &budget.memory_bytes.to_string()])
+            .args([format!("--history={}", budget.history_bytes), format!("--log={}", budget.log_bytes)])
+            .args(self.is_temporary.then_some("--temporary"))
             .args(checkpoint_interval.map(|it| format!("--checkpoint-every={}ms", it.as_millis())))
             .args(["--agent-threads", &agent_threads.to_string()])
             .args(["--disorder", &disorder.to_string()])

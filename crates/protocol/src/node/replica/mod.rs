@@ -36,7 +36,7 @@ use std::io;
 use std::sync::Arc;
 
 /// What a node may yet need for its buffers and threads, beside its log.
-const SPARE_ADDRESS_BYTES: u64 = 1 << 30;
+pub const SPARE_ADDRESS_BYTES: u64 = 1 << 30;
 
 /// About the most that one response has of the log. Replaying that takes a few milliseconds.
 const LOG_RESPONSE_BYTES: u64 = 1 << 20;
@@ -236,7 +236,7 @@ impl Replica {
     /// Whether it could take on tables of so many bytes, and still have addresses for all else that it may need.
     pub fn try_address_space(&self, shared: &Shared, bytes: u64) -> Response {
         let spare_bytes = self.settings.log_bytes.saturating_add(SPARE_ADDRESS_BYTES);
-        if Region::sparse(bytes.saturating_add(spare_bytes)).is_ok() {
+        if Region::would_fit(bytes.saturating_add(spare_bytes)) {
             return Response::Done;
         }
         Response::Rejected(Rejection::TooLarge(format!(

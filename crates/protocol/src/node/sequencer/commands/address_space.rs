@@ -1,18 +1,20 @@
 //! Asks the active members whether they have addresses for new tables, before those are put in a cut.
 //!
-//! Every member reserves addresses for the whole of a table as it applies the cut, and ends if it cannot. A limit on
-//! address space is usually the same everywhere, so they would all end together.
+//! Every member reserves addresses for the whole of a table as it applies the cut, and waits if it cannot. A limit on
+//! address space is usually the same everywhere, so they would all wait together.
 
 use crate::Time;
 use crate::model::ids::MemberIndex;
 use crate::model::metadata::Metadata;
 use crate::node::context::{Role, RpcId, Shared, purpose};
+use crate::node::replica::SPARE_ADDRESS_BYTES;
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::message::{self, Rejection, Request, Response};
 use crate::wire::tags::{self, Label};
-use farline_verbs::Outbox;
+use farline_verbs::{Outbox, Region};
 
-/// The members are asked whenever the tables grow past a multiple of this. They keep far more to spare.
+/// The members are asked whenever the tables grow past a multiple of this, or this node is short itself. They keep far
+/// more to spare.
 const UNASKED_BYTES: u64 = 16 << 20;
 
 /// One question is under way at a time.
@@ -41,7 +43,9 @@ impl AddressSpace {
         bytes: u64,
     ) -> Result<bool, Rejection> {
         let reserved_bytes: u64 = metadata.tables.values().map(|entry| entry.shape.reserved_bytes()).sum();
-        if bytes < UNASKED_BYTES - reserved_bytes % UNASKED_BYTES {
+        if bytes < UNASKED_BYTES - reserved_bytes % UNASKED_BYTES
+            && (bytes == 0 || Region::would_fit(SPARE_ADDRESS_BYTES))
+        {
             return Ok(true);
         }
         // An answer serves once, since the room is then taken. To a later caller it would be stale.
