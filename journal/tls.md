@@ -23,6 +23,8 @@ trap: bytes that were slipped in behind the challenge would be taken for protect
 
 ## Cost
 
+[Bug 160](bugs/bug-160-plain-traffic-by-default.md) made TLS the default between machines, and has the current figures.
+
 Release build, loopback, 2027-01-04. Three runs of each, alternating. The machine's 32 cores were shared, at a load
 of 45 to 75, so rates swing by a factor of two and processor time is the figure to trust.
 
