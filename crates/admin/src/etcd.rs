@@ -3,7 +3,7 @@
 use crate::restore::read_configuration;
 use farline::{Error, Result};
 use farline_config::{ClusterName, ConfigStore, EtcdMember, EtcdRoster, Roll, Service, Signpost};
-use farline_protocol::map::Map;
+use farline_protocol::map::{Map, Member};
 use farline_protocol::timing::SILENCE_LIMIT;
 use farline_protocol::wire::directions::Directions;
 use farline_protocol::wire::message::decode;
@@ -18,13 +18,12 @@ const IDLE_LIMIT: Duration = Duration::from_secs(100);
 /// The same before a stop, once the machines that stay have a quorum.
 const SHORT_IDLE_LIMIT: Duration = Duration::from_secs(5);
 
-/// The nodes that are active and are not being drained, or else the founders, each with its machine.
-pub fn staying_nodes(cluster: &ClusterName) -> Result<BTreeMap<SocketAddr, String>> {
+/// The nodes that are active, or else the founders.
+pub fn active_nodes(cluster: &ClusterName) -> Result<BTreeMap<SocketAddr, Member>> {
     let (_, configuration) = read_configuration(&mut cluster.config_store())?;
     let active =
         configuration.map().into_iter().flat_map(|map| map.active().map(|it| &map.members[it.index()]));
-    let staying = active.chain(&configuration.founders).filter(|it| !it.draining);
-    Ok(staying.map(|it| (it.address, it.machine.clone())).collect())
+    Ok(active.chain(&configuration.founders).map(|it| (it.address, it.clone())).collect())
 }
 
 /// Whether the map has this node as draining, if it has it at all.
@@ -65,8 +64,14 @@ pub fn await_handover(cluster: &ClusterName, node: SocketAddr, announce: impl Fn
 /// is over, and names those that must be started all the same.
 pub(crate) fn await_handovers(cluster: &ClusterName, map: &Map) -> Result<()> {
     let mut roster = EtcdRoster::of(cluster);
-    if !cluster.is_guarded() || (0..2).all(|_| roster.call_roll().is_err()) {
+    if !cluster.is_guarded() {
         return Ok(());
+    }
+    if (0..2).all(|_| roster.call_roll().is_err()) {
+        if !roster.search_beside(map.members.iter().map(|it| it.address)) {
+            return Ok(());
+        }
+        roster = EtcdRoster::of(cluster);
     }
     let stays =
         |member: &EtcdMember| map.members.iter().any(|it| it.address == member.node() && !it.draining);

@@ -69,3 +69,16 @@ fn logs_that_are_kept_after_a_violation_get_a_new_folder_that_only_their_owner_c
         assert_eq!((mode & 0o077, logs), (0, 3));
     }
 }
+
+/// Root's commands write there too, and the cluster's owner must be able to read that.
+#[test]
+fn the_map_in_a_private_folder_is_readable_whatever_its_writers_umask() {
+    let sandbox = cluster();
+    let checkpoint = sandbox.farline("checkpoint --cluster lab");
+    let mut masked = std::process::Command::new("sh");
+    masked.args(["-c", "umask 077; exec \"$0\" \"$@\""]).arg(checkpoint.get_program());
+    succeed(masked.args(checkpoint.get_args()).current_dir(sandbox.path("")));
+    let mut values = all_under(&sandbox.path("lab/register"));
+    values.retain(|path| path.file_name().unwrap().to_str().unwrap().starts_with("value"));
+    assert!(!values.is_empty() && values.iter().all(|path| mode(path) == 0o644));
+}

@@ -125,6 +125,11 @@ impl Directory {
         };
         let new = Entry::new(expected.count + 1)?;
         fs::write(new.path(&self.folder, VALUE), value)?;
+        // The folder keeps others out. Its owner must be able to read what root has written, whatever root's umask is.
+        unless_missing(fs::set_permissions(
+            new.path(&self.folder, VALUE),
+            fs::Permissions::from_mode(0o644),
+        ))?;
         let renamed = fs::rename(old.path(&self.folder, HEAD), new.path(&self.folder, HEAD));
         if unless_missing(renamed)?.is_none() {
             self.remove_value(new);

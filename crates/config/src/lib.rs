@@ -97,7 +97,13 @@ impl ConfigStore {
     /// Asks each member of etcd, if it is in one.
     pub fn health(&self) -> Option<EtcdHealth> {
         let Backend::Etcd(etcd) = &self.0 else { return None };
-        Some(EtcdRoster::of(&etcd.cluster).health())
+        let (cluster, mut roster) = (&etcd.cluster, EtcdRoster::of(&etcd.cluster));
+        let health = roster.health();
+        // All the members that this machine knows of may have been replaced.
+        let has_moved = !health.has_quorum
+            && cluster.is_guarded()
+            && roster.search_beside(cluster.remembered_addresses());
+        Some(if has_moved { EtcdRoster::of(cluster).health() } else { health })
     }
 
     /// For one of the many processes on which no failover waits. They spread over etcd's members, and the longer a request

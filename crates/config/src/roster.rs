@@ -7,7 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 
 use crate::members::{Members, at_once, number};
-use crate::{ClusterName, Error, Ledger, Seat, Service};
+use crate::{ClusterName, Error, Ledger, SEATS, Seat, Service};
 
 /// How long one member has to answer.
 pub(crate) const ANSWER_WAIT: Duration = Duration::from_millis(1500);
@@ -213,6 +213,18 @@ impl EtcdRoster {
         let line_to = self.members.lines();
         let ask = |it: &String| line_to(it, ANSWER_WAIT).read().is_ok().then(|| it.clone());
         at_once(endpoints, ask).into_iter().flatten().collect()
+    }
+
+    /// Looks for members that this machine does not know of beside some of these nodes, and remembers them. Returns
+    /// whether it has found any.
+    pub fn search_beside(&self, nodes: impl IntoIterator<Item = SocketAddr>) -> bool {
+        let known = self.cluster.endpoints();
+        let others = nodes.into_iter().map(EtcdMember::endpoint_beside).filter(|it| !known.contains(it));
+        let found = self.serving_among(&fastrand::choose_multiple(others, 2 * SEATS));
+        if !found.is_empty() {
+            self.cluster.remember_endpoints(&[&found[..], &self.cluster.remembered_endpoints()].concat());
+        }
+        !found.is_empty()
     }
 
     fn put(&self, ledger: &Ledger) -> Value {

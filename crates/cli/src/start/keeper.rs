@@ -1,6 +1,7 @@
 //! Finds out how etcd's members stand, and makes the changes that `seats` gives to this machine.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -38,6 +39,13 @@ pub struct Keeper {
     pub is_leaving: bool,
     /// Whether something may fall to this machine at any moment.
     pub is_alert: bool,
+}
+
+/// What the map adds to a [`Scene`].
+#[derive(Default)]
+struct Nodes {
+    expected: Vec<String>,
+    draining: Vec<SocketAddr>,
 }
 
 impl Keeper {
@@ -99,18 +107,18 @@ impl Keeper {
         self.is_alert = self.has_member() || is_unsettled;
 
         // A drain may take long and cannot be called off, so the handover does not wait for its end.
-        if self.has_member() || self.is_draining || self.decide(&roll, &[], &[]) != Step::Rest {
+        if self.has_member() || self.is_draining || self.decide(&roll, &[], &Nodes::default()) != Step::Rest {
             let is_draining = farline_admin::is_draining(&mut self.config_store, self.plan.endpoint(0));
             self.is_draining = is_draining.unwrap_or(self.is_draining);
         }
         // The many machines without a member go by the ledger, until they are about to act on another's member.
         let mut findings = if self.has_member() { self.roster.examine(&roll) } else { Vec::new() };
         self.take_notes(&mut roll, &findings)?;
-        let mut step = self.decide(&roll, &findings, &[]);
+        let mut step = self.decide(&roll, &findings, &Nodes::default());
         if matches!(step, Step::Remove(_)) || (matches!(step, Step::Promote(_)) && findings.is_empty()) {
-            let expected = self.expected(&roll)?;
+            let nodes = self.nodes(&roll)?;
             findings = self.roster.examine(&roll);
-            step = self.decide(&roll, &findings, &expected);
+            step = self.decide(&roll, &findings, &nodes);
         }
         match &step {
             Step::Rest | Step::Wait => {
@@ -145,13 +153,13 @@ impl Keeper {
         }
     }
 
-    fn decide(&self, roll: &Roll, findings: &[Finding], expected: &[String]) -> Step {
+    fn decide(&self, roll: &Roll, findings: &[Finding], nodes: &Nodes) -> Step {
         let mut own = self.own();
         own.is_broken |= roll.members.iter().zip(findings).any(|(member, &finding)| {
             let hangs = self.member.is_steady() && roll.seat(member).service == Service::Gone;
             member.peer == own.peer && (finding == Finding::Alone || (finding == Finding::Silent && hangs))
         });
-        scene(roll, findings, expected).next_step(&own)
+        scene(roll, findings, nodes).next_step(&own)
     }
 
     fn take_notes(&mut self, roll: &mut Roll, findings: &[Finding]) -> Result<()> {
@@ -197,14 +205,16 @@ impl Keeper {
             && !farline_admin::has_served(&self.plan.cluster().to_string())
     }
 
-    /// See [`Scene::expected`].
-    fn expected(&self, roll: &Roll) -> Result<Vec<String>> {
-        if self.voters.1.elapsed() > SUCCESSION_MAX {
-            return Ok(Vec::new());
+    fn nodes(&self, roll: &Roll) -> Result<Nodes> {
+        let (mut nodes, is_late) = (Nodes::default(), self.voters.1.elapsed() > SUCCESSION_MAX);
+        for node in farline_admin::active_nodes(&self.plan.cluster())?.into_values() {
+            if node.draining {
+                nodes.draining.push(node.address);
+            } else if !is_late && roll.voters().all(|it| it.node() != node.address) {
+                nodes.expected.push(node.machine);
+            }
         }
-        let mut nodes = farline_admin::staying_nodes(&self.plan.cluster())?;
-        nodes.retain(|&node, _| roll.voters().all(|it| it.node() != node));
-        Ok(nodes.into_values().collect())
+        Ok(nodes)
     }
 
     fn join(&mut self) -> Result<()> {
@@ -216,7 +226,8 @@ impl Keeper {
     }
 
     fn remove(&mut self, mut roll: Roll, findings: &[Finding], member: &EtcdMember) -> Result<()> {
-        let heir = scene(&roll, findings, &[]).heir(member).context("no other member serves")?.clone();
+        let heir =
+            scene(&roll, findings, &Nodes::default()).heir(member).context("no other member serves")?.clone();
         let mut ledger = roll.ledger.clone();
         if !std::mem::replace(&mut ledger.seats.entry(member.id).or_default().is_dismissed, true) {
             self.roster.record(&mut roll, ledger)?;
@@ -241,19 +252,13 @@ impl Keeper {
         let cluster = self.plan.cluster();
         let nodes =
             farline_admin::nodes_known_here(&cluster).unwrap_or_else(|| cluster.remembered_addresses());
-        let known = cluster.endpoints();
-        let mut others = Vec::from_iter(nodes.into_iter().map(EtcdMember::endpoint_beside));
-        others.retain(|it| !known.contains(it));
-        let found = self.roster.serving_among(&fastrand::choose_multiple(others, 2 * SEATS));
-        if !found.is_empty() {
-            cluster.remember_endpoints(&[found, cluster.remembered_endpoints()].concat());
-        }
+        self.roster.search_beside(nodes);
         self.next_search = Instant::now() + SEARCH_INTERVAL;
     }
 }
 
 /// Without `findings`, it goes by the ledger.
-fn scene<'a>(roll: &'a Roll, findings: &[Finding], expected: &'a [String]) -> Scene<'a> {
+fn scene<'a>(roll: &'a Roll, findings: &[Finding], nodes: &'a Nodes) -> Scene<'a> {
     let serves = |&(index, member): &(usize, &EtcdMember)| match findings.get(index) {
         Some(&finding) => finding == Finding::Serves,
         None => roll.seat(member).service == Service::Serving,
@@ -261,6 +266,7 @@ fn scene<'a>(roll: &'a Roll, findings: &[Finding], expected: &'a [String]) -> Sc
     Scene {
         roll,
         serving: roll.members.iter().enumerate().filter(serves).map(|(_, it)| it.id).collect(),
-        expected,
+        expected: &nodes.expected,
+        draining: &nodes.draining,
     }
 }

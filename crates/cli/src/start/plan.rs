@@ -324,10 +324,10 @@ impl Plan {
             );
         }
         // One that was mistaken must not stand in the way of the right one.
-        self.check_secret(to_join).inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
+        self.check_secret(to_join, is_missing).inspect_err(|_| _ = is_missing.then(|| fs::remove_file(&path)))
     }
 
-    fn check_secret(&mut self, to_join: Option<&ClusterName>) -> Result<()> {
+    fn check_secret(&mut self, to_join: Option<&ClusterName>, is_given: bool) -> Result<()> {
         let (cluster, path) = (self.cluster().with_mark(None), self.cluster().secret_path()?);
         cluster.uses_tls()?;
         let out_of_reach = || format!("cannot reach {cluster} with the secret in {}", path.display());
@@ -336,14 +336,16 @@ impl Plan {
             retry(REACHING_TIMEOUT, || named.identified()?.mark().with_context(out_of_reach))?;
         }
         let fingerprint = Mark::fingerprint(&cluster.secret()?);
+        // A machine leaves its cluster only if it is told to, and not because it finds another secret.
+        let may_change = self.fingerprint.is_none() || self.is_founding || to_join.is_some() || is_given;
         if self.fingerprint.replace(fingerprint.clone()) == Some(fingerprint) {
             return Ok(());
         }
         // Another machine with the same home was quicker.
         self.is_founding = false;
         ensure!(
-            !etcd_member::has_data(self),
-            "{} is of a cluster with another secret than {}; if that cluster is gone, remove the folder, which holds no records",
+            may_change && !etcd_member::has_data(self),
+            "{} is of a cluster with another secret than {}; name the right file in {SECRET_FILE_VARIABLE}, or if that cluster is gone, remove the folder, which holds no records",
             self.folder().display(),
             path.display()
         );

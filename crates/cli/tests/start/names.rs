@@ -159,3 +159,14 @@ fn a_running_machine_does_not_claim_to_have_joined_a_cluster_in_another_etcd() {
         "is of another cluster",
     );
 }
+
+#[test]
+fn a_machine_without_a_member_is_not_started_again_with_another_clusters_secret() {
+    let machines = Machines::new(9);
+    machines.found(0..6, 111);
+    machines.found(6..9, 222);
+    machines.power_off(5);
+    let mut start = machines.farline(8, "start --data");
+    fail(start.arg(machines.folder("5").parent().unwrap()), "is of a cluster with another secret");
+    succeed(&mut machines.farline(5, "start"));
+}

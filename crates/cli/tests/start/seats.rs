@@ -228,3 +228,43 @@ fn nodes_follow_the_members_though_nothing_can_be_noted_in_their_homes() {
     machines.power_off(0);
     machines.await_whole(0, 4);
 }
+
+#[test]
+fn a_drain_that_cannot_end_leaves_etcd_its_five_members() {
+    let machines = Machines::new(5);
+    for machine in 0..5 {
+        succeed(machines.start_as(machine, machine, (machine > 0).then_some(0)).args(["--memory", "16MiB"]));
+    }
+    machines.await_whole(0, 5);
+    succeed(&mut machines.farline(0, "table create graph --records 380000 label:u64"));
+    succeed(&mut machines.farline(0, "update graph 7.label=42"));
+    let drain = machines.farline(0, &format!("drain {}:7400", machines.hosts[4])).output().unwrap();
+    assert_eq!(drain.status.code(), Some(4), "{drain:?}");
+    let is_held_back = || machines.status_on(0)["etcd"]["trouble"].to_string().contains("must keep running");
+    wait_until("the member is known to be leaving", is_held_back);
+    // The supervisors look twice a second.
+    thread::sleep(std::time::Duration::from_secs(3));
+    assert_eq!(machines.voters(0).len(), 5);
+    [2, 3].into_iter().for_each(|machine| machines.power_off(machine));
+    assert_eq!(succeed(&mut machines.farline(0, "get graph 7")), "7: label=42\n");
+}
+
+#[test]
+fn a_machine_without_a_node_finds_etcd_after_all_its_members_have_moved() {
+    let machines = Machines::new(8);
+    machines.found(0..5, 42);
+    machines.await_whole(0, 5);
+    let heads = [8, 9];
+    for head in heads {
+        fs::create_dir_all(machines.secret(head).parent().unwrap()).unwrap();
+        fs::copy(machines.secret(0), machines.secret(head)).unwrap();
+        succeed(&mut machines.farline(head, "status"));
+    }
+    (5..8).for_each(|machine| _ = succeed(&mut machines.start_as(machine, machine, Some(0))));
+    machines.await_whole(7, 8);
+    heads.into_iter().for_each(|head| _ = succeed(&mut machines.farline(head, "get graph 7")));
+    machines.drain_together(0..5, 7);
+
+    wait_until("etcd has been found", || machines.status_on(8)["etcd"]["has_quorum"] == true);
+    assert_eq!(crate::common::json(&mut machines.farline(9, "stop"))["is_map_cleared"], true);
+}

@@ -54,6 +54,8 @@ pub struct Scene<'a> {
     pub serving: BTreeSet<u64>,
     /// The machine of each supervisor that has no vote, and can be expected to ask for one.
     pub expected: &'a [String],
+    /// The nodes that are being drained, and still serve. That may last, so their members make way only for a successor.
+    pub draining: &'a [SocketAddr],
 }
 
 /// Those of `machines`, by index, that should have a vote. Where it makes no difference, the earlier have it.
@@ -150,7 +152,9 @@ impl Scene<'_> {
         let awaits_successor = self.seated_with(self.expected).iter().any(|&index| index >= staying);
         let can_shrink = !awaits_successor && self.spare_among(|it| !unwanted.contains(&it)) > 0;
         let least_needed = |&member: &&EtcdMember| (self.spare_among(|it| it != member), !self.stays(member));
-        unwanted.iter().copied().max_by_key(least_needed).filter(|_| self.is_overfull() || can_shrink)
+        let may_go =
+            |it: &&EtcdMember| self.is_overfull() || (can_shrink && !self.draining.contains(&it.node()));
+        unwanted.iter().copied().filter(may_go).max_by_key(least_needed)
     }
 
     /// The voters that have not gone, but are leaving or are not among the strongest.

@@ -89,7 +89,7 @@ impl World {
         };
         let expected = Vec::from_iter(self.supervisors.iter().filter(may_come).map(|it| it.machine.clone()));
         let serving = self.roll.members.iter().filter(|it| self.serves(it)).map(|it| it.id).collect();
-        Scene { roll: &self.roll, serving, expected: &expected }.next_step(&own)
+        Scene { roll: &self.roll, serving, expected: &expected, draining: &[] }.next_step(&own)
     }
 
     fn carry_out(&mut self, index: usize, step: Step, revision: u64) {
