@@ -38,6 +38,7 @@ mod column;
 mod connection;
 mod driver;
 mod each;
+mod effect;
 mod error;
 mod export;
 mod fetch;

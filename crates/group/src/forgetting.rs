@@ -1,14 +1,15 @@
 //! Forgetting a queue and kept parcels, so that a stage which does that is still safe to do again.
 //!
-//! What the stage has used is only hidden at first. The commit that ends the stage marks it as forgotten, in the same
-//! update, and it is dropped after that. If the group changes before, the stage finds it again as it was.
+//! What the stage has used is only hidden at first. The commit that ends the stage makes it forgotten, in the same
+//! update, and it is dropped after that. If the group changes before, the stage finds it again.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use farline::{Client, Result, Table, Update};
 
 use crate::Group;
 use crate::meeting::{Session, call};
+use crate::queue::resuming::{Lateness, other_turns};
 use crate::tables::{Tables, check_name, is_same};
 
 /// What a member has done with a name since it has joined, or since the last commit.
@@ -22,14 +23,24 @@ pub struct Usage {
     pub are_parcels_hidden: bool,
     /// Whether they were, when the stage kept others under their name.
     pub has_replaced_hidden: bool,
-    pub hidden_queues: u32,
+    /// How many queues of this name it has used and forgotten.
+    pub turn: u32,
+    /// Whether a task that was handed out again has come to an update that would have changed a record.
+    pub has_left_out_changes: bool,
 }
 
 #[derive(Default)]
 pub struct Forgetting {
     usages: HashMap<String, Usage>,
-    /// For each name whose queues may be hidden and not yet marked: the first version that is not hidden.
-    pub floors: HashMap<String, (u64, u32)>,
+    /// For each name, the last turn to which an earlier try at this stage has come.
+    pub former_turns: HashMap<String, u32>,
+    /// Why the stage that is being ended must not count.
+    pub refusal: Option<String>,
+    /// The names that are [`Lateness::Suspect`].
+    pub suspects: HashSet<String>,
+    /// Whether this generation has ended a stage, and whether it has claimed a task or forgotten anything.
+    pub has_committed: bool,
+    pub has_advanced: bool,
     /// In the first member: the hidden tables, each with the update that marks it.
     hidden: Vec<(Table, Update)>,
     /// In the first member: for parcels that replace hidden ones, the update that says that they are whole.
@@ -58,15 +69,34 @@ impl Forgetting {
         !self.usages.is_empty()
     }
 
+    fn is_behind_commit(&self, name: &str) -> bool {
+        self.has_committed && self.usages.get(name).is_none_or(|it| !it.has_claimed && it.turn == 0)
+    }
+
     pub fn is_hidden(&self, table: &Table) -> bool {
         self.hidden.iter().any(|(hidden, _)| is_same(hidden, table))
     }
 
-    /// Adds the marks to the update that ends the stage.
-    pub fn commit(&mut self, update: &mut Update) {
+    /// For when the program has come to the end of the stage.
+    pub fn check_turns(&mut self) {
+        for (name, former) in self.former_turns.drain() {
+            let usage = self.usages.get(&name).copied().unwrap_or_default();
+            if usage.has_left_out_changes && usage.turn + u32::from(usage.has_claimed) <= former {
+                self.refusal = Some(other_turns(&name));
+            }
+        }
+    }
+
+    pub fn end_stage(&mut self) {
+        self.check_turns();
+        self.has_committed = true;
         self.usages.clear();
         self.due.append(&mut self.hidden);
         self.replacements.drain().for_each(|(_, whole)| _ = self.due_replacements.append(&whole));
+    }
+
+    /// Adds the marks to the update that commits.
+    pub fn mark_due(&self, update: &mut Update) {
         update.append(&self.due_replacements);
         self.due.iter().for_each(|(_, mark)| _ = update.append(mark));
     }
@@ -74,7 +104,6 @@ impl Forgetting {
     /// For when that update has happened.
     pub fn drop_due(&mut self, client: &mut Client) -> Result<()> {
         self.due_replacements = Update::new();
-        self.floors.retain(|name, _| self.usages.contains_key(name));
         self.due.drain(..).try_for_each(|(table, _)| client.drop_table(&table))
     }
 }
@@ -84,20 +113,39 @@ impl Group {
     /// stay in the store until it is committed, in case it must be done again.
     pub fn forget(&mut self, client: &mut Client, name: &str) -> Result<()> {
         let tables = self.tables.clone();
-        self.together(client, |session, client| session.forget(client, &tables, name))
+        let behind =
+            self.session.as_ref().filter(|it| it.forgetting.is_behind_commit(name)).map(|it| it.commits);
+        match self.together(client, |session, client| session.forget(client, &tables, name)) {
+            Ok(true) => self.late_forgets.add(name),
+            Ok(false) => {}
+            Err(error) => {
+                // The work of an earlier generation leaves the session as it is.
+                if let Some(commits) = behind.filter(|_| self.session.is_none()) {
+                    self.late_forgets.failed = Some((name.into(), commits));
+                }
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
 
 impl Session {
-    fn forget(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<()> {
+    /// It says whether the call was [`Lateness::Habitual`].
+    fn forget(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         check_name("kept parcels or a queue", name)?;
         let usage = self.forgetting.usage(name);
         let [claims, reads] =
             [&mut usage.has_claimed, &mut usage.has_read].map(std::mem::take).map(u64::from);
         let users = self.meet(client, call("forget", name), claims << 32 | reads, Update::new())?;
         self.forgetting.drop_due(client)?;
-        self.forget_queue(client, tables, name, users >> 32 > 0)?;
+        self.forgetting.has_advanced = true;
+        let own = self.forget_queue(client, tables, name, users >> 32 > 0)?;
         self.forget_parcels(client, tables, name, users as u32 > 0)?;
-        self.barrier(client, call("forgotten", ()))
+        let lateness = self.meet(client, call("forgotten", ()), own as u64, Update::new())?;
+        if lateness == Lateness::Suspect as u64 {
+            self.forgetting.suspects.insert(name.into());
+        }
+        Ok(lateness == Lateness::Habitual as u64)
     }
 }

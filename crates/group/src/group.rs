@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Error, Result};
+use farline::{Client, Error, Result, Update};
 
 use crate::generation::Generation;
 use crate::heart::{Heart, News};
@@ -13,7 +13,9 @@ use crate::ledger::Ledger;
 use crate::meeting::{Session, call};
 use crate::patience::Patience;
 use crate::plan::Plan;
+use crate::queue::resuming::LateForgets;
 use crate::roster::{Loss, Phase};
+use crate::stages::Committed;
 use crate::tables::Tables;
 use crate::{CHANGED, watch};
 
@@ -65,6 +67,7 @@ pub struct Group {
     /// How often it has failed by itself in each stage that it has begun with.
     retries: HashMap<u64, u32>,
     pub(crate) stage: u64,
+    pub(crate) late_forgets: LateForgets,
     hold: Hold,
     has_finished: bool,
 }
@@ -105,6 +108,7 @@ impl Group {
             key_levels,
             retries,
             stage: 0,
+            late_forgets: LateForgets::default(),
             hold: Hold::default(),
             has_finished: false,
         })
@@ -221,9 +225,13 @@ impl Group {
             self.viewed.as_ref().is_some_and(|it| it.layout.members == generation.layout.members);
         self.hold.take(client, &self.tables, generation, rank, are_members_the_same)?;
         let mut session = Session::new(Arc::clone(generation), rank, &self.tables.plan);
-        session.barrier(client, call("join", ()))?;
-        let (stage, state, commits) = self.read_stage(client)?;
-        session.commits = commits;
+        let has_queues = session.recall_queues(client, &self.tables, &self.late_forgets)?;
+        let has_queues = session.meet(client, call("join", ()), has_queues.into(), Update::new())? > 0;
+        let Committed { stage, state, commits, .. } = Committed::read(client, &self.tables.board)?;
+        (session.commits, session.first_state) = (commits, state.clone());
+        if has_queues {
+            session.resume_queues(client, &self.tables, &mut self.late_forgets)?;
+        }
         self.session = Some(session);
         Ok((stage, state))
     }
@@ -321,6 +329,7 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
+        self.session.iter_mut().for_each(|session| session.forgetting.check_turns());
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)
@@ -410,9 +419,14 @@ impl Group {
         if let Err(late @ Error::GroupChanged { .. }) = self.check_caller(client) {
             return Err(late);
         }
+        let refusal =
+            self.session.as_mut().and_then(|it| Some((it.forgetting.refusal.take()?, self.tables.clone())));
         let result = self.session(client).and_then(|session| {
             if client.may_have_refused_timely_work() {
                 return Err(CHANGED);
+            }
+            if let Some((reason, tables)) = refusal {
+                return session.refuse(client, &tables, &reason);
             }
             let result = call(session, client)?;
             session.forgetting.drop_due(client).map(|()| result)

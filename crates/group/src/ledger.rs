@@ -41,7 +41,9 @@ pub struct Entry {
     pub key: Key,
     /// The generation in which a task was last claimed.
     pub claimed: u32,
-    pieces: u32,
+    /// Whether a task's update has happened before it was handed out again.
+    pub has_happened: bool,
+    pub pieces: u32,
     fingerprint: u64,
 }
 
@@ -64,11 +66,11 @@ pub struct Once<'a> {
 #[derive(Clone, Debug)]
 pub struct Ledger {
     pub table: Table,
-    key: Field<Bytes>,
-    fingerprint: Field<u64>,
-    pieces: Field<u32>,
+    pub key: Field<Bytes>,
+    pub fingerprint: Field<u64>,
+    pub pieces: Field<u32>,
     pub claimed: Field<u32>,
-    /// In the last record of a queue, how many tasks are done.
+    /// In the last record of a queue, how many tasks are done. In a task's, how often it was handed out after it was done.
     pub finished: Field<u64>,
 }
 
@@ -98,6 +100,7 @@ impl Ledger {
             id,
             key: records.get(index, self.key).try_into().expect("the field holds a key"),
             claimed: records.get(index, self.claimed),
+            has_happened: records.get(index, self.finished) > 0,
             pieces: records.get(index, self.pieces),
             fingerprint: records.get(index, self.fingerprint),
         }

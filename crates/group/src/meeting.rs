@@ -54,6 +54,8 @@ pub struct Session {
     pub forgetting: Forgetting,
     /// How many stages the group has committed, in all its generations.
     pub commits: u64,
+    /// The state from which this generation has resumed.
+    pub first_state: Vec<u8>,
     pub deposits: u64,
     pub last_depot: Option<(Depot, Table)>,
 }
@@ -76,6 +78,7 @@ impl Session {
             queues,
             forgetting: Forgetting::default(),
             commits: 0,
+            first_state: Vec::new(),
             deposits: 0,
             last_depot: None,
         }

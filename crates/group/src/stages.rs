@@ -1,6 +1,7 @@
-//! Committing a stage. The board holds its number, its state, and how many commits there have been.
+//! Committing a stage. The board holds its number, its state, how many commits there have been, and by which generation.
 
-use farline::{Client, Error, Result, Update};
+use farline::{Client, Error, Result, Table, Update};
+use serde::{Deserialize, Serialize};
 
 use crate::group::in_doubt;
 use crate::meeting::call;
@@ -10,19 +11,54 @@ use crate::{Group, pages};
 /// The most that [`Group::commit`] keeps with a stage.
 pub const STATE_BYTES_MAX: usize = 64 << 10;
 
+#[derive(Default, Serialize, Deserialize)]
+pub struct Committed {
+    pub stage: u64,
+    pub state: Vec<u8>,
+    pub commits: u64,
+    generation: u32,
+}
+
+impl Committed {
+    pub fn read(client: &mut Client, board: &Table) -> Result<Committed> {
+        let Some(mut bytes) = pages::read_encoded(client, board, STAGE_PAGE)? else {
+            return Ok(Committed::default());
+        };
+        // A checkpoint may hold a stage without the last two numbers. These are then read as them.
+        bytes.extend([0, 0]);
+        pages::decode(&bytes)
+    }
+}
+
 impl Group {
     /// Waits for every member, and records that the work is to go on from `stage`. The first member's `state` is kept with it.
     ///
     /// If it fails, the next view says whether it happened.
     pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        let begun = self.together(client, |session, client| {
+        let words = self.together(client, |session, client| {
             check_state(state)?;
-            session.meet(client, call("commit", stage), session.forgetting.has_begun().into(), Update::new())
+            let known = &session.forgetting;
+            let is_new = known.has_committed
+                || known.has_advanced
+                || session.rank == 0 && state != session.first_state;
+            let word = u64::from(known.has_begun()) << 32 | u64::from(is_new);
+            session.meet(client, call("commit", stage), word, Update::new())
         })?;
         // A loop that commits at its top does so again when it resumes, which ends no stage.
-        self.prepare_commit(stage, state, begun > 0 || stage != self.stage)?;
-        self.together(client, |session, client| session.barrier(client, call("committed", ())))
-            .map_err(in_doubt)
+        let ends_stage = stage != self.stage || words >> 32 > 0 && words as u32 > 0;
+        self.prepare_commit(stage, state, ends_stage)?;
+        let board = self.tables.board.clone();
+        self.together(client, |session, client| match session.barrier(client, call("committed", ())) {
+            // The change came too late to stop the commit, so the program goes on to what it does behind that.
+            Err(changed @ Error::GroupChanged { .. }) if ends_stage => {
+                let own = (session.commits, session.generation.layout.generation);
+                let is_own =
+                    Committed::read(client, &board).is_ok_and(|it| (it.commits, it.generation) == own);
+                is_own.then_some(()).ok_or(changed)
+            }
+            other => other,
+        })
+        .map_err(in_doubt)
     }
 
     /// As [`commit`](Self::commit), but it waits for nobody, and has happened once the next collective call has returned.
@@ -36,9 +72,14 @@ impl Group {
         let board = self.tables.board.clone();
         let session = self.checked_session()?;
         (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
-        session.forgetting.commit(&mut session.pending);
+        if ends_stage {
+            session.forgetting.end_stage();
+        }
+        session.forgetting.mark_due(&mut session.pending);
         if session.rank == 0 {
-            pages::set_value(&mut session.pending, &board, STAGE_PAGE, &(stage, state, session.commits))?;
+            let (commits, generation) = (session.commits, session.generation.layout.generation);
+            let committed = Committed { stage, state: state.into(), commits, generation };
+            pages::set_value(&mut session.pending, &board, STAGE_PAGE, &committed)?;
         }
         self.stage = stage;
         Ok(())
@@ -46,16 +87,7 @@ impl Group {
 
     /// The stage that was last committed, and its state. Anybody may ask, also once the group is closed.
     pub fn committed(&self, client: &mut Client) -> Result<(u64, Vec<u8>)> {
-        self.read_stage(client).map(|(stage, state, _)| (stage, state))
-    }
-
-    pub(crate) fn read_stage(&self, client: &mut Client) -> Result<(u64, Vec<u8>, u64)> {
-        let Some(mut bytes) = pages::read_encoded(client, &self.tables.board, STAGE_PAGE)? else {
-            return Ok(Default::default());
-        };
-        // A checkpoint may hold a stage with no count of commits. This is then read as that.
-        bytes.push(0);
-        pages::decode(&bytes)
+        Committed::read(client, &self.tables.board).map(|it| (it.stage, it.state))
     }
 }
 

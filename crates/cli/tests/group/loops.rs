@@ -1,0 +1,264 @@
+//! Loops that use a queue's name again, with a change of the group before each of their calls in turn.
+
+use std::thread;
+
+use farline::{Client, Error, Field, Result, Table, Update};
+use farline_group::{Group, Operation, Plan};
+use farline_transport::Disorder;
+
+use super::{addition, common, counters, counts, plan};
+
+const TASKS: u64 = 2;
+const SWEEPS: u64 = 4;
+
+/// It comes before a member's call with this number.
+#[derive(Clone, Copy, Debug)]
+struct Change {
+    call: u32,
+    /// Whether a new member, which remembers nothing, takes this one's place.
+    is_fatal: bool,
+}
+
+struct Member {
+    group: Group,
+    client: Client,
+    table: Table,
+    count: Field<u64>,
+    generation: u32,
+    calls: u32,
+    changes: Vec<Change>,
+}
+
+/// The work, from a stage on. It is to leave 1 in the record of each task of each sweep.
+type Work = fn(&mut Member, u64) -> Result<()>;
+
+impl Member {
+    fn call<T>(&mut self, call: impl FnOnce(&mut Group, &mut Client) -> Result<T>) -> Result<T> {
+        self.calls += 1;
+        match self.changes.iter().find(|change| change.call == self.calls) {
+            Some(Change { is_fatal: true, .. }) => {
+                self.group.leave(&mut self.client);
+                self.group = Group::open(&mut self.client, "group", None)?;
+                return Err(Error::GroupChanged { is_partial: false });
+            }
+            Some(_) => {
+                let (guard, all) = (format!("group/guard-{}-", self.generation), self.client.tables()?);
+                all.iter()
+                    .filter(|it| it.name().starts_with(&guard))
+                    .try_for_each(|it| self.client.drop_table(it))?;
+            }
+            None => {}
+        }
+        call(&mut self.group, &mut self.client)
+    }
+
+    fn claim(&mut self, queue: &str) -> Result<Option<u64>> {
+        self.call(|group, client| group.claim(client, queue, TASKS))
+    }
+
+    fn finish(&mut self, queue: &str, task: u64, sweep: Option<u64>) -> Result<()> {
+        let update = sweep.map_or(Update::new(), |sweep| addition(sweep * TASKS + task, self.count));
+        self.call(|group, client| group.finish(client, queue, task, &update)).map(drop)
+    }
+
+    fn sweep(&mut self, queue: &str, sweep: u64) -> Result<&mut Member> {
+        while let Some(task) = self.claim(queue)? {
+            self.finish(queue, task, Some(sweep))?;
+        }
+        Ok(self)
+    }
+
+    fn forget(&mut self, queue: &str) -> Result<&mut Member> {
+        self.call(|group, client| group.forget(client, queue)).map(|()| self)
+    }
+
+    fn commit(&mut self, stage: u64) -> Result<&mut Member> {
+        self.call(|group, client| group.commit(client, stage, &[])).map(|()| self)
+    }
+
+    /// The first sweep that this task has not had, as the records say.
+    fn next_sweep(&mut self, task: u64) -> Option<u64> {
+        let counts = counts(&mut self.client, &self.table);
+        (0..SWEEPS).find(|sweep| counts[(sweep * TASKS + task) as usize] == 0)
+    }
+
+    fn run(&mut self, work: Work) -> Result<()> {
+        while let Some(view) = self.group.join(&mut self.client)? {
+            self.generation = view.generation;
+            match work(self, view.stage).and_then(|()| self.call(Group::close)) {
+                Err(Error::GroupChanged { .. }) => {}
+                end => return end,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Runs a member for each list of changes. It returns how many calls the first has made, or `None` if the group has
+/// refused to go on. It fails if the group has succeeded with a wrong result.
+fn run(cluster: &str, work: Work, changes: &[Vec<Change>]) -> Option<u32> {
+    let client = &mut Client::connect(cluster).unwrap();
+    let (table, count) = counters(client, "counts", SWEEPS * TASKS);
+    Group::create(client, "group", &Plan { silence: common::PATIENCE, ..plan(1, changes.len() as u32) })
+        .unwrap();
+    let serve = |changes: &Vec<Change>| {
+        let mut client = Client::connect(cluster).unwrap();
+        let group = Group::open(&mut client, "group", None).unwrap();
+        let mut member = Member {
+            group,
+            client,
+            table: table.clone(),
+            count,
+            generation: 0,
+            calls: 0,
+            changes: changes.clone(),
+        };
+        match member.run(work) {
+            Ok(()) => Some(member.calls),
+            Err(error) if error.to_string().contains("cannot go on") => None,
+            Err(error) => panic!("{error}, with {changes:?}"),
+        }
+    };
+    let ends: Vec<_> = thread::scope(|scope| {
+        let members = Vec::from_iter(changes.iter().map(|changes| scope.spawn(|| serve(changes))));
+        members.into_iter().map(|member| member.join().unwrap()).collect()
+    });
+    if ends.iter().any(Option::is_some) {
+        assert_eq!(counts(client, &table), [1; (SWEEPS * TASKS) as usize], "with {changes:?}");
+    } else {
+        assert_eq!(serve(&Vec::new()), None, "a later member has gone on, after {changes:?}");
+    }
+    Group::remove(client, "group").and_then(|()| client.drop_table(&table)).unwrap();
+    ends[0]
+}
+
+/// Puts each kind of change before each call from `first` on, and returns those that were refused. Then it draws several
+/// changes for each of two members.
+fn refusals(first: u32, work: Work) -> Vec<Vec<Change>> {
+    let cluster = common::cluster(Disorder::Mild);
+    let calls = run(cluster.name(), work, &[Vec::new()]).unwrap();
+    let single =
+        (first..=calls).flat_map(|call| [false, true].map(|is_fatal| vec![vec![Change { call, is_fatal }]]));
+    let mut random = fastrand::Rng::with_seed(calls.into());
+    let mut draw =
+        || [(); 2].map(|()| Change { call: random.u32(first..=calls), is_fatal: random.bool() }).to_vec();
+    let drawn = [1, 1, 1, 1, 2, 2, 2].map(|members| Vec::from_iter((0..members).map(|_| draw())));
+    single
+        .chain(drawn)
+        .filter(|changes| run(cluster.name(), work, changes).is_none())
+        .map(|it| it.concat())
+        .collect()
+}
+
+fn assert_is_always_right(work: Work) {
+    let refusals = refusals(1, work);
+    assert!(refusals.is_empty(), "{refusals:?}");
+}
+
+#[test]
+fn forget_before_the_commit() {
+    assert_is_always_right(|member, first| {
+        (first..SWEEPS)
+            .try_for_each(|stage| member.sweep("q", stage)?.forget("q")?.commit(stage + 1).map(drop))
+    });
+}
+
+#[test]
+fn forget_as_the_first_step() {
+    assert_is_always_right(|member, first| {
+        (first..SWEEPS)
+            .try_for_each(|stage| member.forget("q")?.sweep("q", stage)?.commit(stage + 1).map(drop))
+    });
+}
+
+#[test]
+fn many_sweeps_with_no_commit() {
+    assert_is_always_right(|member, _| {
+        (0..SWEEPS).try_for_each(|sweep| member.sweep("q", sweep)?.forget("q").map(drop))
+    });
+}
+
+#[test]
+fn a_queue_that_every_call_of_the_work_begins_with() {
+    assert_is_always_right(|member, first| {
+        member.sweep("setup", 0)?;
+        (first + 1..SWEEPS)
+            .try_for_each(|sweep| member.sweep("q", sweep)?.forget("q")?.commit(sweep).map(drop))
+    });
+}
+
+#[test]
+fn the_commit_at_the_top() {
+    assert_is_always_right(|member, first| {
+        member.sweep("setup", 0)?;
+        if first == 0 {
+            member.commit(0)?.sweep("q", 1)?.forget("q")?;
+        }
+        member.commit(1)?.sweep("q", 2)?.forget("q")?.sweep("q", 3)?.forget("q").map(drop)
+    });
+}
+
+/// The calls of a sweep by one member.
+const SWEEP_CALLS: u32 = 2 * TASKS as u32 + 1;
+
+/// Only if all die between the first commit and its `forget` does nobody know that there is one.
+#[test]
+fn forget_behind_the_commit() {
+    let refusals = refusals(1, |member, first| {
+        (first..SWEEPS)
+            .try_for_each(|stage| member.sweep("q", stage)?.commit(stage + 1)?.forget("q").map(drop))
+    });
+    let single =
+        Vec::from_iter(refusals.iter().filter(|it| it.len() == 1).map(|it| (it[0].call, it[0].is_fatal)));
+    assert_eq!(single, [(SWEEP_CALLS + 2, true)]);
+}
+
+/// Until its first `forget`, this is any queue, whose finished tasks a member's own count misses after a change.
+#[test]
+fn sweeps_until_the_members_count_no_change() {
+    let refusals = refusals(SWEEP_CALLS + 3, |member, _| {
+        loop {
+            let mut changes = 0;
+            while let Some(task) = member.claim("q")? {
+                let sweep = member.next_sweep(task);
+                member.finish("q", task, sweep)?;
+                changes += u64::from(sweep.is_some());
+            }
+            if member
+                .forget("q")?
+                .call(|group, client| group.all_reduce(client, &[changes], Operation::Sum))?
+                == [0]
+            {
+                return Ok(());
+            }
+        }
+    });
+    assert!(refusals.is_empty(), "{refusals:?}");
+}
+
+#[test]
+fn a_stage_that_is_done_again_with_fewer_sweeps_is_refused() {
+    let cluster = common::cluster(Disorder::Mild);
+    let work: Work = |member, _| {
+        let first = member.next_sweep(0).unwrap();
+        (first..SWEEPS).try_for_each(|sweep| member.sweep("q", sweep)?.forget("q").map(drop))
+    };
+    assert_eq!(
+        run(cluster.name(), work, &[vec![Change { call: 3 * SWEEP_CALLS + 4, is_fatal: false }]]),
+        None
+    );
+}
+
+#[test]
+fn a_skipped_forget_behind_two_commits_is_refused() {
+    let cluster = common::cluster(Disorder::Mild);
+    let work: Work = |member, first| {
+        (first..2 * SWEEPS).try_for_each(|stage| match stage % 2 {
+            0 => member.sweep("q", stage / 2)?.commit(stage + 1).map(drop),
+            _ => member.commit(stage + 1)?.forget("q").map(drop),
+        })
+    };
+    let ends = [false, true]
+        .map(|is_fatal| run(cluster.name(), work, &[vec![Change { call: SWEEP_CALLS + 3, is_fatal }]]));
+    assert_eq!(ends.map(|end| end.is_some()), [true, false]);
+}

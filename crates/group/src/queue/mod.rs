@@ -1,0 +1,193 @@
+//! Queues of numbered tasks. A task's entry says in which generation it was claimed, so every change reopens what is unfinished.
+//!
+//! Each member works through a stretch of its own, and then goes once round the others', a bounded read at a time.
+//! So members seldom want the same task. After that, it reads only the count of tasks that are done.
+
+mod naming;
+pub mod resuming;
+mod stored;
+
+use farline::Comparison::Unequal;
+use farline::{Client, Error, Outcome, Result, Update};
+
+use crate::ledger::{Applied, Entry, Key, Once};
+use crate::patience::Patience;
+use crate::tables::{check_name, insist};
+use crate::{Group, pages};
+use stored::{ALWAYS_LATE, Use};
+
+const TASKS_PER_READ: u64 = 256;
+
+/// What a member knows of a queue in one generation.
+pub struct Queue {
+    stored: Use,
+    /// Whether the tasks that earlier generations have finished are handed out too.
+    is_repeated: bool,
+    count: u64,
+    /// Its own stretch.
+    first: u64,
+    own_count: u64,
+    /// For how many tasks from `first` on it knows that none is open.
+    passed: u64,
+    /// Open tasks from its last read. It tries the last first.
+    candidates: Vec<Entry>,
+    held: Option<Entry>,
+    /// Whether the last `finish` has ended with an error.
+    has_failed: bool,
+}
+
+impl Queue {
+    fn new(stored: Use, is_repeated: bool, rank: usize, size: usize) -> Queue {
+        let count = stored.count();
+        let start = |rank: usize| (u128::from(count) * rank as u128 / size as u128) as u64;
+        let (first, own_count) = (start(rank), start(rank + 1) - start(rank));
+        let (passed, candidates, held, has_failed) = Default::default();
+        Queue { stored, is_repeated, count, first, own_count, passed, candidates, held, has_failed }
+    }
+
+    fn claim(
+        &mut self,
+        client: &mut Client,
+        generation: u32,
+        size: usize,
+        guard: farline::RecordId,
+    ) -> Result<Option<u64>> {
+        let (patience, ledger) = (Patience::among(size), &self.stored.ledger);
+        loop {
+            if let Some(mut entry) = self.candidates.pop() {
+                let (id, mut update) = (entry.id, Update::new());
+                update.require(id, ledger.claimed, Unequal, generation).set(id, ledger.claimed, generation);
+                if entry.is_done() {
+                    update.set(id, ledger.pieces, 0).add(id, ledger.finished, 1);
+                    update.add(self.count, ledger.finished, 1_u64.wrapping_neg());
+                    (entry.pieces, entry.has_happened) = (0, true);
+                }
+                if insist(client, &update)? == Outcome::Committed {
+                    self.held = Some(entry);
+                    return Ok(Some(entry.id));
+                }
+                self.candidates.clear();
+            }
+            let is_own = self.passed < self.own_count;
+            let end = (self.passed + TASKS_PER_READ).min(if is_own { self.own_count } else { self.count });
+            let ids = Vec::from_iter((self.passed..end).map(|step| (self.first + step) % self.count));
+            let entries = ids.iter().chain([&self.count]).map(|&id| ledger.table.record(id));
+            let records = client.read_set(std::iter::once(guard).chain(entries))?;
+            let is_finished = records.get(1 + ids.len(), ledger.finished) == self.count;
+            if is_finished && (!self.is_repeated || self.passed == self.count) {
+                self.stored.drained = pages::decode(records.get(1 + ids.len(), ledger.key))?;
+                return Ok(None);
+            }
+            let entries = ids.iter().zip(1..).map(|(&id, index)| ledger.entry(&records, index, id));
+            self.candidates = entries
+                .filter(|entry| (self.is_repeated || !entry.is_done()) && entry.claimed != generation)
+                .collect();
+            match is_own {
+                true => self.candidates.reverse(),
+                false => fastrand::shuffle(&mut self.candidates),
+            }
+            if self.candidates.is_empty() {
+                self.passed = end;
+                if !is_own && !is_finished {
+                    patience.wait(client);
+                }
+            }
+        }
+    }
+}
+
+impl Group {
+    /// Takes one of the tasks from 0 to below `count` of this queue, which no other member has and none has finished.
+    /// A stage that is done again also gets the finished tasks of the queues that it had forgotten.
+    ///
+    /// If all are taken it waits, since a member may be lost. It returns `None` once all are finished. A member holds one task of a queue at a time.
+    /// After an error of [`finish`](Self::finish), it is given that task again, unless that has been finished after all.
+    pub fn claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
+        check_name("a queue", queue)?;
+        // A claim in doubt would be nobody's task until the next generation.
+        self.try_claim(client, queue, count)
+            .map_err(|error| if error.may_have_happened() { self.give_up(error) } else { error })
+    }
+
+    fn try_claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
+        let (tables, is_late) = (self.tables.clone(), self.late_forgets.has(queue));
+        let session = self.session(client)?;
+        session.forgetting.usage(queue).has_claimed = true;
+        if session.forgetting.suspects.contains(queue) {
+            let refusal = session.refuse(client, &tables, &resuming::skipped_forget(queue));
+            return refusal.map_err(|error| self.give_up(error));
+        }
+        if !session.queues.contains_key(queue) {
+            let known = session.open_queue(client, &tables, queue, count)?;
+            if is_late && known.stored.lateness < ALWAYS_LATE {
+                known.stored.raise_lateness(client, ALWAYS_LATE)?;
+            }
+            session.queues.insert(queue.into(), known);
+        }
+        let (generation, known) =
+            (&session.generation, session.queues.get_mut(queue).expect("it has been entered"));
+        if known.count != count {
+            return Err(Error::Invalid(format!("queue {queue:?} has {} tasks, not {count}", known.count)));
+        }
+        let guard = generation.record_of(session.rank);
+        if let Some(held) = known.held {
+            if !known.has_failed {
+                return Err(Error::Invalid(format!(
+                    "finish task {} of queue {queue:?} before claiming another",
+                    held.id
+                )));
+            }
+            if !known.stored.ledger.read(client, guard, held.id)?.is_done() {
+                known.has_failed = false;
+                return Ok(Some(held.id));
+            }
+        }
+        (known.held, known.has_failed) = (None, false);
+        match known.claim(client, generation.layout.generation, generation.size(), guard)? {
+            None => session.note_drained(client, queue).map(|()| None),
+            task => {
+                session.forgetting.has_advanced = true;
+                Ok(task)
+            }
+        }
+    }
+
+    /// Marks this member's task as done, together with its result. `update` may be of any size, as in [`apply`](Self::apply).
+    ///
+    /// If one of its conditions is refused, the member still holds the task. If the task was finished before, `update` is left out.
+    pub fn finish(
+        &mut self,
+        client: &mut Client,
+        queue: &str,
+        task: u64,
+        update: &Update,
+    ) -> Result<Applied> {
+        update.blank_receipts();
+        let (work, session) = (client.take_on(), self.session(client)?);
+        let guard = session.generation.record_of(session.rank);
+        let known = session.queues.get_mut(queue);
+        let Some(Queue { stored, count, held, has_failed, .. }) =
+            known.filter(|known| known.held.is_some_and(|held| held.id == task))
+        else {
+            return Err(Error::Invalid(format!("this member does not hold task {task} of queue {queue:?}")));
+        };
+        let (entry, nothing, mut finally) =
+            (held.as_mut().expect("it is held"), Update::new(), Update::new());
+        let has_happened = entry.has_happened || stored.is_stand_in;
+        let usage = session.forgetting.usage(queue);
+        if has_happened && !usage.has_left_out_changes {
+            *has_failed = true;
+            usage.has_left_out_changes = client.would_change(update)?;
+        }
+        finally.add(*count, stored.ledger.finished, 1);
+        let update = if has_happened { &nothing } else { update };
+        let once = Once { handover: work.handover(), guard, key: Key::default(), update, finally: &finally };
+        let applied = stored.ledger.carry_out(client, entry, &once);
+        *has_failed = applied.is_err();
+        let applied = applied?.expect("a task has no key");
+        if !matches!(applied, Applied::Refused { .. }) {
+            *held = None;
+        }
+        Ok(if has_happened { Applied::Before } else { applied })
+    }
+}

@@ -1,0 +1,111 @@
+//! Which use a queue's name means: the one at the same *turn* of the same stage, where each `forget` of a use ends a turn.
+//!
+//! So a stage that is done again comes to the same uses in the same order. A program takes a forgotten name for a fresh
+//! queue, and may compute from all its tasks, so those are handed out again. The update of each still happens once.
+
+use farline::{Client, Result, Update};
+
+use super::Queue;
+use super::resuming::Lateness;
+use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, STAND_IN, Use, change_state};
+use crate::ledger::Ledger;
+use crate::meeting::Session;
+use crate::tables::Tables;
+
+impl Use {
+    /// In the stage that follows so many `commits`. One that is left from an earlier stage comes first.
+    pub fn turn(&self, commits: u64) -> Option<u32> {
+        let (made, turn) = self.version;
+        (self.lasts(commits) && made <= commits).then_some(if made == commits { turn } else { 0 })
+    }
+}
+
+impl Session {
+    /// Finds the use that has this name at this point of the stage, or else makes it.
+    pub fn open_queue(
+        &mut self,
+        client: &mut Client,
+        tables: &Tables,
+        name: &str,
+        count: u64,
+    ) -> Result<Queue> {
+        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
+        loop {
+            let uses = self.uses(client, tables, Some(name))?;
+            // The count may come from records that the finished tasks have changed.
+            let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
+            let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
+                let ending = if uses.iter().any(|it| it.turn(commits) >= Some(turn)) { STAND_IN } else { "" };
+                let purpose =
+                    format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
+                let table = tables.provide(client, &purpose, &Ledger::schema(), count.saturating_add(1))?;
+                change_state(client, &Ledger::new(table)?, BLANK, OPEN)?;
+                continue;
+            };
+            if found.state == FORGOTTEN {
+                change_state(client, &found.ledger, FORGOTTEN, REPEATED)?;
+            }
+            let is_repeated = found.state != OPEN && found.version.0 == commits;
+            return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
+        }
+    }
+
+    /// For when `claim` has found all the tasks finished.
+    pub fn note_drained(&mut self, client: &mut Client, name: &str) -> Result<()> {
+        let (commits, generation) = (self.commits, self.generation.layout.generation);
+        let stored = &self.queues[name].stored;
+        let before = stored.drained;
+        let finding = match before.finding {
+            Finding::Never if stored.version.0 == commits => Finding::First,
+            Finding::Never | Finding::Kept => Finding::Kept,
+            same if before.commits >= commits => same,
+            _ if before.generation == generation => Finding::Kept,
+            // A call that comes behind a commit is no part of what every call of the work begins with.
+            _ if self.forgetting.has_committed => Finding::Doubtful,
+            Finding::First | Finding::Doubtful if before.commits + 1 == commits => Finding::Doubtful,
+            _ => Finding::Stale,
+        };
+        let drained = Drained { finding, commits, generation };
+        if drained == before { Ok(()) } else { stored.set_drained(client, drained) }
+    }
+
+    /// `is_used` says whether any member has claimed from it in this turn. Only the first member learns the result.
+    pub fn forget_queue(
+        &mut self,
+        client: &mut Client,
+        tables: &Tables,
+        name: &str,
+        is_used: bool,
+    ) -> Result<Lateness> {
+        self.queues.remove(name);
+        let usage = self.forgetting.usage(name);
+        usage.turn += u32::from(is_used);
+        let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);
+        if self.rank > 0 {
+            return Ok(lateness);
+        }
+        for found in self.uses(client, tables, Some(name))? {
+            // A finished use needs no table once another has followed it.
+            let is_spent = |turn| found.version.0 == commits && found.is_finished && turn + 1 < next;
+            match found.turn(commits) {
+                None if found.lasts(commits) => {}
+                Some(_) if next == 0 && found.version.0 < commits => {
+                    lateness = self.forget_late(client, tables, &found)?;
+                }
+                // It comes from an earlier try at this stage.
+                Some(turn) if turn >= next => {}
+                Some(turn) if !found.is_stand_in && !is_spent(turn) => {
+                    if !self.forgetting.is_hidden(&found.ledger.table) {
+                        found.set_state(client, FORGOTTEN, commits)?;
+                        self.forgetting.hide(found.ledger.table, Update::new());
+                    }
+                }
+                _ => {
+                    self.forgetting.unhide(&found.ledger.table);
+                    found.discard(client)?;
+                }
+            }
+        }
+        Ok(lateness)
+    }
+}

@@ -1,0 +1,152 @@
+//! Keeping the turns of the queues right across a change, and refusing to go on where a program has left them.
+//!
+//! Members that resume from a stage never come to a `forget` that stood behind its commit. So a join makes up for those
+//! that it knows of. If one shows only later, a stage may have found its queue finished, and the group must not succeed.
+//! Nor may it if a stage ends at an earlier turn than a former try did, since its turns then meant other work.
+
+use std::collections::VecDeque;
+
+use farline::{Client, Error, Result, Update};
+
+use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
+use crate::meeting::{Session, call};
+use crate::pages;
+use crate::stages::Committed;
+use crate::tables::{Tables, insist};
+
+/// The table that says why the group cannot go on.
+const REFUSAL: &str = "queue-refusal";
+/// A program may take a new name for every stage.
+const NAMES_MAX: usize = 256;
+
+/// What a `forget` has shown, of a use that an earlier stage has left.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lateness {
+    Harmless,
+    /// It came right behind the commit of the stage that had made and drained the use.
+    Habitual,
+    /// If the name is used again, an earlier `claim` may have been meant for that new use.
+    Suspect,
+}
+
+/// What a member remembers from one generation to the next.
+#[derive(Default)]
+pub struct LateForgets {
+    /// The latest names that were [`Lateness::Habitual`].
+    names: VecDeque<String>,
+    /// One that has failed, behind so many commits.
+    pub failed: Option<(String, u64)>,
+}
+
+impl LateForgets {
+    pub fn has(&self, name: &str) -> bool {
+        self.names.iter().any(|known| known == name)
+    }
+
+    pub fn add(&mut self, name: &str) {
+        self.names.retain(|known| known != name);
+        self.names.truncate(NAMES_MAX - 1);
+        self.names.push_front(name.into());
+    }
+}
+
+pub fn skipped_forget(name: &str) -> String {
+    format!(
+        "a change of the group may have come between a commit and the `forget` of queue {name:?}, so that a later stage \
+         found its tasks finished and skipped them; call `forget` before the commit, or give each stage's queue its own name"
+    )
+}
+
+pub fn other_turns(name: &str) -> String {
+    format!(
+        "a stage that was done again has used queue {name:?} fewer times than before, so its tasks were taken for \
+         earlier ones, and their updates left out; commit after each `forget`, or give each use its own name"
+    )
+}
+
+impl Use {
+    /// Whether the stage before the one that follows so many `commits` has drained it, with this finding.
+    fn was_just(&self, finding: Finding, commits: u64) -> bool {
+        self.drained.finding == finding && self.drained.commits + 1 == commits
+    }
+}
+
+impl Session {
+    /// Before the members first meet, it tells the others what this one remembers. The first member says whether there
+    /// is any need to [`resume_queues`](Self::resume_queues).
+    pub fn recall_queues(&self, client: &mut Client, tables: &Tables, late: &LateForgets) -> Result<bool> {
+        if late.failed.is_some() || !late.names.is_empty() {
+            let commits = Committed::read(client, &tables.board)?.commits;
+            let failed = late.failed.as_ref().filter(|it| it.1 == commits).map(|it| &it.0);
+            for found in self.uses(client, tables, None)?.iter().filter(|it| it.lasts(commits)) {
+                let Drained { finding, commits: then, .. } = found.drained;
+                if failed == Some(&found.name) && finding != Finding::Never && then < commits {
+                    found.raise_lateness(client, OVERDUE)?;
+                } else if late.has(&found.name) {
+                    found.raise_lateness(client, ALWAYS_LATE)?;
+                }
+            }
+        }
+        Ok(self.rank == 0 && !tables.list(client, &self.generation.guard, "queue")?.is_empty())
+    }
+
+    /// All members call it, as the last step of a join.
+    pub fn resume_queues(
+        &mut self,
+        client: &mut Client,
+        tables: &Tables,
+        late: &mut LateForgets,
+    ) -> Result<()> {
+        if let Some((_, table)) = tables.list(client, &self.generation.guard, REFUSAL)?.first()
+            && let Some(refusal) = pages::read_value(client, table, 0)?
+        {
+            return Err(Error::Invalid(refusal));
+        }
+        let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
+        self.barrier(client, call("resume", ()))?;
+        for found in uses {
+            let Some(turn) = found.turn(commits) else { continue };
+            let is_habitual = found.lateness >= ALWAYS_LATE && found.was_just(Finding::First, commits);
+            if is_habitual || found.lateness == ALWAYS_LATE {
+                late.add(&found.name);
+            }
+            self.forgetting.former_turns.insert(found.name.clone(), turn);
+            if self.rank > 0 {
+                continue;
+            }
+            if is_habitual || found.lateness == OVERDUE {
+                self.forget_late(client, tables, &found)?;
+            } else if found.is_stand_in && found.version.0 == commits {
+                found.discard(client)?;
+            } else if found.version.0 == commits && (turn > 0 || found.state == REPEATED) {
+                found.set_state(client, FORGOTTEN, commits)?;
+            }
+        }
+        self.barrier(client, call("resumed", ()))
+    }
+
+    /// Drops a use that an earlier stage has left, and that this one has not claimed from.
+    pub fn forget_late(&self, client: &mut Client, tables: &Tables, found: &Use) -> Result<Lateness> {
+        if found.was_just(Finding::Doubtful, self.commits) {
+            return self.refuse(client, tables, &skipped_forget(&found.name));
+        }
+        found.discard(client)?;
+        Ok(match found.drained.finding {
+            Finding::Doubtful | Finding::Stale => Lateness::Suspect,
+            _ if found.was_just(Finding::First, self.commits) => Lateness::Habitual,
+            _ => Lateness::Harmless,
+        })
+    }
+
+    /// Fails, and has every later join fail too, so that no member goes on as if the stage were whole.
+    pub fn refuse<T>(&self, client: &mut Client, tables: &Tables, reason: &str) -> Result<T> {
+        let refusal = format!(
+            "group {:?} cannot go on: {reason}; then remove the group, and begin its work afresh",
+            tables.name
+        );
+        let (table, mut update) = (tables.provide(client, REFUSAL, &pages::schema(), 2)?, Update::new());
+        pages::set_value(&mut update, &table, 0, &refusal)?;
+        let _unconditional = insist(client, &update)?;
+        Err(Error::Invalid(refusal))
+    }
+}
