@@ -1,4 +1,4 @@
-"""Bug 260: a change between `commit` and `forget` has the next stage skip its tasks."""
+"""A change skips the program's only `forget`, with no member knowing, and the next stage does no task."""
 
 import os
 
@@ -16,7 +16,8 @@ def shows():
             group.commit(stage + 1)
             if view.generation == 1:
                 return
-            group.forget("tasks")
+            if stage == 0:
+                group.forget("tasks")
 
     command("up", "--nodes=3")
     with farline.Client(os.environ["FARLINE_CLUSTER"]) as client, farline.Group(client, "job") as group:

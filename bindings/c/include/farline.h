@@ -782,6 +782,14 @@ FarlineError farline_group_join(const struct FarlineGroup *group,
 // Fails if the group is known to have changed. It asks nobody.
 FarlineError farline_group_check(const struct FarlineGroup *group);
 
+// Says that the calling thread's next job belongs to the `generation` of some view. If this member has joined
+// again since, it returns FARLINE_GROUP_CHANGED, and the thread must drop the job.
+//
+// A thread that shares the client and lives through a join is fenced until it has called this.
+FarlineError farline_group_work_for(const struct FarlineGroup *group,
+                                    const struct FarlineClient *client,
+                                    uint32_t generation);
+
 // Waits for every member. Updates that are still in flight are not waited for.
 FarlineError farline_group_barrier(const struct FarlineGroup *group, const struct FarlineClient *client);
 

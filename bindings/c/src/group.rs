@@ -292,6 +292,19 @@ pub extern "C" fn farline_group_check(group: Option<&FarlineGroup>) -> FarlineEr
     guard(|| member(group)?.group.check())
 }
 
+/// Says that the calling thread's next job belongs to the `generation` of some view. If this member has joined
+/// again since, it returns FARLINE_GROUP_CHANGED, and the thread must drop the job.
+///
+/// A thread that shares the client and lives through a join is fenced until it has called this.
+#[unsafe(no_mangle)]
+pub extern "C" fn farline_group_work_for(
+    group: Option<&FarlineGroup>,
+    client: Option<&FarlineClient>,
+    generation: u32,
+) -> FarlineError {
+    guard(|| with(group, client, |group, client| group.work_for(client, generation)))
+}
+
 /// Waits for every member. Updates that are still in flight are not waited for.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_group_barrier(

@@ -30,6 +30,24 @@ static void *do_new_work(void *bank) {
     return NULL;
 }
 
+typedef struct {
+    Bank *bank;
+    FarlineGroup *group;
+    const FarlineView *view;
+} Pool;
+
+// It has lived through a join, and has a job from before that and one from after.
+static void *serve(void *context) {
+    Pool *pool = context;
+    pthread_mutex_lock(&turn);
+    EXPECT(farline_group_work_for(pool->group, pool->bank->client, pool->view->generation - 1) == FARLINE_GROUP_CHANGED);
+    EXPECT(visit(pool->bank) == FARLINE_GROUP_CHANGED);
+    OK(farline_group_work_for(pool->group, pool->bank->client, pool->view->generation));
+    OK(visit(pool->bank));
+    pthread_mutex_unlock(&turn);
+    return NULL;
+}
+
 void test_fence(Bank *bank) {
     FarlineClient *client = bank->client;
     FarlinePlan plan = farline_default_plan(1);
@@ -49,6 +67,16 @@ void test_fence(Bank *bank) {
         EXPECT(!pthread_create(&thread, NULL, do_new_work, bank) && !pthread_join(thread, NULL));
     }
 
+    pthread_t server;
+    Pool pool = {bank, group, &view};
+    OK(farline_group_join(group, client, &view));
+    pthread_mutex_lock(&turn);
+    EXPECT(!pthread_create(&server, NULL, serve, &pool));
+    OK(farline_group_join(group, client, &view));
+    pthread_mutex_unlock(&turn);
+    EXPECT(!pthread_join(server, NULL));
+    OK(farline_group_barrier(group, client));
+
     // A collective call that is refused for an argument ends the generation.
     OK(farline_group_join(group, client, &view));
     INVALID(farline_group_all_reduce_i64(group, client, NULL, 1, FARLINE_SUM), "null");
@@ -62,7 +90,7 @@ void test_fence(Bank *bank) {
 
     Account accounts[ACCOUNTS];
     export_accounts(bank, accounts);
-    EXPECT(accounts[0].visits == 2);
+    EXPECT(accounts[0].visits == 3);
     OK(farline_group_remove(client, "inner"));
     farline_group_free(inner);
     farline_group_free(group);

@@ -107,14 +107,69 @@ def test_old_work_is_fenced_and_new_work_is_not(client, graph, group, way, endin
         group.commit(1)
 
 
-def test_a_thread_that_gets_its_work_unseen_is_fenced_and_then_serves_again(client, graph, group):
+@pytest.mark.parametrize("is_older_than_group", [False, True])
+def test_a_thread_that_gets_its_work_unseen_is_fenced_until_it_names_the_generation(
+    client, graph, group, is_older_than_group
+):
+    def stated(view):
+        return [lambda it=it: group.work_for(view.generation) or it() for it in changes(client, graph)]
+
+    if not is_older_than_group:
+        group.join()
     with server(queue.SimpleQueue) as send:
+        first = group.join()
+        finishes = [held_back(send, changes(client, graph)) for _ in range(2)]
+        for finish_old in finishes:
+            group.join()
+            assert finish_old() == {True}
+        assert is_fenced(group.barrier) == is_older_than_group
+        ends = group.run(lambda view: [held_back(send, stated(it))() for it in (view, first, view)])
+        assert ends == [{False}, {True}, {False}]
+
+
+def test_run_says_what_an_older_thread_with_unseen_work_must_do(client, graph, group):
+    with server(queue.SimpleQueue) as send, pytest.raises(farline.InvalidError, match="work_for"):
         group.join()
-        finish_old = held_back(send, changes(client, graph))
-        group.join()
-        assert finish_old() == {True}
-        assert is_fenced(group.barrier)
-        assert group.run(lambda _: held_back(send, changes(client, graph))()) == {False}
+        group.run(lambda _: held_back(send, changes(client, graph))())
+
+
+def test_work_whose_generation_is_named_stays_old_whatever_it_takes_from_a_queue(client, graph, group):
+    old, buffers = contextvars.copy_context(), queue.Queue()
+    old.run(group.work_for, group.join().generation)
+    group.join()
+    buffers.put(bytearray(8))
+    old.run(buffers.get)
+    assert old.run(is_fenced, changes(client, graph)[0])
+
+
+@pytest.mark.parametrize("is_a_job", [False, True])
+def test_a_thread_that_has_taken_an_old_note_goes_on_once_it_has_waited_for_run(client, graph, group, is_a_job):
+    def member():
+        notes.put(group.join())
+        group.run(lambda _: None)
+
+    notes, thread = queue.Queue(), threading.Thread(target=member)
+    with executor() as send:
+        wait_for_run = send(member).result if is_a_job else thread.start() or thread.join
+        notes.get(timeout=PATIENCE)
+        wait_for_run(PATIENCE)
+    assert not is_fenced(changes(client, graph)[0])
+
+
+def test_a_task_that_awaits_a_join_goes_on_but_its_earlier_tasks_do_not(client, graph, group):
+    async def attempt(gate):
+        await gate.wait()
+        return is_fenced(changes(client, graph)[0])
+
+    async def main():
+        gate, tasks = asyncio.Event(), []
+        for _ in range(3):
+            await asyncio.to_thread(group.join)
+            tasks.append(asyncio.create_task(attempt(gate)))
+        gate.set()
+        return await asyncio.gather(*tasks)
+
+    assert asyncio.run(main()) == [True, True, False]
 
 
 def test_run_gives_up_on_work_that_needs_a_thread_of_an_earlier_generation(client, graph, group):
@@ -204,8 +259,8 @@ def test_the_callback_of_an_old_job_does_not_fence_its_caller(client, graph, gro
 
 def test_the_main_thread_stays_fenced_after_another_has_left_until_it_leaves_too(client, graph, group):
     with executor() as send:
-        send(group.join).result()
-        send(group.leave).result()
+        send(group.join)
+        assert send(group.leave).exception() is None
     assert is_fenced(changes(client, graph)[0])
     group.leave()
     assert not is_fenced(changes(client, graph)[0])

@@ -64,10 +64,10 @@ impl Guard {
             }
     }
 
-    fn end_term(&mut self, term: Range<Time>, are_members_the_same: bool) {
+    fn end_term(&mut self, term: Range<Time>) {
         let joined = self.past_terms.pop_if(|last| last.end == term.start);
         self.past_terms.push(joined.map_or(term.start, |last| last.start)..term.end);
-        self.threads.doubt(are_members_the_same);
+        self.threads.doubt();
     }
 
     #[inline]
@@ -113,18 +113,12 @@ impl Client {
 
     /// For a group: as [`set_guard`](Self::set_guard), and it fences all the work that began under the last guard.
     #[doc(hidden)]
-    pub fn begin_term(
-        &mut self,
-        holder: &Arc<Table>,
-        counter: Field<u64>,
-        id: u64,
-        are_members_the_same: bool,
-    ) -> Result<()> {
+    pub fn begin_term(&mut self, holder: &Arc<Table>, counter: Field<u64>, id: u64) -> Result<()> {
         self.set_guard(counter, id)?;
         self.late_answers.completers.clear();
         let (guard, now) = (&mut self.guard, self.connection.now());
         match guard.term_began.replace(now) {
-            Some(began) => guard.end_term(began..now, are_members_the_same),
+            Some(began) => guard.end_term(began..now),
             None => guard.threads.enter(),
         }
         guard.holder = Arc::downgrade(holder);
@@ -140,7 +134,7 @@ impl Client {
         self.late_answers.completers.clear();
         self.connection.driver().results.guard_table = None;
         if let Some(began) = self.guard.term_began.take().filter(|_| !has_finished) {
-            self.guard.end_term(began..self.connection.now(), false);
+            self.guard.end_term(began..self.connection.now());
         }
         self.guard.threads.leave(has_finished);
     }
@@ -161,6 +155,12 @@ impl Client {
     #[doc(hidden)]
     pub fn may_have_refused_timely_work(&mut self) -> bool {
         self.guard.threads.has_refused_one_that_lives()
+    }
+
+    /// For a group: the calling thread has said that its work belongs to this term.
+    #[doc(hidden)]
+    pub fn trust_caller(&mut self) {
+        self.guard.threads.trust_caller();
     }
 
     /// For a group that knows that in this term no thread can reach the client with work of an earlier one.

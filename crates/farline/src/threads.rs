@@ -1,8 +1,8 @@
 //! Which threads may still be at work for a guard that has been replaced or lifted.
 //!
 //! The library cannot see how a program passes work to the threads that share a client. So whenever a guard ends, every
-//! other thread that lives is in *doubt*, and its updates are refused. A thread that outlives such a refusal is taken to
-//! serve every generation, as those of a pool do, and is trusted from the next guard on.
+//! other thread that lives is in *doubt*, and its updates are refused. An old job of a pool makes the same calls as a new
+//! one, so such a thread is trusted again only once it has said that its work belongs to the present guard.
 
 use farline_verbs::rules::Rule;
 use std::collections::BTreeSet;
@@ -81,13 +81,16 @@ impl Threads {
         self.trusted.insert(Thread::current());
     }
 
-    /// A guard ends. If the same members go on, that may be just because a thread was refused, which must not happen for ever.
-    pub fn doubt(&mut self, are_members_the_same: bool) {
-        self.trusted.append(&mut self.refused);
-        if !are_members_the_same {
-            self.trusted.clear();
-        }
+    /// The caller says that it has no work of an earlier guard.
+    pub fn trust_caller(&mut self) {
+        self.refused.remove(&Thread::current());
         self.trusted.insert(Thread::current());
+    }
+
+    /// A guard ends.
+    pub fn doubt(&mut self) {
+        self.refused.clear();
+        self.trusted = [Thread::current()].into();
         (self.doubted, self.freed, self.are_all_trusted) = (Some(Census::take()), None, false);
     }
 

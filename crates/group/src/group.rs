@@ -24,6 +24,9 @@ const RETRIES_MAX: u32 = 3;
 /// While a member waits for its thread, it asks the cluster no more often than this.
 const JOINING_PAUSE_MIN: Duration = Duration::from_millis(100);
 
+const UNSEEN_WORK: &str = "a thread that is older than the generation keeps being refused, since its jobs may be those \
+    of an earlier one; have it call the group's `work_for` before each job, or start it anew after each join";
+
 /// What a member is told when it joins. It holds until the group changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -66,6 +69,8 @@ pub struct Group {
     pub(crate) key_levels: Vec<Ledger>,
     /// How often it has failed by itself in each stage that it has begun with.
     retries: HashMap<u64, u32>,
+    /// In how many generations in a row a thread has been refused, and has lived on.
+    refusals: u32,
     pub(crate) stage: u64,
     pub(crate) late_forgets: LateForgets,
     hold: Hold,
@@ -107,6 +112,7 @@ impl Group {
             viewed: None,
             key_levels,
             retries,
+            refusals: 0,
             stage: 0,
             late_forgets: LateForgets::default(),
             hold: Hold::default(),
@@ -178,6 +184,12 @@ impl Group {
     /// By then, no update of an earlier generation can happen any more, whoever sent it and however it ended.
     /// Other threads that share the client may still have work of an earlier generation, so they stay fenced: see docs/groups.md.
     pub fn join(&mut self, client: &mut Client) -> Result<Option<View>> {
+        let has_refused = self.tried > 0 && self.hold.is_on(client) && client.may_have_refused_timely_work();
+        self.refusals = if has_refused { self.refusals + 1 } else { 0 };
+        if self.refusals > RETRIES_MAX {
+            self.refusals = 0;
+            return Err(self.give_up(Error::Invalid(UNSEEN_WORK.into())));
+        }
         loop {
             self.abandon();
             let Some((generation, rank)) = self.await_generation(client)? else {
@@ -221,9 +233,7 @@ impl Group {
         rank: usize,
     ) -> Result<(u64, Vec<u8>)> {
         self.tried = generation.layout.generation;
-        let are_members_the_same =
-            self.viewed.as_ref().is_some_and(|it| it.layout.members == generation.layout.members);
-        self.hold.take(client, &self.tables, generation, rank, are_members_the_same)?;
+        self.hold.take(client, &self.tables, generation, rank)?;
         let mut session = Session::new(Arc::clone(generation), rank, &self.tables.plan);
         let has_queues = session.recall_queues(client, &self.tables, &self.late_forgets)?;
         let has_queues = session.meet(client, call("join", ()), has_queues.into(), Update::new())? > 0;
@@ -273,6 +283,18 @@ impl Group {
         };
         self.hold.loosen();
         Err(end)
+    }
+
+    /// Says that the calling thread's next job belongs to the [`generation`](View::generation) of some view. If this member
+    /// has joined again since, it fails with [`Error::GroupChanged`], and the thread must drop the job.
+    ///
+    /// A thread that shares the client and lives through a join is fenced until it has called this.
+    pub fn work_for(&self, client: &mut Client, generation: u32) -> Result<()> {
+        if generation != self.tried || self.tried == 0 || !self.hold.is_on(client) {
+            return Err(CHANGED);
+        }
+        client.trust_caller();
+        Ok(())
     }
 
     /// Fails if the group is known to have changed. It asks nobody, so long work that makes no update may call it often.

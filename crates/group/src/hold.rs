@@ -22,10 +22,9 @@ impl Hold {
         tables: &Tables,
         generation: &Generation,
         rank: usize,
-        are_members_the_same: bool,
     ) -> Result<()> {
         let roster = Arc::new(tables.roster.table.clone());
-        client.begin_term(&roster, generation.count, Generation::id_of(rank), are_members_the_same)?;
+        client.begin_term(&roster, generation.count, Generation::id_of(rank))?;
         self.last = Some(Arc::downgrade(self.firm.insert(roster)));
         Ok(())
     }

@@ -40,7 +40,7 @@ KEY_PREFIX = bytes.fromhex("ff6d1c93e05ab7428fd1360ce9a47b25c8")
 
 LATE_WORK = (
     "this generation stands, but its work relies on a thread, a task or a client of one that has ended; "
-    "start them anew in each call of `work`, or give them their work through a pool or a Queue"
+    "start them anew in each call of `work`, or have them call `work_for` before each job"
 )
 
 
@@ -156,6 +156,8 @@ class Group:
         self._group = _native.Group(client._client, name, settings, number)
         # A group from an older checkpoint remembers its keys with the first byte of the prefix alone.
         self._key_prefix = KEY_PREFIX if self._group.has_marks() else KEY_PREFIX[:1]
+        self._latest: tuple[int, _work.Beginnings] | None = None
+        _work.follow_work()
 
     def __enter__(self) -> Group:
         return self
@@ -210,8 +212,20 @@ class Group:
         """
         view = self._group.join()
         if self._group.has_joined():
-            _work.begin(self._client)
+            begun = _work.begin(self._client)
+            self._latest = None if view is None else (view[0], begun)
         return None if view is None else View(*view)
+
+    def work_for(self, generation: int) -> None:
+        """Says that what this thread or task does next belongs to the `generation` of some view.
+
+        If this member has joined again since, it raises GroupChangedError, and the job must be dropped.
+        It is needed only where the library cannot follow the work, as through a SimpleQueue.
+        """
+        latest = self._latest
+        if latest is None or latest[0] != _whole(generation, "a generation"):
+            raise GroupChangedError(f"this member does not work for generation {generation} any more")
+        _work.take_on(latest[1], is_stated=True)
 
     def check(self) -> None:
         """Raises GroupChangedError if the group is known to have changed. It asks nobody."""
@@ -320,6 +334,7 @@ class Group:
 
     def leave(self) -> None:
         """Gives up this member's place, which the others learn at once."""
+        self._latest = None
         if self._group.leave():
             _work.begin(self._client)
 

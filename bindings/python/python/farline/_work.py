@@ -2,7 +2,10 @@
 
 An update belongs to that generation, and the client refuses it once a later one has been joined. Python
 hands a context variable on to the tasks of asyncio, but not to threads, pools or queues. So the first
-`join` of a process wraps those calls of the standard library. They do nothing else differently.
+group of a process wraps those calls of the standard library. They do nothing else differently.
+
+Work goes to whoever is handed a call or an item, and a `join` comes back to whoever waits for its caller.
+A thread that gets its work in any other way is refused after a change, until it calls `work_for`.
 """
 
 import asyncio
@@ -13,43 +16,68 @@ from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
-from contextvars import ContextVar
+from contextvars import ContextVar, Token
 from multiprocessing.pool import ThreadPool
-from typing import Any, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 from . import _native
 
 T = TypeVar("T")
+Beginnings: TypeAlias = dict[int, _native.Beginning]
 
-BEGINNINGS = ContextVar[dict[int, _native.Beginning] | None]("farline_work", default=None)
-"""For each client that has joined a group, when the present work began. No value is changed in place."""
-ASSIGNED = ContextVar[dict[int, _native.Beginning] | None]("farline_assigned_work", default=None)
+BEGINNINGS = ContextVar[Beginnings | None]("farline_work", default=None)
+"""For each client that has joined a group, when the present work began."""
+ASSIGNED = ContextVar[Beginnings | None]("farline_assigned_work", default=None)
 """The same for the work that the thread or task was given, before it took anything from a queue."""
+IS_STATED = ContextVar("farline_is_stated", default=False)
+"""Whether the program has said which work this is, so that no item of a queue changes it."""
 TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
 """The ids of the last items that it has taken, each behind that of its queue."""
 TAKEN_MAX = 8
+JOB = threading.local()
+"""Its `begun` collects the work that the thread's present job has begun, for whoever waits for that."""
 
 POOL_CALLS = ["apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"]
 
 
-def begin(client: _native.Client) -> None:
+def begin(client: _native.Client) -> Beginnings:
     """What the caller does from now on is new work."""
     number, beginning = client.begin_work(BEGINNINGS)
-    BEGINNINGS.set({**(BEGINNINGS.get() or {}), number: beginning})
+    _hand_back({number: beginning})
+    return {number: beginning}
+
+
+def take_on(work: Beginnings, *, is_stated: bool = False) -> None:
+    BEGINNINGS.set((BEGINNINGS.get() or {}) | work)
     ASSIGNED.set(BEGINNINGS.get())
+    IS_STATED.set(is_stated)
     TAKEN.set(())
-    _follow_work()
 
 
-def bound(function: Callable[..., T]) -> Callable[..., T]:
-    """Whichever thread calls the result takes on the present work for that call."""
+def _hand_back(begun: Beginnings) -> None:
+    """The caller goes on as if it had begun this work itself, unless its own is later."""
+    own = BEGINNINGS.get() or {}
+    if later := {number: it for number, it in begun.items() if number not in own or own[number] < it}:
+        take_on(later)
+        getattr(JOB, "begun", {}).update(later)
+
+
+def bound(function: Callable[..., T], *waiting: Beginnings) -> Callable[..., T]:
+    """Whichever thread calls the result takes on the present work for that call.
+
+    The work that it begins is added to each of `waiting` when it ends.
+    """
     beginnings = BEGINNINGS.get()
 
     def run(*arguments: Any, **named: Any) -> T:
-        tokens = [variable.set(beginnings) for variable in (BEGINNINGS, ASSIGNED)]
+        tokens: list[Token[Any]] = [BEGINNINGS.set(beginnings), ASSIGNED.set(beginnings), IS_STATED.set(False)]
+        outer, JOB.begun = getattr(JOB, "begun", {}), {}
         try:
             return function(*arguments, **named)
         finally:
+            for work in waiting:
+                work.update(JOB.begun)
+            JOB.begun = outer
             for token in tokens:
                 token.var.reset(token)
 
@@ -57,10 +85,12 @@ def bound(function: Callable[..., T]) -> Callable[..., T]:
 
 
 @functools.cache
-def _follow_work() -> None:
+def follow_work() -> None:
     """Two threads may come here at once, and to wrap twice does no harm."""
     _follow_into_threads(threading.Thread)
-    _follow_into_calls(ThreadPoolExecutor, "submit", fn=0)
+    _follow_into_jobs(ThreadPoolExecutor)
+    _follow_back(Future, "result")
+    _follow_back(threading.Thread, "join")
     _follow_into_calls(Future, "add_done_callback", fn=0)
     for call in POOL_CALLS:
         _follow_into_calls(ThreadPool, call, func=0, callback=3, error_callback=4)
@@ -76,8 +106,9 @@ def _follow_into_threads(kind: Any) -> None:
 
     @functools.wraps(plain_start)
     def start(thread: Any) -> None:
-        if BEGINNINGS.get() and thread.ident is None:
-            run = bound(thread.run)
+        if thread.ident is None:
+            thread._farline_begun = {}
+            run = bound(thread.run, thread._farline_begun)
 
             def run_once() -> None:
                 vars(thread).pop("run", None)
@@ -87,6 +118,39 @@ def _follow_into_threads(kind: Any) -> None:
         plain_start(thread)
 
     kind.start = start
+
+
+def _follow_into_jobs(kind: Any) -> None:
+    plain_submit = kind.submit
+
+    @functools.wraps(plain_submit)
+    def submit(self: Any, function: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
+        waiting: list[Beginnings] = [{}]
+        if asyncio._get_running_loop() is not None:
+            # Nothing can set a task's variable while it awaits the job, so it gets a value that the job changes.
+            waiting.append(dict(BEGINNINGS.get() or {}))
+            BEGINNINGS.set(waiting[1])
+        future = plain_submit(self, bound(function, *waiting), *arguments, **named)
+        future._farline_begun = waiting[0]
+        return future
+
+    kind.submit = submit
+
+
+def _follow_back(kind: Any, method: str) -> None:
+    """For a `method` that waits for the end of a job or a thread."""
+    plain = getattr(kind, method)
+
+    @functools.wraps(plain)
+    def wait(self: Any, /, *arguments: Any, **named: Any) -> Any:
+        try:
+            return plain(self, *arguments, **named)
+        finally:
+            _hand_back(getattr(self, "_farline_begun", {}))
+            # A job's exception holds this frame, which must not hold the job.
+            del self
+
+    setattr(kind, method, wait)
 
 
 def _follow_into_calls(kind: Any, method: str, **functions: int) -> None:
@@ -123,7 +187,8 @@ def _follow_through_queues(kind: Any) -> None:
         TAKEN.set(((id(self), id(item)), *TAKEN.get())[:TAKEN_MAX])
         if entries := waiting.get(id(item)):
             own, given = ASSIGNED.get() or {}, entries.popleft()
-            BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})
+            if not IS_STATED.get():
+                BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})
             if not entries:
                 del waiting[id(item)]
         return item

@@ -100,26 +100,60 @@ fn a_thread_of_an_earlier_generation_is_fenced_after_a_join_a_close_or_a_leave()
     assert_eq!(counts(&mut common::connect(&cluster), &table), [0, 6]);
 }
 
-/// It drops the work for which it is fenced, and relies on the commit to fail.
-#[test]
-fn a_thread_that_serves_every_generation_has_its_work_done_once() {
+/// Runs `member` beside a thread that serves every generation. Each job adds one, and may name its generation first.
+/// It returns how many have happened.
+fn beside_a_pool(
+    member: impl FnOnce(&Mutex<(Group, Client)>, &dyn Fn(Option<u32>) -> farline::Result<()>),
+) -> u64 {
     let cluster = common::cluster(Disorder::Mild);
     let mut client = common::connect(&cluster);
     let (table, count) = counters(&mut client, "counts", 1);
-    let (mut group, client) = (join_alone(&mut client), &Mutex::new(client));
+    let shared = &Mutex::new((join_alone(&mut client), client));
+    let serve = move |generation: Option<u32>| {
+        in_turn(shared, |group, client| {
+            generation.map_or(Ok(()), |it| group.work_for(client, it))?;
+            client.update(addition(0, count)).map(drop)
+        })
+    };
     thread::scope(|scope| {
         let ((order, orders), (report, reports)) = (mpsc::channel(), mpsc::channel());
-        let serve = move |()| report.send(client.lock().unwrap().update(addition(0, count))).unwrap();
-        scope.spawn(|| orders.into_iter().for_each(serve));
-        let is_done = (0..2).any(|_| {
-            group.join(&mut client.lock().unwrap()).unwrap();
-            order.send(()).unwrap();
-            let _fenced_or_not = reports.recv().unwrap();
-            group.commit(&mut client.lock().unwrap(), 1, &[]).is_ok()
-        });
-        assert!(is_done);
+        scope.spawn(move || orders.into_iter().for_each(|job| report.send(serve(job)).unwrap()));
+        member(shared, &|job| order.send(job).map(|()| reports.recv().unwrap()).unwrap());
     });
-    assert_eq!(counts(&mut client.lock().unwrap(), &table), [1]);
+    counts(&mut common::connect(&cluster), &table)[0]
+}
+
+fn in_turn<T>(shared: &Mutex<(Group, Client)>, call: impl FnOnce(&mut Group, &mut Client) -> T) -> T {
+    let (group, client) = &mut *shared.lock().unwrap();
+    call(group, client)
+}
+
+#[test]
+fn a_pool_that_names_each_jobs_generation_does_the_new_ones_and_no_old_one() {
+    let done = beside_a_pool(|shared, job| {
+        for stage in 1..=5 {
+            let new = in_turn(shared, Group::join).unwrap().unwrap().generation;
+            assert_eq!([new - 1, new, new - 1].map(|it| is_fenced(job(Some(it)))), [true, false, true]);
+            in_turn(shared, |group, client| group.commit(client, stage, &[])).unwrap();
+        }
+    });
+    assert_eq!(done, 5);
+}
+
+/// It may drop the work for which it is fenced, and rely on the commit to fail.
+#[test]
+fn a_pool_that_does_not_is_never_trusted_again_and_is_told_why() {
+    let done = beside_a_pool(|shared, job| {
+        let refusal = loop {
+            if let Err(refusal) = in_turn(shared, Group::join) {
+                break refusal;
+            }
+            assert!(is_fenced(job(None)));
+            assert!(is_fenced(in_turn(shared, |group, client| group.commit(client, 1, &[]))));
+        };
+        assert!(refusal.to_string().contains("`work_for` before each job"), "{refusal}");
+    });
+    assert_eq!(done, 0);
 }
 
 /// Member 1. It stands still until the group has been closed without it.

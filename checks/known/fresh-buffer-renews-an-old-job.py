@@ -1,0 +1,29 @@
+"""An old job counts as new once it has taken a buffer that new work has put in a queue."""
+
+import os
+import queue
+from concurrent.futures import ThreadPoolExecutor
+
+from sandbox import conclude
+from sandbox import farline as command
+
+
+def shows():
+    import farline
+
+    def job():
+        buffers.get(timeout=60)
+        client.update(farline.Update().set(0, table.field("value"), 1))
+
+    command("up", "--nodes=3")
+    with farline.Client(os.environ["FARLINE_CLUSTER"]) as client, farline.Group(client, "job") as group:
+        table, buffers = client.create_table("t", [("value", "u8")], 1), queue.Queue()
+        group.join()
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(job)
+            group.join()
+            buffers.put(bytearray(8))
+        return client.read(table, 0)["value"] == 1
+
+
+conclude(shows)
