@@ -41,12 +41,21 @@ is, since a writer that has taken an old job looks the same.
 **Tests.** `crates/cli/tests/group/fence.rs`, `bindings/python/tests/test_fence.py`, `bindings/c/tests/fence.c` and
 `checks/examiner/tests/fence.rs`.
 
-**What is left.** A pool that the library cannot see into is trusted again after it has been refused and the member has
-joined once more. If it still has a job of an earlier generation by then, or goes on with one after `GroupChanged`, that
-job's update passes. The library sees the same calls as from a new job, so it cannot refuse the one and take the other.
-In Python, a thread with old work that takes a fresh item of new work from a queue counts as new.
+**The second fix.** A pool that the library could not see into was trusted again after it had been refused and the member had
+joined once more. Any old job that it still had then passed. The library sees the same calls as from a new job. To have
+`join` wait until the other threads are idle was thought through, but an old job may be waiting too. So such a thread is
+now never trusted until it names its job's generation with `work_for`. A program that does not is stopped after four
+generations, with an error that says so. Two tests that required the old trust were replaced.
 
-**Cost.** A client outside any group tests one empty list for each call. A `join` lists the process's threads. After a
-change of members, an unseen pool costs one more generation or a few, and after `leave` it needs a new client. A Python
-thread that one generation has started, and that later ones feed by other means than a pool or a `Queue`, stays fenced.
-`run` then ends with an error that says so.
+That would have stopped the program that awaits `join` in `to_thread`. So in Python a `join` now comes back to whoever waits
+for its thread or job. The same rule frees the main thread that has taken an old note and then waits for `run`.
+
+No single rule was found that replaces the wrapping in `_work.py`. `work_for` alone is exact, but would stop every Python
+program that has a pool or a writer behind a `Queue`, and those are safe as they are.
+
+**What is left.** An old job passes if it reaches a thread that has new work unseen, or in Python takes a fresh item of new
+work from a queue. A worker that takes its next job makes the same calls. `work_for` closes both.
+
+**Cost.** A client outside any group tests one empty list for each call. A `join` lists the process's threads. A program whose
+long-lived threads share a group's client, and get their work unseen, must add `work_for`, even if it has always waited for
+its jobs before it joined.

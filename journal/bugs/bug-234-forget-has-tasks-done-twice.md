@@ -18,7 +18,7 @@ queue's table now goes once another has followed it. A loop that commits at its 
 tasks again, so a commit of the same stage now counts only if a name has been used. The third is bug 264: a loop with no
 commit that ends when its members count no finished task now meets its old sweeps after a change, and ends early. The
 library sees the same calls as from this bug's program. The fix stays, since that loop could end early before too, if
-the change came after a sweep's last task. Bug 260 is also left.
+the change came after a sweep's last task. Bugs 260 and 264 were fixed later, and their entries have the rule that holds now.
 
 The same tester had a stage read parcels, forget them, and keep others under their name. Done again, it read its own
 output. Such parcels now count for later generations only from the commit on.
