@@ -12,6 +12,7 @@ mod group;
 mod guarded;
 mod local;
 mod lookups;
+mod numbers;
 mod pickling;
 mod preparation;
 mod read_array;
@@ -35,6 +36,7 @@ mod _native {
         flights::{Read, UpdateArray},
         group::{Group, Kept},
         local::LocalCluster,
+        numbers::are_exact,
         preparation::Preparation,
         read_array::ReadArray,
         receipt::Receipt,

@@ -170,3 +170,11 @@ farline.Client.update_each = until_killed
     records = client.export(client.open_table("limited"))
     assert list(np.bincount(records["label"], minlength=20_000)) == list(records["size"])
     farline.Group.remove(client, "propagation")
+
+
+@pytest.mark.parametrize(("kind", "digits"), [("f2", 11), (">f4", 24), ("f8", 53), (np.longdouble, 53)])
+def test_a_vertex_may_be_a_float_only_if_that_is_exact(cluster, kind, digits):
+    for vertex in [0.5, np.nan, np.inf, 2.0**digits, np.nextafter(*np.array([1, 2], kind))]:
+        with pytest.raises(farline.InvalidError, match="whole numbers"):
+            farline.communities(np.array([[0, vertex, 0.5]], kind))
+    assert len(farline.communities(np.array([[0, 2047, 0.5]], kind), cluster=cluster).labels) == 2048

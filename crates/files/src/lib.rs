@@ -25,7 +25,9 @@ pub use fields::{BadQuote, Row, Separator, Splitter};
 pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
 pub use npy::{MAGIC as NPY_MAGIC, read_header as read_npy_header};
-pub use numbers::{DecimalMark, Inexact, MarkEvidence, Number, exact_integer, is_number, parse_word};
+pub use numbers::{
+    DecimalMark, Inexact, MarkEvidence, Number, exact_float, exact_integer, is_number, parse_word,
+};
 pub use order::{Gap, Order};
 pub use parts::{parts, parts_in_order};
 pub use row_names::{IndexLevel, IndexRange, is_title_of_row_names, pandas_index};

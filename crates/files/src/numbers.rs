@@ -180,10 +180,18 @@ pub fn exact_integer(number: Number) -> Result<i128, Inexact> {
             None => (whole_float(word)?, f64::MANTISSA_DIGITS),
         },
     };
+    exact_float(float, mantissa_digits)
+}
+
+/// The same for a float of any width, whose type has so many binary digits.
+#[inline]
+pub fn exact_float(float: f64, mantissa_digits: u32) -> Result<i128, Inexact> {
     match float {
         _ if !float.is_finite() => Err(Inexact::NoNumber),
         _ if float.fract() != 0.0 => Err(Inexact::Fraction),
-        _ if float.abs() >= (1u64 << mantissa_digits) as f64 => Err(Inexact::Rounded),
+        _ if float.abs() >= (1u64 << mantissa_digits.min(f64::MANTISSA_DIGITS)) as f64 => {
+            Err(Inexact::Rounded)
+        }
         _ => Ok((float as i64).into()),
     }
 }

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from . import _native
 from ._given import Array, converted_items, flat
 from .errors import InvalidError
 
@@ -31,6 +32,16 @@ def check_integers(array: Array, low: int, high: int, what: str) -> None:
     else:
         return
     raise InvalidError(f"{what} must be from {low} to {high}, but item {worst} is {array.flat[worst]}")
+
+
+def are_whole(array: Array) -> bool:
+    """Whether each number surely stands for one integer, as it must in a file."""
+    if array.dtype.kind != "f":
+        return True
+    digits = np.finfo(array.dtype).nmant + 1
+    with np.errstate(over="ignore"):
+        doubles = np.require(array, np.float64, "A")
+    return _native.are_exact(doubles, digits) and bool((doubles == array).all())
 
 
 def lengths(given: ArrayLike, items: int) -> NDArray[np.uintp]:

@@ -11,6 +11,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from ._arrays import are_whole
 from ._command import PROGRAM
 from ._given import unmasked
 from .errors import FailedError, InvalidError
@@ -156,7 +157,6 @@ def _edge_array(graph: Any) -> NDArray[Any]:
             "scipy.sparse.coo_array(matrix), or edges as a plain array of two columns, with weights="
         )
     ends = array[:, :2]
-    exact = 2 ** (np.finfo(array.dtype).nmant + 1) if array.dtype.kind == "f" else np.inf
-    if not ((ends >= 0) & (ends < exact)).all() or (ends % 1).any():
+    if not ((ends >= 0).all() and are_whole(ends)):
         raise InvalidError("the vertices must be whole numbers from 0, which their type holds exactly")
     return array
