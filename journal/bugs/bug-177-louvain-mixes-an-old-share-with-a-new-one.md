@@ -25,3 +25,6 @@ would race with a part that is reading the old ones. Times of day would need the
 
 **Cost.** If a part ends before any other has come, its files are no longer read by another. The run waits 60 s for it and fails, since nothing tells that case from this bug. A short run that is resumed without
 one of its parts takes 10 s. A part that is refused only after the others have finished cannot stop them: they have then resumed the whole graph that the run was begun with.
+
+**A second look at the late part.** Until it comes, nothing tells it from a lost machine, without which a run must resume. A longer wait only moves the limit, and to refuse would
+strand every run that has lost a machine for good. So this stays open. The run now names each stored share whose part has not come, which is no fix.

@@ -13,7 +13,10 @@ The slow part cannot put this right by itself. Once the tables are gone, it cann
 
 **Test.** `a_part_that_is_started_again_leaves_the_files_of_a_committed_manifest_as_they_are`, in `crates/cli/tests/louvain/publishing.rs`.
 
-**Cost.** A run in several parts makes two more small tables. A part that is started again with the same `--out` and other `--levels` still replaces its file, as any later run would.
+**Cost.** A run in several parts makes two more small tables.
+
+**The rest of its kind.** A part that was started again with the same `--out` and other `--levels` still replaced its file. So did one whose fellow came with another `--out`. Both are now refused while
+a part of the list is away, unless a listed file has gone already. The same test shows the first.
 
 **A failure that was not the test's.** It failed once in ten loaded runs, with "interrupted". The shell that had started them in the background had ended while a part was stopped, which has the kernel send SIGHUP. Ending the
 shell at that moment repeated it, and 67 more runs passed.

@@ -79,6 +79,16 @@ fn a_stored_graph_is_not_resumed_once_a_share_has_changed_until_that_part_comes_
 }
 
 #[test]
+fn a_run_that_is_resumed_without_a_part_names_the_share_that_it_has_stored() {
+    let scene = prepare();
+    scene.interrupt_parts(["first", "old"]);
+    let end = scene.start_part("first", 0, 2).wait_with_output().unwrap();
+    let said = String::from_utf8(end.stderr).unwrap();
+    let is_notice = |line: &str| line.contains("part 1 has not come") && line.ends_with("old");
+    assert!(end.status.success() && said.lines().any(is_notice), "{said}");
+}
+
+#[test]
 fn the_share_of_a_part_that_had_ended_before_the_others_came_is_read_by_none_of_them() {
     let scene = prepare();
     start_alone_and_end(&scene, Signal::TERM);

@@ -102,6 +102,7 @@ fn a_part_that_is_started_again_leaves_the_files_of_a_committed_manifest_as_they
     while !matches!(slow.next_report().unwrap().report, Report::Done(..)) {}
     killed.kill().and_then(|()| killed.wait()).unwrap();
     let slow = slow.set_free();
+    super::fail(scene.start(&format!("{} --levels", arguments(1))), "part 0 may yet publish a manifest");
     succeed(scene.start(&arguments(1)));
     common::signal(slow.id(), Signal::CONT);
     succeed(slow);

@@ -26,6 +26,18 @@ pub struct Absentee {
     is_contemporary: bool,
 }
 
+impl Absentee {
+    /// For the user, if the result has edges that no part of this start has vouched for.
+    pub fn notice(&self) -> Option<String> {
+        let share = self.share.as_ref().filter(|_| !self.is_contemporary)?;
+        Some(format!(
+            "part {} has not come, so the result has the edges that the run has stored from {}",
+            self.part,
+            share.files.name().display()
+        ))
+    }
+}
+
 /// Who is missing. The run cannot go on without a part that has come with another graph.
 ///
 /// Parts are started at about the same time. So until the `deadline`, it waits for such a part to come with the right

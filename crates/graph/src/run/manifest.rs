@@ -8,13 +8,13 @@ use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use farline_workers::output::Destination;
 use serde::{Deserialize, Serialize};
 
 use super::worker::Order;
 use crate::Summary;
-use crate::crew::Crew;
+use crate::crew::{Crew, Refusal};
 
 const KEPT: &str = "manifest";
 
@@ -46,7 +46,19 @@ pub fn keep(crew: &mut Crew, order: &Order, files: &[(Written, bool)]) -> Result
     Ok(())
 }
 
+/// What a part that is here has found of the file that the list names for it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Finding {
+    AsAsked,
+    /// It would replace that file, as for other `--levels`.
+    OtherwiseAsked,
+    /// It has another `--out`, so it would leave that file alone.
+    Elsewhere,
+    Gone,
+}
+
 /// The list that was committed, if it names some of the parts that are here, and their files are still what they ask for.
+/// It refuses to have a whole result's files replaced while a part is away, since that may yet publish their list.
 pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
     let mut files: Vec<(Written, bool)> = Vec::new();
     match crew.group.kept(crew.client, KEPT, 0) {
@@ -58,14 +70,29 @@ pub fn recall(crew: &mut Crew, order: &Order) -> Result<Option<Vec<Written>>> {
             }
         }
     }
-    let is_in_place = |(file, has_levels): &(Written, bool)| {
-        let find = |path| Written::of(&File::open(path).ok()?, order, path, file.lines).ok();
-        *has_levels == order.has_levels && order.out().and_then(find).as_ref() == Some(file)
+    let examine = |(file, has_levels): &(Written, bool)| {
+        let Some(path) = order.out() else { return Finding::Elsewhere };
+        match File::open(path).ok().and_then(|it| Written::of(&it, order, path, file.lines).ok()) {
+            Some(found) if found == *file && *has_levels == order.has_levels => Finding::AsAsked,
+            Some(found) if found.blake3 == file.blake3 => Finding::OtherwiseAsked,
+            _ if path.display().to_string() == file.path => Finding::Gone,
+            _ => Finding::Elsewhere,
+        }
     };
-    let own =
-        files.iter().find(|(file, _)| file.part == order.part() && order.is_first(crew)).map(is_in_place);
+    let own = files.iter().find(|(file, _)| file.part == order.part() && order.is_first(crew)).map(examine);
     let all = Vec::from_iter(crew.gather(own)?.into_iter().flatten());
-    Ok((!all.is_empty() && !all.contains(&false)).then(|| files.into_iter().map(|(file, _)| file).collect()))
+    if !all.is_empty() && all.iter().all(|&it| it == Finding::AsAsked) {
+        return Ok(Some(files.into_iter().map(|(file, _)| file).collect()));
+    }
+    let would_spoil = !all.contains(&Finding::Gone) && all.iter().any(|&it| it != Finding::Elsewhere);
+    match files.iter().find(|(file, _)| would_spoil && order.team(crew, file.part).is_empty()) {
+        None => Ok(None),
+        Some((away, _)) => bail!(Refusal(format!(
+            "the run {} has written its output, and part {} may yet publish a manifest that names those files; \
+             start the parts with the --out and --levels that they had, or each with another --out",
+            order.run, away.part
+        ))),
+    }
 }
 
 /// It is hidden, so that `cat out*` takes only communities.

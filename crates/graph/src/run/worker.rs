@@ -291,7 +291,11 @@ impl Worker<'_> {
             state.stage = match state.stage {
                 Stage::Input => self.input(crew, &mut state)?,
                 Stage::Output => {
-                    gathering::call_the_roll(crew, order, &self.voice.run, deadline, true)?;
+                    let absentees = gathering::call_the_roll(crew, order, &self.voice.run, deadline, true)?;
+                    absentees
+                        .iter()
+                        .filter_map(gathering::Absentee::notice)
+                        .try_for_each(|it| self.voice.say(crew, it))?;
                     self.written =
                         Some((view.generation, output::write(crew, order, &state, self.voice.parent)?));
                     Stage::Done(view.generation)
