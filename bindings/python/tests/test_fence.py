@@ -143,7 +143,9 @@ def test_work_whose_generation_is_named_stays_old_whatever_it_takes_from_a_queue
 
 
 @pytest.mark.parametrize("is_a_job", [False, True])
-def test_a_thread_that_has_taken_an_old_note_goes_on_once_it_has_waited_for_run(client, graph, group, is_a_job):
+def test_a_thread_that_has_taken_an_old_note_goes_on_once_it_has_waited_for_run(
+    client, graph, group, is_a_job
+):
     def member():
         notes.put(group.join())
         group.run(lambda _: None)

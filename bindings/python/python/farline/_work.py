@@ -70,7 +70,11 @@ def bound(function: Callable[..., T], *waiting: Beginnings) -> Callable[..., T]:
     beginnings = BEGINNINGS.get()
 
     def run(*arguments: Any, **named: Any) -> T:
-        tokens: list[Token[Any]] = [BEGINNINGS.set(beginnings), ASSIGNED.set(beginnings), IS_STATED.set(False)]
+        tokens: list[Token[Any]] = [
+            BEGINNINGS.set(beginnings),
+            ASSIGNED.set(beginnings),
+            IS_STATED.set(False),
+        ]
         outer, JOB.begun = getattr(JOB, "begun", {}), {}
         try:
             return function(*arguments, **named)
@@ -127,7 +131,7 @@ def _follow_into_jobs(kind: Any) -> None:
     def submit(self: Any, function: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
         waiting: list[Beginnings] = [{}]
         if asyncio._get_running_loop() is not None:
-            # Nothing can set a task's variable while it awaits the job, so it gets a value that the job changes.
+            # Nothing can set the variable of a task that waits, so it gets a value that the job changes.
             waiting.append(dict(BEGINNINGS.get() or {}))
             BEGINNINGS.set(waiting[1])
         future = plain_submit(self, bound(function, *waiting), *arguments, **named)
