@@ -6,13 +6,16 @@
 //! which in a `salvage` include a `rescue`. Every node acts on the result in `opening`, and answers probes in `reports`.
 //!
 //! `casting` finds the steadiest members for the roles that everybody waits for. `bootstrap` draws the first map, and `takeover` is about following one whose witnesses are all gone.
-//! `custody` keeps the map when the store loses it. A healthy cluster needs the store only for changes, and so serves without it.
+//! `custody` keeps the map when the store loses it, and `continuity` says when that could not have gone unseen.
+//! `lease` ends the reads of witnesses that have been given up. A healthy cluster needs the store only for changes, and so serves without it.
 
 mod bootstrap;
 mod casting;
+mod continuity;
 mod custody;
 mod deputies;
 mod footprint;
+mod lease;
 mod opening;
 mod participant;
 mod proposal;
@@ -35,14 +38,18 @@ use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
-use crate::timing::{POLL_INTERVAL, TICK};
+use crate::timing::{LONG_STORE_OUTAGE, POLL_INTERVAL, TICK};
 use crate::wire::message::Response;
 use crate::wire::tags::Label;
 use bootstrap::Bootstrap;
 use casting::Casting;
+use continuity::Continuity;
+pub use continuity::StoreCheck;
 use custody::Custody;
 use farline_verbs::{Fault, Outbox};
+use lease::Lease;
 use proposal::Proposal;
+use selection::View;
 use stall::Stall;
 use std::io;
 use std::net::SocketAddr;
@@ -53,6 +60,8 @@ pub struct Reconfiguration {
     bootstrap: Bootstrap,
     store: ConfigStore,
     custody: Custody,
+    continuity: Continuity,
+    lease: Lease,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
     forgotten: Option<u64>,
@@ -76,6 +85,8 @@ pub struct Reconfiguration {
     stall: Stall,
     /// When a witness last probed this node, by the clock that skips its own pauses.
     probed_at: Time,
+    /// The same, if those count that may be unable to change the map, unless that is long ago.
+    heard_witness_at: Option<Time>,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
     /// The count of changes to tables when the map opened.
@@ -91,6 +102,8 @@ impl Reconfiguration {
             bootstrap: Bootstrap::new(settings),
             store: ConfigStore::default(),
             custody: Custody::default(),
+            continuity: Continuity::default(),
+            lease: Lease::default(),
             casting: Casting::default(),
             forgotten: None,
             detector: None,
@@ -104,6 +117,7 @@ impl Reconfiguration {
             obstacle: None,
             stall: Stall::default(),
             probed_at: Time::ZERO,
+            heard_witness_at: None,
             probes_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
@@ -132,7 +146,7 @@ impl Reconfiguration {
     /// Whether a large cluster is changing its map, and this node can count on being told of the next.
     pub fn expects_map(&self, replica: &Replica, is_witness: bool) -> bool {
         replica.is_sealed()
-            && (is_witness || !self.is_monitor || self.proposal.is_some())
+            && (is_witness || !self.is_monitor || self.heard_witness_at.is_some() || self.proposal.is_some())
             && self.obstacle.is_none()
             && replica.map().is_some_and(|map| map.is_large())
     }
@@ -155,6 +169,26 @@ impl Reconfiguration {
 
     pub fn config_store_holds(&mut self, configuration: Option<Configuration>) {
         self.store.on_response(configuration);
+    }
+
+    pub fn config_store_checked(&mut self, check: StoreCheck) {
+        self.continuity.on_check(check);
+    }
+
+    pub fn check_config_store(&mut self) {
+        self.continuity.is_check_due = true;
+    }
+
+    /// A check takes time, so it is made only where a change of map or a read may come to wait for it.
+    pub fn wants_store_check(&self, shared: &Shared, replica: &Replica) -> bool {
+        let may_need_it = |detector: &FailureDetector| {
+            let view = View::new(shared.clock.now, detector, replica.floor);
+            ((self.intent.is_some() || self.proposal.is_some()) && detector.map.has_few_machines())
+                || view.may_be_left_behind(self.continuity.successors)
+        };
+        self.continuity.wants_check()
+            || shared.vouchers.are_awaited()
+            || (self.is_monitor && !self.is_in_crowd() && self.detector.as_ref().is_some_and(may_need_it))
     }
 
     pub fn read_config_store(&mut self, shared: &mut Shared, replica: &Replica) {
@@ -184,15 +218,32 @@ impl Reconfiguration {
         replica: &mut Replica,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
+        self.lease.note_seal(shared.now, replica.sealed);
         if let Some(is_reached) = self.store.take_response(shared.now) {
             let intent = self.intent.take();
             if is_reached {
-                self.learn(shared, replica, outbox, intent)?;
+                let had_break =
+                    self.continuity.note_response(shared.now, &self.store.known, replica.map().is_some());
+                if had_break {
+                    // It may have forgotten a map of that very epoch.
+                    self.end_proposal();
+                    self.custody.note_doubt(shared.now, None);
+                    self.store.outage = Some(LONG_STORE_OUTAGE);
+                }
+                self.learn(shared, replica, outbox, intent.filter(|_| !had_break))?;
+                if replica.map().is_none_or(|map| map.index_of(shared.me.id).is_none()) {
+                    self.continuity.forget_break();
+                }
+                let is_small = replica.map().is_some_and(|map| map.has_few_machines());
+                if self.continuity.is_broken() && self.store.known.is_in_doubt && is_small {
+                    self.put_in_doubt(shared, replica);
+                }
                 self.settle_doubt(shared, replica);
-                let may_vouch = self.may_rely_on_store(shared, replica);
+                let may_vouch = self.may_rely_on_store(shared, replica) && self.may_vouch(shared);
                 self.store.vouch_for(shared, replica.map().filter(|_| may_vouch));
             } else {
                 self.custody.note_failure();
+                self.continuity.has_sent_doubt = false;
                 self.stall.note_store_trouble("the configuration store cannot be used");
             }
             self.next_tick = Time::ZERO;
@@ -214,6 +265,7 @@ impl Reconfiguration {
         if std::mem::take(&mut self.has_news) {
             self.pursue_proposal(shared, replica, outbox);
         }
+        shared.leased_until = self.lease.readable_until(shared.now);
         // This comes last, so that however many reads wait for it, a swap gets its turn.
         self.store.read_if_needed(shared);
         self.custody.note_request(&self.store, replica);

@@ -22,9 +22,14 @@ impl Reconfiguration {
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
         self.is_monitor =
             is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
+        self.heard_witness_at.take_if(|moment| now >= *moment + SILENCE_LIMIT);
         self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
-        if me.is_none() || (!self.is_monitor && may_be_left_behind) || self.custody.trouble.is_some() {
+        if me.is_none()
+            || (!self.is_monitor && may_be_left_behind)
+            || self.custody.trouble.is_some()
+            || self.continuity.is_check_due
+        {
             self.store.poll(shared, POLL_INTERVAL);
         }
         if has_left(&shared.me, map) {
@@ -37,18 +42,27 @@ impl Reconfiguration {
         // A member that trails probes too, so that it does not come back while a link of its own is down.
         // So does one whose new replicas make no progress, or nobody would learn that it cannot reach their sources.
         // It goes on for a while, since each new map starts that work afresh, and a link takes longer to judge.
+        // After a break of the store, it asks the others while they are still there to answer (C11).
         if replica.is_stalled(shared.now) {
             self.probes_until = now + PROBING_AFTER_STALL;
         }
-        if !self.is_monitor && me.is_none_or(|me| map.is_active(me) && now >= self.probes_until) {
+        if !self.is_monitor
+            && me.is_none_or(|me| {
+                map.is_active(me) && now >= self.probes_until && !self.continuity.is_broken()
+            })
+        {
             return detector.rest(now);
         }
         detector.judge(shared);
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
+        if self.continuity.awaits_answers() {
+            self.continuity.note_answers(&View::new(now, detector, replica.floor));
+        }
         if detector.is_due(shared.now) {
             let view = View::new(now, detector, replica.floor);
             me.filter(|_| is_witness).into_iter().for_each(|me| self.casting.note(&view, me));
             let floors = replica.sequencer().and_then(|sequencer| {
+                self.lease.note_answers(&view);
                 sequencer.throttle(view.log_percent() >= 100);
                 shared.strain.note_log(shared.now, view.log_percent());
                 let heard: Vec<_> = view.statuses.iter().map(Option::is_some).collect();
@@ -72,7 +86,9 @@ impl Reconfiguration {
                 rank: self.rank.filter(|_| {
                     self.is_monitor && (replica.has_metadata() || !me.is_some_and(|me| map.is_active(me)))
                 }),
-                has_just_woken: shared.clock.has_just_woken(),
+                // One that cannot use the store is as little to be counted on.
+                has_just_woken: shared.clock.has_just_woken()
+                    || (self.wanting_since.is_some() && self.store.is_out_of_reach(shared.now)),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
                 obstacle: self.obstacle.clone(),
