@@ -6,13 +6,9 @@ use std::time::Duration;
 
 /// A shorter time between two turns is no absence.
 const ABSENCE_MIN: Duration = Duration::from_millis(30);
-/// Absences that are all as short as this must cost the caller nothing but time, however many there are.
-const HARMLESS_EACH: Duration = Duration::from_millis(250);
-/// So must those that add up to this. The guide says 1.1 s, and the rest allows for measuring from outside.
-const HARMLESS_IN_ALL: Duration = Duration::from_secs(1);
-/// After a long one, the 2 s are running. An update that a fault holds up for so long after its first absence may be
-/// given up. The guide says 1.5 s.
-const HARMLESS_SINCE_FIRST: Duration = Duration::from_millis(1400);
+/// Absences that add up to this must cost the caller nothing but time. Nor may an update that a fault holds up be given
+/// up sooner after its first absence. The design says 1.1 s, and the rest allows for measuring from outside.
+const HARMLESS: Duration = Duration::from_secs(1);
 
 /// The times between a client's turns.
 #[derive(Debug, Default)]
@@ -26,15 +22,13 @@ impl Absences {
 
     /// Whether an update that was `handed_over` then may end as `Paused` now, though nothing else is wrong.
     pub fn allow_paused(&self, handed_over: Time) -> bool {
-        let lengths = || self.since(handed_over).map(|gap| gap.end - gap.start);
-        lengths().any(|length| length > HARMLESS_EACH) && lengths().sum::<Duration>() > HARMLESS_IN_ALL
+        self.since(handed_over).map(|gap| gap.end - gap.start).sum::<Duration>() > HARMLESS
     }
 
     /// Whether it may end so at `now` if a fault has held it up, since its 2 s are nearly over. The caller must know of
     /// such a fault.
     pub fn allow_paused_if_held_up(&self, handed_over: Time, now: Time) -> bool {
-        self.since(handed_over).any(|gap| gap.end - gap.start > HARMLESS_EACH)
-            && self.since(handed_over).any(|gap| now > gap.start + HARMLESS_SINCE_FIRST)
+        self.since(handed_over).any(|gap| now > gap.start + HARMLESS)
     }
 
     fn since(&self, moment: Time) -> impl Iterator<Item = Range<Time>> {
@@ -69,15 +63,15 @@ mod tests {
     }
 
     #[test]
-    fn only_absences_that_are_long_singly_and_in_all_allow_an_update_to_end_as_paused() {
-        assert!(allow_paused(&[1200]) && allow_paused(&[300, 200, 200, 200, 200]));
-        assert!(!allow_paused(&[]) && !allow_paused(&[500, 500]) && !allow_paused(&[240; 20]));
+    fn only_absences_that_are_long_in_all_allow_an_update_to_end_as_paused() {
+        assert!(allow_paused(&[1200]) && allow_paused(&[300, 200, 200, 200, 200]) && allow_paused(&[240; 5]));
+        assert!(!allow_paused(&[]) && !allow_paused(&[500, 500]) && !allow_paused(&[240; 4]));
         assert!(!allow_paused(&[&[900][..], &[30; 20]].concat()));
     }
 
     #[test]
-    fn so_does_a_long_absence_if_a_fault_holds_the_update_up_until_its_2_s_are_nearly_over() {
-        assert!(allow_paused_later(&[300], 1200) && allow_paused_later(&[100, 300], 1100));
-        assert!(!allow_paused_later(&[300], 1000) && !allow_paused_later(&[240; 20], 5000));
+    fn so_does_any_absence_if_a_fault_holds_the_update_up_until_its_2_s_are_nearly_over() {
+        assert!(allow_paused_later(&[300], 1200) && allow_paused_later(&[40], 1100));
+        assert!(!allow_paused_later(&[300], 700) && !allow_paused_later(&[30; 20], 5000));
     }
 }

@@ -21,10 +21,6 @@ use std::time::Duration;
 const STALL_MAX: Duration = Duration::from_secs(5);
 /// An operation ends this soon after its deadline, however its worker is scheduled.
 const DEADLINE_SLACK: Duration = millis(300);
-/// A stop that is no longer is no pause by itself, since every busy machine has such.
-const HICCUP_MAX: Duration = millis(250);
-/// But if a pause or a death follows within this time, the 2 s count from the hiccup.
-const FIRST_STOP_WITHIN: Duration = Duration::from_secs(1);
 /// A client cannot tell so short a stop from its own sleep.
 const UNNOTICEABLE_MAX: Duration = millis(30);
 const PATROL_INTERVAL: Duration = millis(50);
@@ -142,13 +138,8 @@ impl Watch {
             let due = during.start + SETTLED_WITHIN;
             let is_near = |(_, other): &&(_, Range<Time>)| other.start < due && other.end > during.start;
             let is_alone = self.stops.iter().filter(is_near).count() == 1;
-            let leads_to_a_pause = self.stops.iter().any(|(other, later)| {
-                let is_soon = (during.start..during.start + FIRST_STOP_WITHIN).contains(&later.start);
-                other == worker && is_soon && later.end - later.start > HICCUP_MAX
-            });
-            let is_first_stop = leads_to_a_pause && during.end - during.start > UNNOTICEABLE_MAX;
-            // After a hiccup and no more, it runs like any other worker, and waits for a failover as those do.
-            if is_first_stop || (is_alone && self.was_calm(during.start..due)) {
+            let is_seen = during.end - during.start > UNNOTICEABLE_MAX;
+            if is_seen || (is_alone && self.was_calm(during.start..due)) {
                 history.settle(worker.0, during.end, due);
             }
         }

@@ -275,6 +275,17 @@ fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
 }
 
 #[test]
+fn the_2_s_count_from_the_briefest_stop_that_a_writer_can_see() {
+    require_runs_pass(0..24, |seed| {
+        let pause = ["35ms", "60ms", "150ms", "240ms"][seed as usize % 4];
+        let mut script: Script =
+            include_str!("brief-stop-in-a-failover.ron").replace("PAUSE", pause).parse().unwrap();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn a_hidden_pause_is_found_across_a_change_of_sequencer() {
     require_runs_pass(0..200, |seed| {
         let mut script: Script = include_str!("hidden-pause-and-failover.ron").parse().unwrap();

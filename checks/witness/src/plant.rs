@@ -54,9 +54,9 @@ const PLANTS: [(&str, Violation, Doctor); 31] = [
         end_as_paused(recording, &[(0, 500), (100, 500), (1000, 1500)])
     }),
     (
-        "an update ended as `Paused` after many pauses, all of them short",
+        "an update ended as `Paused` after many pauses that add up to only 1 s",
         Violation::WronglyPaused,
-        |recording| end_as_paused(recording, &Vec::from_iter((0..10).map(|it| (300 * it, 300 * it + 200)))),
+        |recording| end_as_paused(recording, &Vec::from_iter((0..10).map(|it| (300 * it, 300 * it + 100)))),
     ),
     ("an update ended as `Paused` for pauses too brief to count", Violation::WronglyPaused, |recording| {
         let brief = (50..100).map(|it| (30 * it, 30 * it + 20));

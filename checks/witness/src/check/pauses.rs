@@ -1,19 +1,13 @@
 //! An update may end as `Paused` only if its client had it in hand, and did not run or did not poll, for over a second in all.
-//! The briefest absences do not count towards that, and one of them must have been long. After a long one, an update
-//! that another fault holds up may also end so, once its 2 s from the first absence are nearly over.
+//! The briefest absences do not count towards that. An update that another fault holds up may also end so, once its first
+//! absence is over a second ago.
 
 use super::waits::{FAILOVER_BOUND_NS, WRITER_BOUND_NS};
 use super::{Report, Violation};
-use crate::recording::{
-    ABSENCE_MIN_NS, Event, Fault, Harm, MILLISECOND_NS, Recording, Role, SECOND_NS, Span,
-};
+use crate::recording::{ABSENCE_MIN_NS, Event, Fault, Harm, Recording, Role, SECOND_NS, Span};
 
-/// The guide says 1.1 s. The rest allows for measuring from outside.
+/// The design says 1.1 s. The rest allows for measuring from outside.
 pub const PAUSE_MIN_NS: i64 = SECOND_NS;
-/// The guide says 0.25 s, from one turn of the client to the next. It sleeps for up to 20 ms of that.
-const LONG_ABSENCE_NS: i64 = 220 * MILLISECOND_NS;
-/// The guide says 1.5 s.
-const SINCE_FIRST_NS: i64 = 1400 * MILLISECOND_NS;
 
 pub fn check(recording: &Recording, report: &mut Report) {
     for log in &recording.logs {
@@ -50,11 +44,9 @@ fn may_hold_up(fault: &Fault, role: Role, update: Span) -> bool {
 }
 
 fn was_paused(update: Span, absences: &[Span], is_held_up: bool) -> bool {
-    let is_long = |absence: &Span| absence.to - absence.from.max(update.from) > LONG_ABSENCE_NS;
     let meanwhile = |absence: &&Span| absence.to > update.from && absence.from < update.to;
     let first = absences.iter().find(meanwhile).map_or(update.to, |absence| absence.from.max(update.from));
-    absences.iter().filter(meanwhile).any(is_long)
-        && (covered_ns(update, absences) > PAUSE_MIN_NS || (is_held_up && update.to - first > SINCE_FIRST_NS))
+    covered_ns(update, absences) > PAUSE_MIN_NS || (is_held_up && update.to - first > PAUSE_MIN_NS)
 }
 
 /// How much of `span` the `absences` cover, which are sorted by their starts and may overlap.

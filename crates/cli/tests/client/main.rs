@@ -16,6 +16,7 @@ mod long_reads;
 mod own_process;
 mod pipelining;
 mod reserving;
+mod short_stops;
 mod snapshots;
 mod some_fields;
 mod tables;

@@ -74,7 +74,7 @@ fn stop_the_writer(rig: &mut Rig, stops_ms: &[u64]) {
     rig.client_turn_ms = 1;
 }
 
-/// With the longest stop it is evicted first. Those of 200 ms are no pauses, unless it dies next.
+/// With the longest stop it is evicted first.
 #[test]
 fn the_2_s_count_from_the_first_stop_of_a_writer_that_goes_on_and_then_dies() {
     for stops_ms in [&[300][..], &[700], &[1050], &[200, 200], &[100, 500]] {
@@ -100,7 +100,9 @@ fn the_2_s_count_from_the_first_stop_of_a_writer_that_goes_on_and_then_dies() {
 /// No sequencer knows of this update, so no read could wait for it.
 #[test]
 fn a_paused_writers_update_does_not_wait_out_a_slow_failover() {
-    for (stop_ms, failover_ms, count) in [(300, 3000, 1), (300, 600, 2), (200, 3000, 2)] {
+    for (stop_ms, failover_ms, count) in
+        [(300, 3000, 1), (300, 600, 2), (200, 3000, 1), (40, 3000, 1), (40, 600, 2)]
+    {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         rig.add(table);
@@ -117,10 +119,9 @@ fn a_paused_writers_update_does_not_wait_out_a_slow_failover() {
     }
 }
 
-/// A hiccup that no pause follows soon is withdrawn, so the 2 s count from the pause alone.
 #[test]
-fn a_hiccup_long_before_a_short_pause_does_not_end_an_update() {
-    for (between_ms, count) in [(2000, 2), (1000, 1)] {
+fn a_brief_stop_is_never_withdrawn() {
+    for (between_ms, count) in [(2000, 1), (1000, 1), (100, 2)] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         rig.add(table);
