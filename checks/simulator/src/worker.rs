@@ -21,6 +21,7 @@ use farline_protocol::model::ids::MemberIndex;
 use farline_protocol::model::metadata::CUTS_LEAPT;
 use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::{Action, Outcome, Step};
+use farline_protocol::timing::CORE_WAIT_MAX;
 use farline_protocol::wire::message::{Command, Rejection, Request, Response};
 use farline_verbs::Outbox;
 use std::collections::{BTreeMap, VecDeque};
@@ -228,6 +229,10 @@ impl Worker {
         }
         if self.woke == stage.now || !self.has_chosen_to_sleep {
             self.absences.note(last_turn..stage.now);
+        }
+        // The library learns from its kernel that such a gap was only a wait for a core.
+        if self.woke < stage.now && stage.now <= last_turn + CORE_WAIT_MAX {
+            self.engine.attend_throughout(stage.clock(self.id));
         }
         while let Some(input) = stage[self.id].inputs.pop_front() {
             match input {

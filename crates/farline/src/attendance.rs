@@ -1,33 +1,27 @@
 //! What the process's [stops](crate::stops) mean for one client.
 //!
-//! Its engine learns of each, and ends the updates that it has. The count kept here ends the work that has been handed
-//! over and not yet submitted, such as the rest of a load.
+//! Its engine learns of each, and ends the updates that it has. Work that has yet to be submitted, such as the rest of a
+//! load, may take hours, and is ended only by a *standstill*: stops that fill most of the promised 2 s.
 
 use crate::Handover;
 use crate::stops::Stops;
 use farline_protocol::Time;
-use farline_protocol::client::ClientEngine;
-use farline_protocol::timing::{GAP_MIN, PAUSE_MAX, PAUSE_MIN, PROMISED_SETTLING, READY_AGE_MAX};
+use farline_protocol::client::{ClientEngine, stops_that_count};
+use farline_protocol::timing::{HARMLESS_PAUSE, PROMISED_SETTLING};
 use std::ops::Range;
 use std::time::Duration;
 
 /// A client that is busy tells the rest of the process so this often.
 const NOTE_INTERVAL: Duration = Duration::from_millis(5);
-/// A transaction takes a turn for each of its reads, so stops add up in it that are too short to delay a commit.
-const ABSENCE_MIN: Duration = Duration::from_millis(100);
-/// A commit has its line taken within four turns, and the waits for those may each be too short for a pause. Absences that
-/// leave no time for that count as a pause themselves.
-const ABSENCES_MAX: Duration = READY_AGE_MAX.saturating_sub(PAUSE_MIN.saturating_mul(4));
 
 #[derive(Debug, Default)]
 pub(crate) struct Attendance {
-    /// The stops until this moment have been counted.
     pub last_seen: Time,
     next_note: Time,
-    /// The latest stops of over [`ABSENCE_MIN`], which began within 2 s of each other.
-    absences: Vec<Range<Time>>,
-    /// The latest moment from which such absences have come to more than [`PAUSE_MAX`], with a pause among them.
-    paused_from: Option<Time>,
+    /// The version of the stops that was last counted, and when.
+    counted: (u64, Time),
+    /// When the latest standstill began.
+    standstill: Option<Time>,
 }
 
 impl Attendance {
@@ -37,8 +31,8 @@ impl Attendance {
         if now >= self.next_note {
             self.next_note = now + NOTE_INTERVAL;
             stops.note(now);
-            if now > self.last_seen + GAP_MIN {
-                stops.within(self.last_seen..now).into_iter().for_each(|stop| self.count(stop, engine));
+            if stops.version() != self.counted.0 {
+                self.count(now, stops, engine);
             }
         }
         self.last_seen = self.last_seen.max(now);
@@ -46,36 +40,27 @@ impl Attendance {
     }
 
     #[cold]
-    fn count(&mut self, stop: Range<Time>, engine: &mut ClientEngine) {
-        engine.attend_throughout(stop.start);
-        engine.attend(stop.end);
-        if length(&stop) <= ABSENCE_MIN {
-            return;
-        }
-        self.absences.retain(|earlier| stop.start < earlier.start + PROMISED_SETTLING);
-        self.absences.push(stop);
-        let (mut sum, mut has_pause) = (Duration::ZERO, false);
-        let first = self.absences.iter().rev().find(|absence| {
-            sum += length(absence);
-            has_pause |= length(absence) > PAUSE_MIN;
-            has_pause && sum > PAUSE_MAX
+    fn count(&mut self, now: Time, stops: &Stops, engine: &mut ClientEngine) {
+        let (_, counted_at) = std::mem::replace(&mut self.counted, (stops.version(), now));
+        stops.since(counted_at.saturating_sub(PROMISED_SETTLING), |stops| {
+            engine.set_stops(stops_that_count(stops, now).to_vec());
+            self.standstill = self.standstill.max(latest_standstill(stops));
         });
-        self.paused_from = self.paused_from.max(first.map(|absence| absence.start));
     }
 
     /// Whether work may go on after the stops since its `handover`. If so, the engine may yet end its updates.
     #[inline]
-    pub fn admit(&self, handover: Handover, stops: &Stops, engine: &mut ClientEngine) -> bool {
-        let is_absent_since = self.absences.last().is_some_and(|last| last.end > handover.at);
-        if handover.is_one_update && is_absent_since {
-            let lengths = stops.within(handover.at..self.last_seen).into_iter().map(|stop| length(&stop));
-            if lengths.filter(|&length| length > ABSENCE_MIN).sum::<Duration>() > ABSENCES_MAX {
-                engine.count_as_paused(handover.at);
-            }
-        }
+    pub fn admits(&self, handover: Handover, engine: &ClientEngine) -> bool {
         // A hidden pause may have come at any time before it was found.
-        self.paused_from < Some(handover.at) && engine.hidden_pause_found_at() <= Some(handover.at)
+        self.standstill < Some(handover.at) && engine.hidden_pause_found_at() <= Some(handover.at)
     }
+}
+
+fn latest_standstill(stops: &[Range<Time>]) -> Option<Time> {
+    (0..stops.len()).rev().map(|first| (stops[first].start, &stops[first..])).find_map(|(start, later)| {
+        let near = later.iter().take_while(|stop| stop.start < start + PROMISED_SETTLING);
+        (near.map(length).sum::<Duration>() > HARMLESS_PAUSE).then_some(start)
+    })
 }
 
 fn length(span: &Range<Time>) -> Duration {
@@ -101,7 +86,7 @@ mod tests {
                     stops.note(Time::from_millis(now));
                 }
             }
-            !attendance.admit(Handover { at: Time::from_secs(10), is_one_update: false }, &stops, &mut engine)
+            !attendance.admits(Handover { at: Time::from_secs(10), counts_from: None }, &engine)
         });
         assert_eq!(polled, left_alone);
         polled
@@ -120,12 +105,12 @@ mod tests {
     }
 
     #[test]
-    fn so_do_shorter_stops_beside_a_pause_but_not_by_themselves() {
+    fn so_do_brief_stops_that_fill_most_of_the_time() {
         assert!(is_ended_by(&[vec![(11_000, 900)], stutter(11_910, 20)].concat()));
         assert!(is_ended_by(&[stutter(11_000, 4), vec![(12_000, 300)]].concat()));
-        assert!(!is_ended_by(&stutter(11_000, 100)));
-        assert!(!is_ended_by(&[vec![(11_000, 900)], stutter(14_000, 20)].concat()));
-        assert!(!is_ended_by(&[vec![(9_000, 900)], stutter(10_010, 20)].concat()));
+        assert!(is_ended_by(&stutter(11_000, 5)));
+        assert!(!is_ended_by(&[vec![(11_000, 900)], stutter(14_000, 4)].concat()));
+        assert!(!is_ended_by(&[vec![(9_000, 900)], stutter(10_010, 4)].concat()));
     }
 
     #[test]

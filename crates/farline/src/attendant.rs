@@ -8,12 +8,14 @@
 //! between those counts as a stop. Both threads end with the last client.
 
 use crate::clock::{AtomicTime, Clock, since_boot};
+use crate::lookout::Lookout;
 use crate::shared::{SLOWEST_PACE, Shared, TAKEOVER_AFTER, TOP_PACE};
 use crate::stops::Stops;
 use farline_protocol::Time;
 use farline_protocol::timing::EXPIRY_INTERVAL;
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use once_cell::race::OnceBox;
+use rustix::event::{Timespec, poll};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::thread::{self, Thread};
@@ -128,13 +130,16 @@ impl Drop for Attendant {
 impl Duties {
     fn watch(self: Arc<Duties>) {
         let carrier = LazyLock::new(|| self.spawn("farline-carrier", Duties::carry));
+        let mut lookout = Lookout::new(&self.stops, || self.now());
+        let interval = Timespec::try_from(LOOK_INTERVAL).expect("it is short");
         while !self.is_over.load(SeqCst) {
-            thread::sleep(LOOK_INTERVAL);
-            let (now, due) = (self.note_now(), self.next_turn(Time::ZERO));
+            // A freezer may take a thread in an ordinary sleep as it lies, which the lookout would miss.
+            let now = lookout.around(|| _ = poll(&mut [], Some(&interval)));
+            let due = self.next_turn(Time::ZERO);
             if due <= now {
                 carrier.as_ref().map_or_else(|| self.take_turns(now), Thread::unpark);
             } else if self.has_nothing_in_hand(now, due) {
-                self.sleep(now);
+                lookout.around(|| self.sleep(now));
             }
         }
         LazyLock::get(&carrier).and_then(Option::as_ref).inspect(|carrier| carrier.unpark());
@@ -154,7 +159,6 @@ impl Duties {
             thread::park_timeout(due - now);
         }
         self.asleep_until.set(Time::ZERO);
-        self.note_now();
     }
 
     fn carry(self: Arc<Duties>) {

@@ -3,6 +3,7 @@
 use crate::overwriting::Overwriting;
 use crate::rpc::Rpc;
 use crate::{Client, Error, Fields, Handover, OtherSteps, Result, Table};
+use farline_protocol::Time;
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 
@@ -14,12 +15,22 @@ const LOAD_BYTES_PER_MEMBER: usize = 16 << 10;
 const LOAD_BYTES_MAX: usize = 1 << 20;
 const LOADS_IN_FLIGHT_MIN: usize = 8;
 
+/// An update of a load that is in flight.
+struct Sent<'a> {
+    token: Token,
+    rows: Vec<(u64, &'a [u8])>,
+    /// Sorted, and empty if no id of the load repeats.
+    ids: Vec<u64>,
+    /// By the clock of timeouts. To send it again does not put this off.
+    deadline: Time,
+}
+
 impl Client {
     /// Overwrites consecutive records from `first_id` on with `bytes`, which holds them whole.
     ///
     /// Each record changes as one step, but the load as a whole does not. If it stops after a part of
     /// it may have happened, the error is [`Error::Partial`], and loading again does no harm. A long pause
-    /// stops it, as it does one update: see [`Error::Paused`].
+    /// stops it with [`Error::Paused`]. What a shorter one has ended is sent again.
     ///
     /// If the cluster cannot be reached while a part is under way, the error is [`Error::Unknown`]. That part may then
     /// land over later updates, until [`outcome`](Self::outcome) has answered.
@@ -106,7 +117,7 @@ impl Client {
         let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
         let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
         let mut records = records.peekable();
-        let (mut in_flight, mut failure) = (VecDeque::<(Token, Vec<u64>)>::new(), None);
+        let (mut in_flight, mut failure) = (VecDeque::<Sent>::new(), None);
         let mut others = OtherSteps::default();
         loop {
             while failure.is_none() && in_flight.len() < most_in_flight && records.peek().is_some() {
@@ -116,20 +127,29 @@ impl Client {
                     ids.extend(records.clone().take(step_records).map(|(id, _)| id));
                     ids.sort_unstable();
                 }
-                if in_flight.iter().any(|(_, earlier)| ids.iter().any(|id| earlier.binary_search(id).is_ok()))
+                if in_flight.iter().any(|earlier| ids.iter().any(|id| earlier.ids.binary_search(id).is_ok()))
                 {
                     break;
                 }
-                let (token, update) = (self.awaited_token(), step.fill(records.by_ref().take(step_records)));
-                match self.start_filled(token, handover, update) {
-                    Ok(()) => in_flight.push_back((token, ids)),
+                let (token, rows) =
+                    (self.awaited_token(), Vec::from_iter(records.by_ref().take(step_records)));
+                let deadline = self.connection.counted_now().saturating_add(self.connection.time_left());
+                match self.start_filled(token, handover, step.fill(rows.iter().copied())) {
+                    Ok(()) => in_flight.push_back(Sent { token, rows, ids, deadline }),
                     Err(error) => (failure, others.some_did_not) = (Some(error), true),
                 }
             }
-            let Some((token, _)) = in_flight.pop_front() else { break };
-            let result = self.await_update(token);
+            let Some(mut sent) = in_flight.pop_front() else { break };
+            let mut result = self.await_update(sent.token).map(drop);
+            if matches!(result, Err(Error::Paused)) && failure.is_none() {
+                result = self.send_again(&mut sent, handover, &mut step);
+                if result.is_ok() {
+                    in_flight.push_back(sent);
+                    continue;
+                }
+            }
             match result {
-                Ok(_) => others.some_happened = true,
+                Ok(()) => others.some_happened = true,
                 Err(Error::Unknown { update: Some(id), .. }) => undecided.push(id),
                 Err(_) => others.some_did_not = true,
             }
@@ -151,5 +171,14 @@ impl Client {
             }
         }
         Err(self.widen(error, others))
+    }
+
+    fn send_again(&mut self, sent: &mut Sent, handover: Handover, step: &mut Overwriting) -> Result<()> {
+        let left = sent.deadline.checked_sub(self.connection.counted_now()).ok_or(Error::Paused)?;
+        self.connection.time_used = Some(self.connection.options.timeout.saturating_sub(left));
+        sent.token = self.awaited_token();
+        let started = self.start_filled(sent.token, handover, step.fill(sent.rows.iter().copied()));
+        self.connection.renew_time();
+        started
     }
 }

@@ -103,8 +103,8 @@ impl Driver {
 
     /// Whether work may go on after the stops since its `handover`.
     #[inline]
-    pub fn admit(&mut self, handover: Handover) -> bool {
-        self.attendance.admit(handover, self.attendant.stops(), &mut self.engine)
+    pub fn admits(&self, handover: Handover) -> bool {
+        self.attendance.admits(handover, &self.engine)
     }
 
     /// Does all that needs no waiting, for the attendant. Returns for how long nothing has been sent or answered.

@@ -2,7 +2,7 @@
 
 use crate::intake::Checked;
 use crate::results::AWAITED;
-use crate::{Client, Error, Handover, InHand, Outcome, RecordId, Records, Result, Updates};
+use crate::{Client, Error, InHand, Outcome, RecordId, Records, Result, Updates};
 use farline_protocol::Time;
 use farline_protocol::client::{Done, Token};
 use std::ops::Range;
@@ -25,7 +25,6 @@ pub struct Feed<'a> {
     /// Those that have yet to be submitted.
     rows: Range<usize>,
     work: InHand,
-    for_first_window: Handover,
     /// How much of the timeout had gone before the first row was sent. Until then, the wait for room adds to it.
     time_used: Duration,
     waits_since: Option<Time>,
@@ -35,13 +34,12 @@ impl<'a> Feed<'a> {
     /// Checks all the rows.
     pub fn new(client: &mut Client, updates: &'a Updates) -> Result<Feed<'a>> {
         let work = client.take_on();
-        let for_first_window = client.for_first_parts(work.handover());
         let mut client = client.in_one_call();
         let checked = client.check_updates(updates)?;
         let (time_used, waits_since) =
             (client.connection.time_used.unwrap_or_default(), Some(client.connection.counted_now()));
         client.connection.renew_time();
-        Ok(Feed { checked, rows: 0..updates.rows(), work, for_first_window, time_used, waits_since })
+        Ok(Feed { checked, rows: 0..updates.rows(), work, time_used, waits_since })
     }
 
     /// For how long to poll before more rows are submitted, unless none is left.
@@ -72,7 +70,7 @@ impl<'a> Feed<'a> {
 
     /// `first` is the token of row 0, from which the others count up.
     fn start(&mut self, client: &mut Client, first: Token, rows: Range<usize>) -> Result<()> {
-        let handover = if rows.start < WINDOW { self.for_first_window } else { self.work.handover() };
+        let handover = self.work.handover().of_one_update();
         let token =
             |row| (row, Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 });
         let mut client = client.in_one_call();
@@ -176,6 +174,8 @@ impl Client {
         tags: impl IntoIterator<Item = u64>,
         updates: &Updates,
     ) -> Result<()> {
+        // Unwatched, the time that this call takes would pass for a stop.
+        let _work = self.take_on();
         let (lifetime, rows) = (self.lifetime(false), updates.rows());
         let checked = self.check_updates(updates)?;
         let first_serial = self.take_serials(rows)?;

@@ -61,8 +61,8 @@ pub enum Error {
         /// For an update or a load: what to ask [`Client::outcome`](crate::Client::outcome) about later.
         update: Option<UpdateId>,
     },
-    /// This process was stopped while it had the update, which did not happen. The pauses came to over 1.1 s,
-    /// or the cluster could not take the update within 1.5 s of the first.
+    /// This process was stopped while it had the update, which did not happen. The cluster could not take it
+    /// within 1.5 s of the first stop.
     /// To send it now would let it take effect long after the pause began, so that is left to the caller.
     /// See [`Options::resend_after_pause`](crate::Options::resend_after_pause).
     #[error(

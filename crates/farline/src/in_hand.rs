@@ -3,23 +3,25 @@
 
 use crate::Client;
 use crate::attendant::Attendant;
+use crate::stops::is_brief;
 use farline_protocol::Time;
+use farline_protocol::timing::{HARMLESS_PAUSE, READY_AGE_MAX};
 use std::sync::Arc;
 
 /// The moment at which some work was taken on. See [`Client::hand_over`].
 #[derive(Clone, Copy, Debug)]
 pub struct Handover {
     pub(crate) at: Time,
-    /// For one update, all stops add up from then. For work of many, which may take hours, they add up for each
-    /// update, and for the whole if they begin within 2 s of each other.
-    pub(crate) is_one_update: bool,
+    /// From when a stop starts the 2 s of its updates. For work that comes to them by and by, and may take hours, that is
+    /// from when each is submitted.
+    pub(crate) counts_from: Option<Time>,
 }
 
 impl Handover {
-    /// The same, for work that comes to a single update.
+    /// The same, for work that comes to a single update, or whose updates are all there already.
     #[doc(hidden)]
     pub fn of_one_update(self) -> Handover {
-        Handover { is_one_update: true, ..self }
+        Handover { counts_from: Some(self.at), ..self }
     }
 }
 
@@ -41,7 +43,7 @@ impl InHand {
 
     fn under(attendant: Arc<Attendant>) -> InHand {
         attendant.begin_work();
-        let handover = Handover { at: attendant.note_now(), is_one_update: false };
+        let handover = Handover { at: attendant.note_now(), counts_from: None };
         InHand { attendant, handover }
     }
 
@@ -59,6 +61,45 @@ impl InHand {
 impl Drop for InHand {
     fn drop(&mut self) {
         self.attendant.end_work();
+    }
+}
+
+/// A transaction that is in hand. Its closure has no update until it returns, so it outlives a brief stop by going on for
+/// a while. Any other stop starts the 2 s: a long one, one before this run of the closure, or one that a read's long wait
+/// has followed.
+#[derive(Debug)]
+pub(crate) struct Deliberation {
+    work: InHand,
+    counts_from: Time,
+    /// No stop that began before this moment can be outlived.
+    unhindered_since: Time,
+}
+
+impl Deliberation {
+    pub fn of(work: InHand) -> Deliberation {
+        Deliberation { counts_from: work.handover.at, unhindered_since: work.handover.at, work }
+    }
+
+    pub fn begin_run(&mut self) {
+        self.unhindered_since = self.work.attendant.note_now();
+    }
+
+    /// Takes a `step` that waits for the cluster.
+    pub fn wait_for<T>(&mut self, step: impl FnOnce(Handover) -> T) -> T {
+        let began = self.work.attendant.note_now();
+        let outlived = began.saturating_sub(HARMLESS_PAUSE);
+        if outlived > self.counts_from {
+            self.counts_from = self.work.attendant.stops().since(self.counts_from, |stops| {
+                let counts = stops.iter().find(|stop| !is_brief(stop) || stop.start < self.unhindered_since);
+                counts.map_or(outlived, |stop| stop.start.clamp(self.counts_from, outlived))
+            });
+        }
+        let result = step(Handover { counts_from: Some(self.counts_from), ..self.work.handover });
+        let ended = self.work.attendant.note_now();
+        if ended > began + (READY_AGE_MAX - HARMLESS_PAUSE) {
+            self.unhindered_since = ended;
+        }
+        result
     }
 }
 
@@ -85,12 +126,5 @@ impl Client {
     #[doc(hidden)]
     pub fn count_calls_from(&mut self, work: Option<Handover>) {
         self.call_began = work.map(|handover| handover.at);
-    }
-
-    /// For the bindings: the same handover for the first of its updates, which count from a stop in the wait for the
-    /// client, as a single update does.
-    #[doc(hidden)]
-    pub fn for_first_parts(&self, handover: Handover) -> Handover {
-        Handover { is_one_update: self.call_began.is_some(), ..handover }
     }
 }

@@ -15,6 +15,9 @@ use farline_protocol::model::update::{Action, STEPS_MAX, Step};
 use std::ops::Range;
 use std::sync::Arc;
 
+/// To take a longer update in may last long enough to pass for a stop, unless the watcher is awake.
+const UNWATCHED_STEPS_MAX: usize = 1024;
+
 /// Read sets, one behind the other.
 #[derive(Debug, Default)]
 pub(crate) struct Sets {
@@ -161,6 +164,7 @@ impl Client {
         handover: Option<Handover>,
         update: &Update,
     ) -> Result<()> {
+        let _work = (update.len() > UNWATCHED_STEPS_MAX).then(|| self.take_on());
         let lifetime = self.lifetime(is_awaited(token));
         let give = |intake: &mut Intake| intake.take_steps(token, &update.steps, &update.receipts);
         self.check_update(update)
@@ -213,17 +217,17 @@ impl Client {
         handover: Option<Handover>,
         give: impl FnOnce(&mut Intake),
     ) -> Result<()> {
-        let handover = handover.or(self.call_began.map(|at| Handover { at, is_one_update: true }));
+        let handover = handover.or(self.call_began.map(|at| Handover { at, counts_from: Some(at) }));
         self.guard.admit(handover.map(|handover| handover.at))?;
         self.connection.check_time_left()?;
         let mut driver = self.connection.driver_at(lifetime.start);
         // This comes last, since the checks may have waited for the cluster. The engine sees any later pause.
         if handover
-            .is_some_and(|handover| !self.connection.options.resend_after_pause && !driver.admit(handover))
+            .is_some_and(|handover| !self.connection.options.resend_after_pause && !driver.admits(handover))
         {
             return Err(Error::Paused);
         }
-        let began = handover.filter(|handover| handover.is_one_update).map_or(lifetime.start, |it| it.at);
+        let began = handover.and_then(|handover| handover.counts_from).unwrap_or(lifetime.start);
         let (now, time) = (lifetime.start, began..lifetime.end);
         give(&mut Intake { driver: &mut driver, guard: &mut self.guard, now, time });
         self.connection.have_watched(driver);

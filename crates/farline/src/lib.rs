@@ -48,6 +48,7 @@ mod in_hand;
 mod intake;
 mod interrupt;
 mod late_answers;
+mod lookout;
 mod lookup;
 mod lost;
 mod opening;

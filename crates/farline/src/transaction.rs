@@ -1,5 +1,6 @@
 //! A closure that reads, decides, and is run again until what it read still holds.
 
+use crate::in_hand::Deliberation;
 use crate::process::Process;
 use crate::{
     Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId, Records,
@@ -19,6 +20,7 @@ const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Transaction<'a> {
     client: &'a mut Client,
+    work: &'a mut Deliberation,
     snapshot: Option<Snapshot>,
     /// Each record read so far, as one of the records of a read.
     fetched: HashMap<RecordId, (Records, usize)>,
@@ -51,8 +53,7 @@ impl Client {
     /// transaction may commit nothing, and end with [`Error::Paused`].
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
         let (started, mut outlived_snapshot) = (Instant::now(), false);
-        let work = self.take_on();
-        let handover = work.handover().of_one_update();
+        let mut work = Deliberation::of(self.take_on());
         self.check_term()?;
         let process = Process::this();
         for losses in 0.. {
@@ -61,8 +62,10 @@ impl Client {
             } else {
                 None
             };
+            work.begin_run();
             let mut transaction = Transaction {
                 client: self,
+                work: &mut work,
                 snapshot,
                 fetched: HashMap::new(),
                 update: Update::new(),
@@ -82,7 +85,7 @@ impl Client {
                 outlived_snapshot = true;
             } else if result.is_err()
                 || !changes
-                || self.commit(started, handover, &update)? == Outcome::Committed
+                || work.wait_for(|handover| self.commit(started, handover, &update))? == Outcome::Committed
             {
                 return result;
             }
@@ -165,13 +168,15 @@ impl Transaction<'_> {
         let ids = Vec::from_iter(records.into_iter().filter(|record| !self.fetched.contains_key(record)));
         if !ids.is_empty() {
             self.process.refuse_child()?;
-            let records = self.client.in_time_left(self.started, Duration::ZERO, |client| {
+            let read = |client: &mut Client| {
                 let token = client.awaited_token();
                 // So a transaction that changes nothing is fenced too.
                 let guard = client.guard.place().map(RecordId);
                 client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
-            })?;
+            };
+            let records =
+                self.work.wait_for(|_| self.client.in_time_left(self.started, Duration::ZERO, read))?;
             self.snapshot = Some(records.snapshot());
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));

@@ -6,7 +6,7 @@
 //! # The 2 s of a paused writer
 //!
 //! Two checks share the work. The writer looks at its clock before it sends anything, and gives up the updates
-//! that it has left alone for longer than [`PAUSE_MAX`] in all. But a pause can begin just after that look. What the writer
+//! with which it first stopped over [`READY_AGE_MAX`] ago. But a pause can begin just after that look. What the writer
 //! then sends on waking bears the key of a writer id that it had before the pause, and the sequencer takes that writer id away
 //! after [`PATIENCE`]. To get another, the writer must read an answer, and it looks at its clock again after that.
 //!
@@ -32,15 +32,16 @@ pub const PATIENCE: Duration = Duration::from_millis(800);
 /// For joining again and committing. In a healthy cluster each takes a few milliseconds.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(100);
 
-/// A shorter wait for its turn is no pause of a writer. A commit takes so few turns that these cannot add up to 2 s.
-pub const PAUSE_MIN: Duration = Duration::from_millis(250);
-
-/// Once an update has met a pause, the shorter gaps between its writer's turns count too, since they come on top of it.
-/// Only those do not that the engine may have asked for itself, with some slack.
+/// A client cannot tell a shorter gap between its turns from the sleep that it has asked for. Any longer stop is a pause.
 pub const GAP_MIN: Duration = EXPIRY_INTERVAL.saturating_add(Duration::from_millis(10));
 
-/// The most that the pauses since an update was handed over may add up to, if it is to be carried on with: 1.1 s.
-pub const PAUSE_MAX: Duration = PROMISED_SETTLING.saturating_sub(PATIENCE).saturating_sub(COMMIT_ALLOWANCE);
+/// A busy machine, or its hypervisor, may keep a process waiting for a core so long. A gap of up to this length is a stop
+/// only if the kernel has stopped the process. A longer one is a stop whatever caused it.
+pub const CORE_WAIT_MAX: Duration = Duration::from_millis(250);
+
+/// No update is given up within this time of its writer's first stop: 1.1 s.
+pub const HARMLESS_PAUSE: Duration =
+    PROMISED_SETTLING.saturating_sub(PATIENCE).saturating_sub(COMMIT_ALLOWANCE);
 
 /// A read waits for an update that is under way, if its writer may have stopped so long before the read began.
 pub const UNSEEN_MAX: Duration = PROMISED_SETTLING.saturating_sub(COMMIT_ALLOWANCE);
@@ -216,9 +217,9 @@ const _: () = assert!(
     total_ms(&[IDLE_CUT_INTERVAL, PATIENCE, IDLE_CUT_INTERVAL, COMMIT_ALLOWANCE])
         <= PROMISED_SETTLING.as_millis()
 );
-// The longest pause that is carried on leaves time to join and to have a line taken, and the brief's to wait for an eviction.
+// A harmless pause leaves time to join and to have a line taken, and the brief's to wait for an eviction.
 const _: () =
-    assert!(total_ms(&[PAUSE_MAX, HEARTBEAT_INTERVAL, COMMIT_ALLOWANCE]) < READY_AGE_MAX.as_millis());
+    assert!(total_ms(&[HARMLESS_PAUSE, HEARTBEAT_INTERVAL, COMMIT_ALLOWANCE]) < READY_AGE_MAX.as_millis());
 const _: () = assert!(
     total_ms(&[Duration::from_millis(300), IDLE_CUT_INTERVAL, PATIENCE, COMMIT_ALLOWANCE])
         < READY_AGE_MAX.as_millis()

@@ -24,6 +24,7 @@ mod standing_in;
 pub use commit::CommitStep;
 pub use fetched::{Fetched, READ_WORDS_MAX};
 pub use operation::{Counters, Done, Failure, ReadOptions, Token};
+pub use pauses::stops_that_count;
 pub use selection::Selection;
 
 use crate::Time;
@@ -262,12 +263,6 @@ impl ClientEngine {
         self.excused
     }
 
-    /// Has what was handed over until `moment` count as having met a pause, though no one gap since was that long.
-    pub fn count_as_paused(&mut self, moment: Time) {
-        self.pauses.count_as_paused(moment + Time::from_nanos(1));
-        self.next_expiry = Time::ZERO;
-    }
-
     /// Every operation is held against the one view that there is when it is taken. A view in which a table has
     /// gone or records are lost has every waiting operation looked at again.
     #[inline]
@@ -388,9 +383,11 @@ impl ClientEngine {
             self.expire(now.saturating_sub(self.excused));
             // Every gap outlasts the interval, so this comes before anything is sent after one.
             let lapsed_before = self.pauses.lapsed_before(now);
-            if std::mem::replace(&mut self.lapsed_before, lapsed_before) < lapsed_before {
+            if self.lapsed_before < lapsed_before {
+                self.lapsed_before = lapsed_before;
                 self.writer.lapse(&mut self.shared, lapsed_before);
             }
+            self.writer.end_hopeless(&mut self.shared, &self.pauses);
         }
         match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
             Some(commit::Finding::Halt) => self.writer.end_session(),

@@ -37,8 +37,8 @@ pub enum Failure {
     TimedOut(String),
     /// The deadline passed in the middle of a commit. It holds the last trouble seen.
     Unknown(String),
-    /// The client did not run for over [`PAUSE_MAX`](crate::timing::PAUSE_MAX) while it had this update, which
-    /// has not happened and never will.
+    /// The client was stopped while it had this update, which could not appear within 2 s of that. It has not happened
+    /// and never will.
     Paused,
     /// The cluster is being stopped, so this update has not happened and never will.
     Stopping,

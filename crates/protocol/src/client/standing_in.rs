@@ -3,12 +3,18 @@
 use crate::Time;
 use crate::client::{ClientEngine, Done, Token};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 impl ClientEngine {
     /// Notes that the client has run all the time until this moment, so that the time since it was last seen is no gap.
     #[inline]
     pub fn attend_throughout(&mut self, moment: Time) {
         self.pauses.attend_throughout(moment);
+    }
+
+    /// For a host that finds the stops itself: these are [all that count](super::stops_that_count), oldest first.
+    pub fn set_stops(&mut self, stops: Vec<Range<Time>>) {
+        self.pauses.replace(if self.resends_after_pause { Vec::new() } else { stops });
     }
 
     /// When it should next be driven, to keep its readings of the nodes' clocks fresh. It is `None` while anything is

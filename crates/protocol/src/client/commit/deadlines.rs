@@ -6,15 +6,19 @@ use super::pending::{Boxed, Pending};
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::{Failure, Token};
-use crate::timing::VIEW_STALE_AFTER;
+use crate::client::pauses::Pauses;
+use crate::timing::{HARMLESS_PAUSE, HEARTBEAT_INTERVAL, READY_AGE_MAX, VIEW_STALE_AFTER};
 
 /// For each update, so much time passes at least between two looks at all deadlines. Otherwise the looks at a deep
 /// queue, some of which is always late, would leave no time to send the rest.
 const LOOK_INTERVAL_PER_UPDATE: Time = Time::from_nanos(200);
+/// From its first lock to its report, an update seldom takes longer than so many usual commits.
+const COMMITS_TO_FINISH: u32 = 3;
 
 impl Writer {
     pub fn expire(&mut self, shared: &mut Shared) {
         let (now, passed) = (shared.now, shared.passed);
+        self.busy_since = if self.is_idle() { now } else { self.busy_since };
         let sent =
             self.batches.front().map(|batch| batch.started).into_iter().chain(self.locking.oldest_sent());
         sent.min().into_iter().for_each(|sent| shared.note_wait(sent));
@@ -58,8 +62,22 @@ impl Writer {
         self.expire(shared);
     }
 
-    /// After a long pause, sends nothing more for the updates that were handed over before `moment`.
-    pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
+    /// Ends the unsent updates that would lapse on their way. A ready line has one date for all its batches, so each of
+    /// those would have the younger ones evicted with it, and in a long queue the next would then be as old.
+    pub fn end_hopeless(&mut self, shared: &mut Shared, pauses: &Pauses) {
+        // A line's reading of the sequencer's clock may be a heartbeat old.
+        let needed = HEARTBEAT_INTERVAL + COMMITS_TO_FINISH * self.usual_commit.get();
+        let moment = pauses.lapsed_before(shared.now + needed.min(READY_AGE_MAX - HARMLESS_PAUSE));
+        if self.session.is_some() && !self.batches.is_empty() && moment > self.hopeless_before {
+            self.hopeless_before = moment;
+            self.end_unsent(shared, moment);
+        }
+    }
+
+    fn end_unsent(&mut self, shared: &mut Shared, moment: Time) {
+        if moment <= self.busy_since {
+            return;
+        }
         self.queues.retain_unsent(|pending| {
             let has_lapsed = pending.handed_over < moment;
             if has_lapsed {
@@ -67,6 +85,11 @@ impl Writer {
             }
             !has_lapsed
         });
+    }
+
+    /// After a pause, sends nothing more for the updates that were handed over before `moment`.
+    pub fn lapse(&mut self, shared: &mut Shared, moment: Time) {
+        self.end_unsent(shared, moment);
         let mut is_under_way = false;
         let batched = self.batches.iter_mut().flat_map(Batch::pending).chain(&mut self.locking.updates);
         for pending in batched.chain(self.queues.forwarded.values_mut()) {

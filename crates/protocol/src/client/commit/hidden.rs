@@ -19,7 +19,7 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
-use crate::timing::{PAUSE_MIN, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
+use crate::timing::{CORE_WAIT_MAX, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Response};
 use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
@@ -341,7 +341,7 @@ impl NodeClock {
     }
 
     fn is_outrun_by(&self, shown: Time, now: Time) -> bool {
-        self.comparison.is_some_and(|comparison| shown > comparison.at_most(now) + PAUSE_MIN)
+        self.comparison.is_some_and(|comparison| shown > comparison.at_most(now) + CORE_WAIT_MAX)
     }
 
     /// Keeps a `fresh` comparison, unless the earlier one is better.

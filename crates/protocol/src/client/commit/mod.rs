@@ -112,12 +112,17 @@ pub struct Writer {
     steps_begun: Vec<CommitStep>,
     /// Until then, there is no need to look at the updates' deadlines.
     next_look: Time,
+    /// None of its updates was handed over before this.
+    busy_since: Time,
+    /// The unsent updates that were handed over before this moment have been ended.
+    hopeless_before: Time,
 }
 
 impl Writer {
     #[inline]
     pub fn submit(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
         self.next_look = self.next_look.min(time.end);
+        self.busy_since = self.busy_since.min(time.start);
         self.queues.waiting.push_back(self.queues.spare.fill(token, time, update, guard));
     }
 
