@@ -396,7 +396,7 @@ def writers(lab):
 
 @scenario("short-pause-in-failover", etcds=5, ballast=0, rate=8000, exports=False, hasty=False, standard=False)
 def short_pause_in_failover(lab):
-    """Workers pause for 0.4 s as the machines of the sequencer and of etcd's leader lose power. That breaks D29 (bug 94)."""
+    """Workers pause for 0.4 s as the machines of the sequencer and of etcd's leader lose power."""
     for _ in range(4):
         hosts = list(dict.fromkeys([lab.etcd_leader(), *lab.ranks()]))[:2]
         lab.power_off(*hosts), lab.pause_clients("c0-", 0.4), sleep(3)

@@ -557,6 +557,16 @@ fn a_member_that_trails_can_rule_a_pause_out() {
     });
 }
 
+#[test]
+fn a_witness_that_comes_back_can_rule_a_pause_out() {
+    let script: Script = include_str!("paused-after-a-partition.ron").parse().unwrap();
+    require_runs_pass([22, 88, 90, 101, 113].into_iter(), |offset| {
+        let mut script = script.clone();
+        script.seed = 5_029_002_000 + offset;
+        run(&script, Detail::Quiet)
+    });
+}
+
 /// These runs go on for over 5 s after a salvage has left the outcomes of some updates unknown.
 #[test]
 fn an_update_whose_outcome_a_salvage_has_lost_keeps_nothing_else_waiting() {

@@ -93,14 +93,14 @@ fn a_pause_in_a_transactions_closure_counts() {
     }
 }
 
-/// None of the stops is a pause by itself, and those in its reads stay below 1.1 s.
+/// Neither the stops in its reads nor those in its commit would end it by themselves.
 #[test]
 fn short_stops_in_a_transactions_reads_and_in_its_commit_add_up() {
     if has_run_alone() {
         return;
     }
     let cluster = cluster(Disorder::Mild);
-    let stop = || stop_for(std::time::Duration::from_millis(200));
+    let stop = || stop_for(std::time::Duration::from_millis(220));
     let options = farline::Options { on_commit_step: Some(Box::new(move |_| stop())), ..Default::default() };
     let mut client = farline::Client::connect_with(cluster.name(), options).unwrap();
     let table = client.create_table("values", &Schema::new().plain("value", Type::U64), 8).unwrap();

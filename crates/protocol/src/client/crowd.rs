@@ -74,6 +74,11 @@ impl Crowd {
         wake.max(self.rests_until)
     }
 
+    /// Until when it has chosen to sleep, which is no stop.
+    pub fn rests_until(&self) -> Time {
+        self.rests_until
+    }
+
     /// How long it rests at present.
     pub fn rest(&self) -> Duration {
         self.rest

@@ -362,6 +362,7 @@ impl ClientEngine {
     /// The clock must have been read after the last [`on_response`](Self::on_response): see [`crate::timing`].
     pub fn drive(&mut self, now: Time, outbox: &mut Outbox) -> Time {
         assert!(now >= self.shared.now, "the clock has gone back");
+        self.attend_throughout(self.rpcs.crowd.as_ref().map_or(Time::ZERO, |it| it.rests_until().min(now)));
         self.attend(now);
         self.shared.stage_times.pass(now - self.shared.now, &self.census);
         self.shared.now = now;

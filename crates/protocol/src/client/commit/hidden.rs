@@ -10,6 +10,7 @@
 //! - The first clocks are trusted, since a client does not finish connecting until it has read one.
 //! - A later one is trusted once a trusted one has been read after it. Any witness may answer for one that has gone
 //!   (`node/clocks.rs`).
+//! - One that was trusted lately is so again when its node returns as a witness.
 //! - If none of them can rule a pause out, the members that trail are asked: a witness that was cut off may never have
 //!   read the clocks of those that served meanwhile. If they cannot either, or are silent, that counts as a pause. But
 //!   it does not while the map takes no updates, since those wait anyway, for members that may know more.
@@ -43,6 +44,8 @@ pub enum Finding {
 pub struct HiddenPauses {
     /// The witnesses' clocks, and while none of those is trusted, the last that were.
     clocks: Vec<NodeClock>,
+    /// Trusted clocks that are no longer read. Those who read the others may all be gone when their nodes come back.
+    former: Vec<NodeClock>,
     /// That of the map whose witnesses these are.
     epoch: Epoch,
     takes_updates: bool,
@@ -202,7 +205,7 @@ impl HiddenPauses {
     /// Reads each witness's clock once, and again now and then, more often while the writer `is_busy`.
     pub fn compare_clocks(&mut self, shared: &mut Shared, view: &View, outbox: &mut Outbox, is_busy: bool) {
         if std::mem::replace(&mut self.epoch, view.map().epoch) != view.map().epoch {
-            self.follow(view);
+            self.follow(shared.now, view);
         }
         let (now, is_urgent) = (shared.now, !self.has_baseline || (is_busy && self.is_in_doubt()));
         let interval = if is_urgent { RETRY_INTERVAL_MAX } else { QUESTION_INTERVAL };
@@ -225,14 +228,23 @@ impl HiddenPauses {
     }
 
     /// Takes the witnesses of a new map.
-    fn follow(&mut self, view: &View) {
+    fn follow(&mut self, now: Time, view: &View) {
         let is_witness = |clock: &NodeClock| witnesses(view).any(|(node, _)| node == clock.node);
+        let is_recent = |comparison: Comparison| now < comparison.asked + 2 * IDLE_COMPARISON_LIFETIME;
+        self.former.retain(|clock| clock.comparison.is_some_and(is_recent));
+        if !self.clocks.iter().any(|clock| clock.is_trusted && is_witness(clock)) {
+            for returned in self.former.extract_if(.., |clock| is_witness(clock)) {
+                self.clocks.retain(|clock| clock.node != returned.node);
+                self.clocks.push(NodeClock { next_question: Time::ZERO, ..returned });
+            }
+        }
         let trusts_a_witness = self.clocks.iter().any(|clock| clock.is_trusted && is_witness(clock));
         let trusted_a_witness = self.clocks.iter().any(|clock| clock.is_trusted && clock.is_witness);
         let is_needed = |clock: &NodeClock| {
             clock.is_trusted && !trusts_a_witness && clock.is_witness == trusted_a_witness
         };
-        self.clocks.retain(|clock| is_witness(clock) || is_needed(clock));
+        let unneeded = self.clocks.extract_if(.., |clock| !is_witness(clock) && !is_needed(clock));
+        self.former.extend(unneeded.filter(|clock| clock.is_trusted));
         witnesses(view).for_each(|(node, _)| self.include(node));
         let map = view.map();
         self.takes_updates = map.takes_updates();

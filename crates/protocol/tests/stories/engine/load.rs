@@ -137,3 +137,35 @@ fn a_window_shrinks_for_a_long_queue_but_not_for_slow_cuts() {
     let behind_a_queue = committed(500, 0);
     assert!((1..100_000).contains(&behind_a_queue), "{behind_a_queue}");
 }
+
+/// More come than a cut every 30 ms takes, so the queue grows until its oldest updates are about to lapse.
+#[test]
+fn a_writer_that_stutters_behind_a_long_queue_gives_up_its_oldest_updates_and_keeps_its_session() {
+    let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.session_outcome = Some(SessionOutcome::default());
+    let (mut ready, mut closed, mut committed, mut paused) = (0, 0, 0, 0);
+    for turn in 0..600 {
+        client.now += Time::from_millis(if turn % 20 == 19 { 35 } else { 0 });
+        submit(&mut client, 1000);
+        closed = ready.min(closed + u64::from(turn % 3 == 0));
+        client.run_with(10, |verb| match verb.action {
+            Action::Write { items, .. }
+                if verb.region == CONTROL && items[0] == control::ready(WRITER_ID) =>
+            {
+                ready = items[2];
+                Vec::new()
+            }
+            Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
+                vec![closed, 0, closed]
+            }
+            Action::Read { words: 2, .. } => vec![0, 2000],
+            action => vec![0; action.response_words()],
+        });
+        while let Some(Done::Update(_, ending)) = client.engine.next_done() {
+            committed += usize::from(turn >= 400 && ending == Ok(Outcome::Committed));
+            paused += usize::from(ending == Err(Failure::Paused));
+        }
+    }
+    assert!(committed > 5000 && paused > 5000, "{committed} committed, and {paused} paused");
+    assert_eq!(client.engine.counters().evictions, 0);
+}

@@ -187,6 +187,7 @@ fn ending_with_pauses(pause_ms: u64) -> Result<Outcome, Failure> {
 /// The same, where each turn has a pause of its own length before it.
 fn ending_with(pause_ms: impl Fn(u32) -> u64) -> Result<Outcome, Failure> {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
+    client.session_outcome = Some(SessionOutcome::default());
     // A writer with nothing in hand is not paused.
     client.now += Time::from_secs(10);
     client.update(1);
@@ -212,7 +213,7 @@ fn short_pauses_add_up_to_a_long_one() {
 }
 
 #[test]
-fn waits_that_are_too_short_for_pauses_count_beside_one() {
+fn brief_stops_count_beside_a_longer_one() {
     for long_turn in 0..3 {
         let ending =
             |long_ms, short_ms| ending_with(|turn| if turn == long_turn { long_ms } else { short_ms });
@@ -249,10 +250,8 @@ fn a_writer_that_has_its_session_sends_nothing_to_a_table_that_it_knows_to_be_dr
 fn only_the_pauses_since_an_update_was_handed_over_count_against_it() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     let began = client.now;
-    for _ in 0..4 {
-        client.now += Time::from_millis(300);
-        client.run(1);
-    }
+    client.now += Time::from_millis(40);
+    client.run(1500);
     // As a transaction does, whose reads have been paused.
     client.engine.update(TOKEN, began..Time::MAX, &[]);
     assert!(matches!(client.engine.next_done(), Some(Done::Update(_, Err(Failure::Paused)))));
