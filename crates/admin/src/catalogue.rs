@@ -39,9 +39,19 @@ pub struct Listed {
 /// Asks the nodes for their checkpoints, and for those in the directories `from` that are on their machines.
 pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
     let mut client = census::open(cluster)?;
-    let (_, configuration) = read_configuration(&mut client.config_store())?;
+    let (_, configuration) = match read_configuration(&mut client.config_store()) {
+        Err(_) if client.tables().is_ok() => {
+            let members = client.description().map.members.iter().map(|member| member.address).collect();
+            return ask(&mut client, members, from);
+        }
+        read => read?,
+    };
     let founders = configuration.founders.iter().map(|founder| founder.address);
-    ask(&mut client, founders.chain(configuration.addresses()).collect(), from)
+    let mut nodes = BTreeSet::from_iter(founders.chain(configuration.addresses()));
+    if let Some(map) = configuration.map() {
+        nodes.extend(census::outsiders(&mut client, map)?);
+    }
+    ask(&mut client, nodes, from)
 }
 
 pub(crate) fn ask(

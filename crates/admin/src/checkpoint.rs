@@ -1,5 +1,6 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
+use crate::damaged;
 use crate::jobs::{self, Progress, Results};
 use crate::room;
 use crate::scan::{Scanned, scan};
@@ -130,6 +131,7 @@ fn take(
     if kind == Kind::Scheduled {
         spared.extend(schedule::last_with_a_table(client, &listing).unwrap_or_else(|_| confirmed.clone()));
     }
+    spared.extend(damaged::from_before(client, &listing));
     // One that has lost a shard is no way back, and takes no other's place.
     let ancestors = listing.ancestors().into_iter().filter(|it| confirmed.contains(it));
     let mut whole = 1;

@@ -1,21 +1,23 @@
 //! How far a cluster has come in starting, and the one restore that needs nobody's word: that of a clean stop.
 //!
 //! A stop leaves its checkpoint's name in the configuration store, where it lasts only through the next cluster. It is
-//! restored only while that cluster has never had a table or a restore. So no state is brought back that had a successor.
+//! restored only while that cluster has never had a table or an operator's restore. So no state is brought back that had a successor.
 
-use crate::jobs::Progress;
-use crate::restore::{self, Restore, Restored, bootstrap, read_configuration};
+use crate::restore::{self, bootstrap, read_configuration};
 use crate::{Status, status, surveyed};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Options, Result};
 use farline_config::ClusterName;
-use farline_protocol::map::COPIES;
+use farline_protocol::map::{COPIES, Configuration};
 use farline_protocol::model::job::RestoreCommand;
-use farline_protocol::wire::message::ClientMetadata;
+use farline_protocol::wire::message::{ClientMetadata, Command};
+use serde::Serialize;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many tries at a restore may fail under one map before the user is told.
+const QUIET_TRIES: u32 = 3;
 
 /// How far a cluster has come, for one of its nodes.
 pub enum Stage {
@@ -27,9 +29,14 @@ pub enum Stage {
     Stalled(Status),
     /// It was stopped with so many more nodes than it has, and its records wait for those.
     Incomplete(usize),
-    /// This node is the one to [`resume`] it from this checkpoint.
-    Due(String),
-    /// Its records are being restored, or are about to be.
+    /// Its records are for a [`Resumer`](crate::Resumer) to bring back, on this machine or another.
+    Due {
+        /// The checkpoint that has them.
+        checkpoint: String,
+        /// Why they do not come, once several tries with the present members have failed.
+        failure: Option<String>,
+    },
+    /// An operator's restore is under way, or was cut short.
     Restoring {
         /// Whether the nodes are loading them.
         is_loading: bool,
@@ -74,47 +81,75 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     };
     let status = status::survey(&mut client)?;
     let tables = client.description().tables.clone();
-    let is_unfinished = tables.iter().any(|it| it.spec.name.starts_with(RestoreCommand::PREFIX));
-    let mut saved = stopped.and_then(|it| Some((it.checkpoint.clone()?, it.nodes)));
-    saved.take_if(|_| !is_untouched(client.description()));
+    let is_unfinished = tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_some());
+    let mut awaited = Awaited::of(&configuration, client.description());
     // The same disks may have served another cluster since.
-    if let Some((name, _)) = saved.as_ref().filter(|(name, _)| status.checkpoint.last.as_ref() != Some(name))
-    {
+    let name = awaited.as_ref().filter(|it| !it.is_under_way).and_then(|it| it.checkpoint.as_ref());
+    if let Some(name) = name.filter(|&name| status.checkpoint.last.as_ref() != Some(name)) {
         let nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.answering).map(|it| it.address));
         if restore::sources::has_successor(&mut client, &nodes, name.parse().map_err(Error::Failed)?)? {
-            saved = None;
+            awaited = None;
         }
     }
-    Ok(match saved {
+    Ok(match awaited {
         _ if !status.nodes.iter().any(|it| it.address == node && it.answering) => Stage::Joining,
-        Some((_, nodes)) if status.nodes.len() < nodes => Stage::Incomplete(nodes - status.nodes.len()),
-        Some((checkpoint, _)) if status.nodes.iter().all(|it| it.address <= node) => Stage::Due(checkpoint),
-        Some(_) => Stage::Restoring { is_loading: false },
-        None if is_unfinished => Stage::Restoring { is_loading: status.nodes[0].activity.writers > Some(0) },
-        None => Stage::Serving { status, is_empty: tables.is_empty() },
-    })
-}
-
-/// Restores the checkpoint that is [due](Stage::Due), unless somebody else has begun a restore.
-pub fn resume(
-    cluster: &ClusterName,
-    checkpoint: String,
-    mut observe: impl FnMut(Progress),
-) -> Result<Restored> {
-    let mut client = Client::connect(&cluster.to_string())?;
-    let others = restore::census::await_newcomers(&mut client, true)?;
-    crate::schedule::holding(&mut client, &mut observe, |client, observe| {
-        client.tables()?;
-        if !is_untouched(client.description()) {
-            return Err(Error::Invalid("another restore has begun".into()));
+        Some(Awaited { missing_nodes: count @ 1.., .. }) => Stage::Incomplete(count),
+        Some(Awaited { checkpoint: Some(checkpoint), failure, .. }) => {
+            let is_stuck = configuration
+                .resumption
+                .is_some_and(|it| it.tries > QUIET_TRIES && u64::from(it.epoch.0) == status.epoch);
+            Stage::Due { checkpoint, failure: failure.filter(|_| is_stuck) }
         }
-        let restore = Restore { checkpoint: Some(checkpoint), ..Restore::default() };
-        restore::replace_tables(client, &restore, None, &others, &mut false, observe)
+        _ if is_unfinished => Stage::Restoring { is_loading: status.nodes[0].activity.writers > Some(0) },
+        _ => Stage::Serving { status, is_empty: tables.is_empty() },
     })
 }
 
-/// Whether a cluster has never had a table, but for the one that stands in for the restore which it awaits.
+/// What a cluster waits for whose tables are due back from a checkpoint.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Awaited {
+    /// The checkpoint that `farline start` restores by itself, if there is one.
+    pub checkpoint: Option<String>,
+    /// How many more nodes must start before it tries.
+    pub missing_nodes: usize,
+    /// Whether a machine has begun a try that is not known to have failed.
+    pub is_under_way: bool,
+    /// Why the last try failed that did.
+    pub failure: Option<String>,
+}
+
+impl Awaited {
+    fn of(stored: &Configuration, description: &ClientMetadata) -> Option<Awaited> {
+        let (stopped, last) =
+            (stored.stopped.as_ref().filter(|_| is_untouched(description))?, stored.resumption.as_ref());
+        Some(Awaited {
+            checkpoint: Some(stopped.checkpoint.clone()?),
+            // A node that is lost once all have come is not waited for.
+            missing_nodes: last.map_or(stopped.nodes.saturating_sub(description.map.members.len()), |_| 0),
+            is_under_way: last.is_some_and(|it| !it.is_over),
+            failure: last.and_then(|it| it.failure.clone()),
+        })
+    }
+}
+
+/// What the cluster's tables wait for, if they are due back.
+pub fn awaited(client: &mut Client) -> Result<Option<Awaited>> {
+    let (description, mut stored) = (client.description(), None);
+    let is_restoring =
+        description.tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_some());
+    if is_restoring || is_untouched(description) {
+        match client.command(Command::DescribeWhole) {
+            Err(Error::Invalid(_)) => stored = Some(status::stored(client).unwrap_or_default()),
+            other => _ = other.map_err(Error::harmless)?,
+        }
+    }
+    Ok(stored.map(|stored| Awaited::of(&stored, client.description()).unwrap_or_default()))
+}
+
+/// Whether a cluster has never had a table, but for the unfinished ones of a restore that nobody has asked for.
 pub(crate) fn is_untouched(description: &ClientMetadata) -> bool {
     let (_, (_, table_changes)) = description.metadata_version();
-    table_changes == 0 || description.tables.iter().any(|it| RestoreCommand::is_stand_in(&it.spec.name))
+    let is_unasked = |name| RestoreCommand::attempt_of(name).is_some_and(RestoreCommand::is_unasked);
+    let tables = &description.tables;
+    table_changes == 0 || (!tables.is_empty() && tables.iter().all(|it| is_unasked(&it.spec.name)))
 }

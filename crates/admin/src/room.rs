@@ -5,6 +5,7 @@
 //! machines than any later one goes last. None goes unless every disk can be given the room that it lacks.
 
 use crate::checkpoint::Kind;
+use crate::damaged;
 use crate::jobs::{self, Progress};
 use crate::scan::Shortfalls;
 use crate::schedule;
@@ -134,7 +135,9 @@ fn choose(
 ) -> Result<()> {
     let ancestors = listing.ancestors();
     let kinds = Vec::from_iter(ancestors.iter().map(|&state| (state, listing.kind(state))));
-    let candidates = candidates(&kinds, &schedule::last_with_a_table(client, listing)?, kind, keep);
+    let mut candidates = candidates(&kinds, &schedule::last_with_a_table(client, listing)?, kind, keep);
+    let undamaged = damaged::from_before(client, listing);
+    candidates.retain(|state| !undamaged.contains(state));
     let mut known = BTreeMap::new();
     let mut copies = |state| match known.entry(state) {
         Entry::Occupied(entry) => Ok(*entry.get()),

@@ -19,7 +19,7 @@ pub struct CheckpointStatus {
     pub interval_seconds: Option<f64>,
     /// Why one has failed, if none has been confirmed since.
     pub failure: Option<String>,
-    /// The members that have no data directory, and so keep any from being taken.
+    /// The members that have no data directory, and so save no part of one.
     pub without_data: Vec<SocketAddr>,
 }
 
@@ -54,7 +54,10 @@ impl CheckpointStatus {
             last: newest.map(|state| state.to_string()),
             unix_milliseconds: newest.map(|state| state.unix_milliseconds),
             is_own: informed().any(|(_, saving)| saving.is_own),
-            interval_seconds: sequencer.or(all().map(|(_, it)| it).next()).and_then(|it| it.interval_seconds),
+            interval_seconds: sequencer
+                .or(all().map(|(_, it)| it).next())
+                .and_then(|it| it.interval_seconds)
+                .filter(|_| all().any(|(_, it)| it.has_data)),
             failure: sequencer.and_then(|it| it.failure.clone()).or_else(on_a_node),
             without_data: all().filter(|(_, saving)| !saving.has_data).map(|(it, _)| it.address).collect(),
         }

@@ -4,7 +4,7 @@
 
 use crate::checkpoint::{self, KEEP, Kind};
 use crate::jobs::{self, Progress};
-use crate::uncounted::Listing;
+use crate::uncounted::{self, Listing};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::COPIES;
@@ -23,9 +23,13 @@ const KEPT_FOR_TABLES_MAX: usize = 32;
 /// A node keeps a hold for [`STANDSTILL_MAX`] at least.
 const RENEWAL_INTERVAL: Duration = STANDSTILL_MAX.checked_div(4).unwrap();
 
-/// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save.
+/// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save,
+/// or no node has a disk.
 pub fn take_scheduled_checkpoint(cluster: &str) -> Result<(), String> {
-    let take = |mut client| checkpoint::checkpoint(&mut client, Kind::Scheduled, KEEP, |_| {});
+    let take = |mut client| match uncounted::list(&mut client)?.diskless_node() {
+        Some(_) => Ok(()),
+        None => checkpoint::checkpoint(&mut client, Kind::Scheduled, KEEP, |_| {}).map(drop),
+    };
     match Client::connect(cluster).and_then(take).map_err(|error| error.to_string()) {
         Err(reason) if !reason.contains(NO_TABLES) && !reason.contains(RESTORING) => Err(reason),
         _ => Ok(()),
@@ -99,7 +103,11 @@ pub(crate) fn last_with_a_table(client: &mut Client, listing: &Listing) -> Resul
     Ok(last)
 }
 
-fn tables_of(client: &mut Client, listing: &Listing, state: StateId) -> Result<Option<Vec<TableSpec>>> {
+pub(crate) fn tables_of(
+    client: &mut Client,
+    listing: &Listing,
+    state: StateId,
+) -> Result<Option<Vec<TableSpec>>> {
     let holder = listing.of(state).find(|(_, folder)| folder.contents.is_ok());
     let list =
         holder.map(|(member, _)| (member.address, Job::List { others: Vec::new(), described: Some(state) }));

@@ -230,7 +230,7 @@ impl Survey {
 }
 
 /// The store has a timeout of its own, which may be longer than the client's, and longer than the client may stay away.
-fn stored(client: &mut Client) -> Result<Configuration> {
+pub(crate) fn stored(client: &mut Client) -> Result<Configuration> {
     let read = |mut store| read_configuration(&mut store).map(|(_, configuration)| configuration);
     let (store, (sender, result), began) = (client.config_store(), mpsc::channel(), Instant::now());
     if thread::Builder::new().spawn(move || _ = sender.send(read(store))).is_err() {

@@ -1,16 +1,16 @@
 //! Stops a cluster without losing an acknowledged update: it refuses changes, takes a checkpoint, and only then ends the nodes.
 
 use crate::checkpoint::{self, Checkpoint, Kind};
-use crate::jobs::Progress;
+use crate::jobs::{self, Progress};
 use crate::restore::{bootstrap, census, endings};
-use crate::surveyed::Surveyed;
-use crate::{resume, saved, schedule, uncounted};
+use crate::surveyed::{self, Surveyed};
+use crate::{resume, salvage, saved, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{ALREADY_SCANNING, NO_DATA_DIRECTORY, StateId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, StateId};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -44,7 +44,7 @@ pub struct Stopped {
 /// [`checkpoint_keeping`](crate::Admin::checkpoint_keeping) does, and ends the nodes. Reads go on until then.
 ///
 /// If the checkpoint fails, no node ends, and changes are taken again. So they are a few seconds after this process has died.
-/// It is refused unless every active member has a data directory.
+/// While a table has lost records, it takes the checkpoint and ends no node, since no checkpoint says which those are.
 pub fn stop(cluster: &str, keep: NonZeroUsize, mut observe: impl FnMut(Progress)) -> Result<Stopped> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let (mut client, renewer) = (Client::connect(cluster)?, Client::connect(cluster)?);
@@ -60,7 +60,7 @@ fn carry_out(
     keep: NonZeroUsize,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Stopped> {
-    if let Some((node, _)) = uncounted::list(client)?.disks.iter().find(|it| it.1.is_none()) {
+    if let Some(node) = uncounted::list(client)?.diskless_node() {
         return Err(Error::Invalid(format!("node {node} could save nothing: {NO_DATA_DIRECTORY}")));
     }
     let attempt = JobId(draw_random());
@@ -117,12 +117,15 @@ fn save(
     keep: NonZeroUsize,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<(Option<Checkpoint>, StateId)> {
-    let present =
-        uncounted::list(client)?.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
-    if client.tables()?.is_empty() {
-        if !resume::is_untouched(client.description()) {
-            saved::record_no_tables(client, present);
-        }
+    let listing = uncounted::list(client)?;
+    let present = listing.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
+    let is_empty = client.tables()?.is_empty();
+    if resume::is_untouched(client.description()) {
+        return Ok((None, present.state));
+    } else if is_empty {
+        saved::record_no_tables(client, present);
+        let note = Job::NoteNoTables(listing.ancestors());
+        jobs::try_jobs(client, "tidying", listing.disks.keys().map(|&node| (node, note.clone())), observe)?;
         return Ok((None, present.state));
     }
     let started = Instant::now();
@@ -135,6 +138,13 @@ fn save(
                 thread::sleep(POLL_INTERVAL);
             }
             Err(error) => return Err(error),
+            Ok(taken) if let Some(table) = salvage::lost_records(client.description()).keys().next() => {
+                return Err(Error::Partial(format!(
+                    "all that is left was saved in checkpoint {}, but no node was ended, since table {table:?} has lost \
+                     records and would not come back as it is: mend it or drop it first",
+                    taken.name
+                )));
+            }
             Ok(taken) => return taken.name.parse().map(|state| (Some(taken), state)).map_err(Error::Failed),
         }
     }
@@ -197,7 +207,8 @@ fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
     bootstrap::clear(&mut client.config_store(), surveyed, &mut false, |before, next| {
         // A cluster that is stopped before it has been restored passes on what it was left.
         let inherited = before.stopped.filter(|it| is_untouched && it.checkpoint.is_some());
-        next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some();
+        next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some()
+            || (is_untouched && before.is_for_restore);
         // The store may have been away when the checkpoint was confirmed.
         next.saved = bequest.saved().filter(|_| bequest.checkpoint.is_some()).or(before.saved);
         Ok(())
@@ -229,4 +240,21 @@ pub fn parting(cluster: &ClusterName, node: SocketAddr) -> Result<Parting> {
         Some(_) if !configuration.addresses().contains(&node) => Parting::Left,
         _ => Parting::Pending,
     })
+}
+
+/// Whether the cluster has been stopped, and no other founded since.
+pub fn is_stopped(cluster: &ClusterName) -> Result<bool> {
+    let (_, stored) = bootstrap::read_configuration(&mut cluster.config_store())?;
+    Ok(stored.opened.is_none() && stored.stopped.is_some())
+}
+
+/// Takes a node that has ended off the list of the next cluster's founders. Another build takes over only from an empty list.
+pub fn withdraw(cluster: &ClusterName, node: SocketAddr) -> Result<()> {
+    let mut store = cluster.config_store();
+    let forerunner = surveyed::forerunner(&bootstrap::read_configuration(&mut store)?.1);
+    let amended = Surveyed::Succession(forerunner).amend(&mut store, &mut false, |stored| {
+        stored.founders.retain(|founder| founder.address != node);
+        Ok(())
+    });
+    amended.map(drop)
 }

@@ -86,6 +86,11 @@ impl Listing {
         Ok(())
     }
 
+    /// One of the members, if none has a data directory.
+    pub fn diskless_node(&self) -> Option<SocketAddr> {
+        self.disks.keys().next().copied().filter(|_| self.disks.values().all(Option::is_none))
+    }
+
     pub fn latest(&self) -> Option<StateId> {
         self.folders.iter().map(|(_, folder)| folder.state).max_by_key(|state| state.unix_milliseconds)
     }

@@ -1,6 +1,7 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
 mod arguments;
+mod awaited;
 mod bench;
 mod chaos;
 mod checkpoint;

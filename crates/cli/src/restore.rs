@@ -19,6 +19,11 @@ pub struct Arguments {
     /// Only this table, from the newest checkpoint that has it. The other tables stay as they are, and in use
     #[arg(long, value_name = "NAME", conflicts_with_all = ["nodes", "confirm_ended"])]
     table: Option<String>,
+    // It is off because it does without the records. Give it when there is no checkpoint, or none is wanted. It has no gain to
+    // measure (journal/bugs/bug-152-power-cut-without-a-checkpoint.md).
+    /// Restore nothing: let a cluster that waits for a restore go on with no tables. The checkpoints stay
+    #[arg(long, conflicts_with_all = ["table", "checkpoint", "from"])]
+    empty: bool,
     /// The name that the table is to have [default: the same]
     #[arg(long = "as", value_name = "NAME", requires = "table")]
     new_name: Option<String>,
@@ -50,9 +55,18 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { reporting, table, new_name, checkpoint, mut from, nodes, force, confirm_ended } =
+    let Arguments { reporting, table, empty, new_name, checkpoint, mut from, nodes, force, confirm_ended } =
         arguments;
     let (cluster, started) = (reporting.cluster.required()?, Instant::now());
+    if empty {
+        exit::explain_any_signal("run it again")?;
+        farline_admin::begin_empty(
+            &cluster.to_string(),
+            &Restore { nodes, force, confirm_ended, ..Restore::default() },
+        )?;
+        return reporting
+            .print(&serde_json::json!({"tables": []}), |_| println!("the cluster serves, with no tables"));
+    }
     if let ClusterName::Directory(path) = cluster {
         // It may have had more nodes before.
         let mut directories = ClusterDirectory::new(path).data_directories()?;
@@ -79,6 +93,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         farline_admin::restore(&cluster.to_string(), &restore, progress::observer())?
     };
     restored.damage.iter().for_each(|damage| eprintln!("farline: another copy was used: {damage}"));
+    for table in restored.tables.iter().filter(|it| farline_admin::is_damaged_copy(it)) {
+        eprintln!(
+            "farline: table {table:?} is what a salvage had left, with zeros for the lost records; \
+             `farline restore --table` with its former name brings it back as it was last saved whole"
+        );
+    }
     reporting.print(&restored, |restored| {
         println!("{}", describe(restored, started));
         if !restored.others.is_empty() {

@@ -14,15 +14,21 @@ pub fn describe(status: &CheckpointStatus) -> Vec<String> {
         Some(taken) => format!("the last was {}, and has not been restored", age(taken)),
         None => "there is none".into(),
     };
-    let next = match (&status.without_data[..], status.interval_seconds) {
-        ([node, ..], _) => format!("none can be taken, since node {node} has no --data"),
-        (_, Some(seconds)) => {
+    let next = match status.interval_seconds {
+        Some(seconds) => {
             format!("one is taken every {}", HumanDuration(Duration::from_secs_f64(seconds)))
         }
-        (_, None) => "none is scheduled".into(),
+        None => "none is scheduled".into(),
     };
     let failure = status.failure.as_ref().map(|reason| format!("the last attempt FAILED: {reason}"));
-    [format!("{last}; {next}")].into_iter().chain(failure).collect()
+    let lack = match &status.without_data[..] {
+        [] => String::new(),
+        [node] => format!("; node {node} has no --data, and saves nothing"),
+        [node, others @ ..] => {
+            format!("; node {node} and {} more have no --data, and save nothing", others.len())
+        }
+    };
+    [format!("{last}; {next}{lack}")].into_iter().chain(failure).collect()
 }
 
 /// What has happened, with the command that mends it in the last line.
@@ -54,6 +60,11 @@ pub fn explain(
             );
             lines.push(format!("once you are sure that the old processes have ended, {restoring}"));
         }
+        None if *survivors == 0 => lines.push(format!(
+            "these nodes have no checkpoint, so once you are sure that the old processes have ended, this begins again \
+             with no tables:\n  farline restore --cluster {} --empty{options}",
+            quoted(cluster)
+        )),
         None => lines.push(format!(
             "these nodes have no checkpoint, so this shows how to go on without the records:\n  {salvage}"
         )),

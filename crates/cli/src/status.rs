@@ -6,13 +6,13 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use farline::Options;
 use farline::rpc::Rpc;
-use farline_admin::{NodeStatus, Repair, Status};
+use farline_admin::{Awaited, NodeStatus, Repair, Status};
 use farline_graph::{Run, Standing};
 use farline_workers::println;
 use serde::Serialize;
 
 use crate::arguments::Reporting;
-use crate::{safety, salvage};
+use crate::{awaited, safety, salvage};
 
 /// Twice what a failover may take.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +25,8 @@ struct Report {
     status: Status,
     /// Those of `louvain` and `leiden` that have not finished.
     runs: Vec<Standing>,
+    /// What the tables wait for, if they are due back from a checkpoint.
+    awaited: Option<Awaited>,
 }
 
 pub fn run(arguments: Reporting) -> Result<()> {
@@ -32,9 +34,9 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
     let store = arguments.cluster.required()?.config_store();
-    let print = |status: Status, runs, is_empty| {
+    let print = |status: Status, runs, awaited, is_empty| {
         let status = Status { etcd: status.etcd.or_else(|| store.health()), ..status };
-        arguments.print(&Report { status, runs }, |report| print_table(report, &cluster, is_empty))
+        arguments.print(&Report { status, runs, awaited }, |report| print_table(report, &cluster, is_empty))
     };
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
     // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
@@ -48,27 +50,29 @@ pub fn run(arguments: Reporting) -> Result<()> {
         if status.outage.as_ref().is_some_and(|it| it.restarted.len() == status.nodes.len())
             && farline_admin::has_served(&cluster)
         {
-            print(status, Vec::new(), false)?;
+            print(status, Vec::new(), None, false)?;
             bail!("the cluster does not serve, since all its nodes have been restarted");
         }
         let mut client = match arguments.cluster.connect_with(options()) {
             Ok(client) => client,
-            Err(error) => return print(survey().unwrap_or(status), Vec::new(), false).and(Err(error)),
+            Err(error) => return print(survey().unwrap_or(status), Vec::new(), None, false).and(Err(error)),
         };
         let is_current = u64::from(client.description().map.epoch.0) == status.epoch;
         if is_current || started.elapsed() > TIMEOUT {
+            let awaited = farline_admin::awaited(&mut client)?;
             client.set_timeout(RUNS_TIMEOUT);
             let runs = Run::list(&mut client);
             return print(
                 if is_current { status } else { survey()? },
                 runs,
+                awaited,
                 client.description().tables.is_empty(),
             );
         }
     }
 }
 
-fn print_table(Report { status, runs }: &Report, cluster: &str, is_empty: bool) {
+fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, is_empty: bool) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -95,6 +99,8 @@ fn print_table(Report { status, runs }: &Report, cluster: &str, is_empty: bool) 
     safety::describe(&status.checkpoint).iter().for_each(|line| println!("checkpoints: {line}"));
     if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
+    } else if let Some(awaited) = awaited {
+        println!("{}", awaited::explain(awaited, cluster));
     } else if let Some(restoring) = safety::restoring(&status.checkpoint, cluster, "")
         && is_empty
         && !status.checkpoint.is_own

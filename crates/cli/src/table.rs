@@ -108,7 +108,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             (to_json(&table), format!("renamed {name} to {new_name}\n"))
         }
         Action::List => {
-            let tables = client.tables()?;
+            let mut tables = client.tables()?;
+            if tables.is_empty() {
+                tables = client.whole_tables()?;
+            }
             (tables.iter().map(to_json).collect(), tables.iter().map(summary).collect())
         }
         Action::Describe { name } => {

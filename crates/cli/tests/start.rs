@@ -5,6 +5,8 @@ mod common;
 mod etcd_server;
 #[path = "start/names.rs"]
 mod names;
+#[path = "start/resuming.rs"]
+mod resuming;
 #[path = "start/seats.rs"]
 mod seats;
 

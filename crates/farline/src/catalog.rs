@@ -4,11 +4,14 @@ use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
+use farline_protocol::model::job::RECORDS_ARE_DUE;
 use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::{Place, TableSpec};
 use farline_protocol::wire::message::{Command, Request, Response};
 use std::ops::Range;
 use std::time::{Duration, Instant};
+
+const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Creates a table of `record_count` records, all zeros.
@@ -37,9 +40,30 @@ impl Client {
         Ok(table)
     }
 
-    /// Opens the table called `name`.
+    /// Opens the table called `name`. While the cluster's tables are due back from a checkpoint, it waits for them.
     pub fn open_table(&mut self, name: &str) -> Result<Table> {
-        find(self.tables()?, name)
+        let mut client = self.in_one_call();
+        find(client.tables()?, name).or_else(|_| find(client.whole_tables()?, name))
+    }
+
+    /// As [`tables`](Self::tables), once none is due back from a checkpoint. Only this shows that a table does not exist.
+    #[doc(hidden)]
+    pub fn whole_tables(&mut self) -> Result<Vec<Table>> {
+        let (mut client, mut is_due) = (self.in_one_call(), false);
+        loop {
+            match client.command(Command::DescribeWhole).map_err(Error::harmless) {
+                Err(Error::Invalid(reason)) if reason == RECORDS_ARE_DUE => is_due = true,
+                Err(Error::TimedOut(_)) if is_due => break,
+                other => return other,
+            }
+            if client.connection.time_left() <= RESTORE_POLL_INTERVAL || client.is_interrupted() {
+                break;
+            }
+            client.poll(Duration::ZERO);
+            std::thread::sleep(RESTORE_POLL_INTERVAL);
+            client.connection.spend(RESTORE_POLL_INTERVAL);
+        }
+        Err(Error::TimedOut(RECORDS_ARE_DUE.into()))
     }
 
     /// Opens the table called `name`, which must have this `schema`, or else creates it. Many clients may do so at once.

@@ -24,7 +24,7 @@ const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the cluster has to answer, between two counts.
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(500);
 /// When no further node has answered for so long, all are taken to have come.
-const QUIET: Duration = Duration::from_secs(3);
+pub const QUIET: Duration = Duration::from_secs(3);
 
 pub enum Finding {
     Serving,
@@ -54,11 +54,18 @@ pub fn open(cluster: &str) -> Result<Client> {
     rpc::open(cluster, Options { timeout: RECOVERY_TIMEOUT, route: Route::Direct, ..Options::default() })
 }
 
-pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, restore: &Restore) -> Result<Finding> {
+/// `outsiders` are the nodes beside `map` that are known so far.
+pub fn take(
+    client: &mut Client,
+    cluster: &ClusterName,
+    map: &Map,
+    restore: &Restore,
+    mut outsiders: Vec<SocketAddr>,
+) -> Result<Finding> {
     // A forced restore needs the nodes outside `map` even if some member is alive.
     let needs_all = restore.force;
     let (started, mut config_store) = (Instant::now(), client.config_store());
-    let (mut outsiders, mut answering, mut changed) = (Vec::new(), Vec::new(), started);
+    let (mut answering, mut changed) = (Vec::new(), started);
     // A cluster that serves is not kept waiting for the members that trail.
     let mut stall = why_not_serving(client, POLL_INTERVAL)?;
     while let Some(reason) = stall {
@@ -98,6 +105,21 @@ pub fn take(client: &mut Client, cluster: &ClusterName, map: &Map, restore: &Res
         }
     }
     Ok(Finding::Serving)
+}
+
+/// The nodes that wait beside `map`, if none of its members answers. After a power cut they may have other addresses.
+pub fn outsiders(client: &mut Client, map: &Map) -> Result<Vec<SocketAddr>> {
+    let count = Count::take(client, map, &[], false)?;
+    let has_survivor = map.members.iter().any(|member| count.answers_as(member) == Some(true));
+    let (mut found, mut changed) = (Vec::new(), Instant::now());
+    while !has_survivor && changed.elapsed() < QUIET {
+        let answered = bootstrap::call_the_roll(&mut client.config_store(), map)?;
+        if answered.len() > found.len() {
+            (found, changed) = (answered, Instant::now());
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(found)
 }
 
 /// Waits for the nodes that are about to join a cluster that serves, since it may need their disks and their memory.

@@ -52,11 +52,21 @@ impl Found<'_> {
     }
 
     /// The newest of `eligible`. The store says that the cluster has last `saved` this.
-    pub fn choose(self, eligible: &BTreeSet<StateId>, saved: Option<Saved>) -> Result<StateId> {
+    pub fn choose(
+        self,
+        eligible: &BTreeSet<StateId>,
+        saved: Option<Saved>,
+        is_for_one_table: bool,
+    ) -> Result<StateId> {
         let newest = self
             .newest(eligible)
             .ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into()))?;
         let confirmed = self.confirmed();
+        // A new store knows nothing, but a folder may know that it is not the last.
+        let last = self.newest(&confirmed);
+        let noted = || self.0.iter().filter(|(_, it)| Some(it.state) == last).find_map(|(_, it)| it.sequel);
+        // A table that was dropped is just what the restore of one table is for.
+        let saved = saved.or_else(noted).filter(|&it| !is_for_one_table || it != Saved::NoTables);
         let advice = format!(
             "say which you want (--checkpoint); the nodes have found {}, and `farline checkpoint list` shows their tables",
             names(&confirmed)
@@ -142,6 +152,7 @@ mod tests {
             uncounted: Vec::new(),
             restored_from: Some(first),
             earlier_origins: Vec::new(),
+            sequel: None,
             contents: Err(String::new()),
         };
         assert_eq!(

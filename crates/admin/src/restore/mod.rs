@@ -8,25 +8,28 @@
 pub(crate) mod bootstrap;
 pub(crate) mod census;
 mod choice;
+mod empty;
 pub(crate) mod endings;
+mod reservation;
 pub(crate) mod sources;
 pub(crate) mod table;
 
 pub(crate) use bootstrap::{read_configuration, swap};
+pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
 use crate::surveyed::{self, Surveyed};
-use crate::{saved, schedule};
+use crate::{damaged, saved, schedule};
 use census::Finding;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::{COPIES, Member};
-use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{Job, Part, RestoreCommand, StateId};
+use farline_protocol::model::job::{Job, Part, RESERVATION_LEASE, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::timing::POLL_INTERVAL;
 use farline_protocol::wire::message::Command;
+use reservation::Reservation;
 use serde::Serialize;
 use sources::{Sources, Wanted};
 use std::collections::{BTreeMap, BTreeSet};
@@ -99,12 +102,12 @@ fn carry_out(
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
     let Target { mut client, is_new, checked, others } =
-        serving_cluster(cluster, restore, has_changed, observe)?;
+        serving_cluster(cluster, restore, true, has_changed, observe)?;
     // Any table of a cluster that was founded after the command set out is nothing that it was meant to give up.
     let restore = &Restore { force: restore.force && !is_new, ..restore.clone() };
     schedule::holding(&mut client, observe, |client, observe| {
         client.tables()?;
-        replace_tables(client, restore, checked, &others, has_changed, observe)
+        replace_tables(client, restore, false, checked, &others, has_changed, observe)
     })
 }
 
@@ -112,6 +115,7 @@ fn carry_out(
 pub(crate) fn replace_tables(
     client: &mut Client,
     restore: &Restore,
+    is_unasked: bool,
     mut checked: Option<Sources>,
     others: &[SocketAddr],
     has_changed: &mut bool,
@@ -125,21 +129,46 @@ pub(crate) fn replace_tables(
         return Err(Error::Invalid(RestoreCommand::refusal(name)));
     }
     let (cluster, (_, table_changes)) = client.description().metadata_version();
-    // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
-    let mut sources = loop {
-        let state = checked.as_ref().map(|sources| sources.state);
-        let members = client.description().map.members.iter().map(|member| member.address);
-        let nodes = Vec::from_iter(BTreeSet::from_iter(members.chain(others.iter().copied())));
-        match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
-            sources if Some(sources.state) == state => break sources,
-            sources => checked = Some(sources),
+    Reservation::during(client, |client, reservation| {
+        // Checking takes long, and a checkpoint that is confirmed meanwhile removes the one before.
+        let (sources, reserved) = loop {
+            let state = checked.as_ref().map(|sources| sources.state);
+            if state.is_some() {
+                census::await_replicas(client)?;
+            }
+            let members = client.description().map.members.iter().map(|member| member.address);
+            let nodes = Vec::from_iter(BTreeSet::from_iter(members.chain(others.iter().copied())));
+            let reserved = Instant::now();
+            state.or(wanted.named).map(|state| reservation.take(client, &nodes, state)).transpose()?;
+            match sources::find(client, &nodes, wanted, &restore.from, checked, observe)? {
+                sources if Some(sources.state) == state => break (sources, reserved),
+                sources => checked = Some(sources),
+            }
+        };
+        if wanted.named.is_none() {
+            damaged::refuse_as_remedy(client.description(), &sources)?;
         }
-    };
+        observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
+        // A command that stands still renews nothing. The rest of the lease is for the order.
+        if reserved.elapsed() > RESERVATION_LEASE * 2 / 3 {
+            return Err(Error::Failed(
+                "the restore has stood still for too long, so nothing was restored".into(),
+            ));
+        }
+        let (attempt, tables) = (RestoreCommand::attempt(draw_random(), is_unasked), sources.tables.clone());
+        let command = RestoreCommand { attempt, cluster, table_changes, force: restore.force, tables };
+        fill(client, command, sources, has_changed, observe)
+    })
+}
 
-    census::await_replicas(client)?;
-    observe(Progress { stage: "creating", done_bytes: 0, total_bytes: 0 });
-    let (attempt, tables) = (JobId(draw_random()), sources.tables.clone());
-    let command = RestoreCommand { attempt, cluster, table_changes, force: restore.force, tables };
+/// Gives the order that drops the old tables, and fills the new ones.
+fn fill(
+    client: &mut Client,
+    command: RestoreCommand,
+    mut sources: Sources,
+    has_changed: &mut bool,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Restored> {
     let passing: Vec<_> = (0..sources.tables.len()).map(|index| command.passing_name(index)).collect();
     // This also stops the loaders of an earlier attempt.
     let begun = client.command(Command::Restore(command));
@@ -198,6 +227,7 @@ struct Target {
 fn serving_cluster(
     cluster: &str,
     restore: &Restore,
+    needs_checkpoint: bool,
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Target> {
@@ -220,36 +250,25 @@ fn serving_cluster(
     let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
     if let Some(map) = stored.map() {
         let mut client = census::open(cluster)?;
-        let started = Instant::now();
+        let (started, mut outsiders) = (Instant::now(), Vec::new());
+        let mut first_failure = None;
         let (mut founders, has_survivors) = loop {
             let Finding::Stalled { holders, unstoppable, succeeded, answering, reason } =
-                census::take(&mut client, &name, map, restore)?
+                census::take(&mut client, &name, map, restore, outsiders)?
             else {
                 return connect(false, None, others);
             };
             let has_survivors = !holders.is_empty();
-            let lacks_only_a_word = !restore.confirm_ended && holders.iter().all(|it| succeeded.contains(it));
-            if has_survivors && !restore.force && lacks_only_a_word {
-                return Err(Error::Invalid(format!(
-                    "the nodes {holders:?} may still hold records: new ones answer at their addresses, as after a \
-                     reboot, but another machine could have those addresses too; make sure that the old ones have \
-                     ended, and say so (--confirm-ended)"
-                )));
-            }
-            if has_survivors && !restore.force {
-                return Err(Error::Invalid(format!(
-                    "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
-                     since the nodes {holders:?} may still hold records, even if they refuse connections; \
-                     only a forced restore gives those up ({reason})"
-                )));
-            }
+            require_ended(&holders, &succeeded, restore, &reason)?;
             if has_survivors && answering.len() < least_nodes {
                 let count = answering.len();
                 return Err(Error::Failed(format!(
                     "only {count} nodes answer, and the new cluster needs {least_nodes}, so nothing was given up"
                 )));
             }
-            match sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe) {
+            let find =
+                || sources::find(&mut client, &addresses(&answering), wanted, &restore.from, None, observe);
+            match needs_checkpoint.then(find).transpose() {
                 Ok(_) if !unstoppable.is_empty() && !restore.confirm_ended => {
                     return Err(Error::Invalid(format!(
                         "{unstoppable:?} hold every replica of the witnesses' shard, so they may go on serving the old records if they \
@@ -257,16 +276,18 @@ fn serving_cluster(
                     )));
                 }
                 Ok(sources) => {
-                    checked = Some(sources);
+                    checked = sources;
                     break (answering, has_survivors);
                 }
-                // Nothing is left to give up.
-                Err(_) if !has_survivors && !succeeded.is_empty() => break (answering, false),
-                // After a power cut, the nodes that have the checkpoint may still be starting.
+                // After a power cut, the nodes that have the checkpoint may still be starting, or be at other addresses.
                 Err(Error::Failed(_))
-                    if !has_survivors && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT =>
+                    if !has_survivors
+                        && (first_failure.get_or_insert_with(Instant::now).elapsed() < census::QUIET
+                            || (succeeded.len() < map.members.len()
+                                && started.elapsed() < bootstrap::BOOTSTRAP_TIMEOUT)) =>
                 {
                     std::thread::sleep(POLL_INTERVAL);
+                    outsiders = bootstrap::call_the_roll(&mut config_store, map)?;
                 }
                 Err(error) => return Err(error),
             }
@@ -288,4 +309,29 @@ fn serving_cluster(
     observe(Progress { stage: "bootstrapping", done_bytes: 0, total_bytes: 0 });
     bootstrap::await_founders(&mut config_store, forerunner, enough, true, has_changed)?;
     connect(true, checked, others)
+}
+
+/// Fails if the `holders` of a cluster that is stalled for this `reason` may not be given up.
+fn require_ended(
+    holders: &[SocketAddr],
+    succeeded: &[SocketAddr],
+    restore: &Restore,
+    reason: &str,
+) -> Result<()> {
+    let lacks_only_a_word = !restore.confirm_ended && holders.iter().all(|it| succeeded.contains(it));
+    if !holders.is_empty() && !restore.force && lacks_only_a_word {
+        return Err(Error::Invalid(format!(
+            "the nodes {holders:?} may still hold records: new ones answer at their addresses, as after a \
+                     reboot, but another machine could have those addresses too; make sure that the old ones have \
+                     ended, and say so (--confirm-ended)"
+        )));
+    }
+    if !holders.is_empty() && !restore.force {
+        return Err(Error::Invalid(format!(
+            "the cluster is not serving, but could still recover, by itself or through `farline salvage`, \
+                     since the nodes {holders:?} may still hold records, even if they refuse connections; \
+                     only a forced restore gives those up ({reason})"
+        )));
+    }
+    Ok(())
 }

@@ -67,7 +67,7 @@ pub fn find(
         if let Some(table) = table.filter(|_| eligible.is_empty()) {
             return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
         }
-        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, saved), Ok)?;
+        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, saved, table.is_some()), Ok)?;
         if !eligible.contains(&state) {
             return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(&eligible))));
         }

@@ -3,13 +3,12 @@
 //! The nodes load it under a passing name. Only when it is whole does it take its real one, in the cut that drops any
 //! table which had that.
 
-use super::{Restored, load, sources};
+use super::{Reservation, Restored, load, sources};
 use crate::jobs::Progress;
 use crate::{catalogue, schedule};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::model::schema::check_name;
-use farline_protocol::model::stop::Saved;
 use farline_protocol::wire::message::Command;
 use sources::Wanted;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -43,12 +42,15 @@ pub fn restore_table(
     let name = restore.new_name.as_ref().unwrap_or(&restore.table);
     check_name("table", name).map_err(Error::Invalid)?;
     schedule::holding(&mut Client::connect(cluster)?, &mut observe, |client, observe| {
-        carry_out(client, restore, name, observe)
+        Reservation::during(client, |client, reservation| {
+            carry_out(client, reservation, restore, name, observe)
+        })
     })
 }
 
 fn carry_out(
     client: &mut Client,
+    reservation: &mut Reservation,
     restore: &RestoreTable,
     name: &str,
     observe: &mut dyn FnMut(Progress),
@@ -65,12 +67,16 @@ fn carry_out(
     let mut listed = catalogue::ask(client, nodes.iter().copied().collect(), &restore.from)?.checkpoints;
     listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
     let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
-    // It works while the store is away, and a table that was dropped is just what it is for.
+    // It works while the store is away.
     let stored =
         named.is_none().then(|| super::read_configuration(&mut client.config_store()).ok()).flatten();
-    let saved = stored.and_then(|(_, it)| it.saved).filter(|&it| it != Saved::NoTables);
+    let saved = stored.and_then(|(_, it)| it.saved);
     let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking, saved };
-    let mut sources = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
+    named.map(|state| reservation.take(client, &nodes, state)).transpose()?;
+    let checked = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
+    reservation.take(client, &nodes, checked.state)?;
+    let wanted = Wanted { named: Some(checked.state), ..wanted };
+    let mut sources = sources::find(client, &nodes, wanted, &restore.from, Some(checked), observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");
 

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use farline_admin::{Stage, Status};
+use farline_admin::{Resumer, Stage, Status};
 use farline_config::{SECRET_FILE_VARIABLE, TLS_VARIABLE};
 use farline_workers::println;
 
@@ -26,11 +26,20 @@ const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the nodes that run may take to make themselves known, since etcd may only just have got its quorum back.
 const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
 const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
-const RESUMING_ATTEMPTS: usize = 3;
 
+/// A node that is started again may have missed a stop, and so be among the founders of the next cluster.
 pub fn follow(machine: &Machine) {
+    loop {
+        follow_until_settled(machine);
+        while !machine.has_restarted_node.swap(false, Relaxed) {
+            std::thread::sleep(IDLE_LOOK_INTERVAL);
+        }
+    }
+}
+
+fn follow_until_settled(machine: &Machine) {
     let (plan, cluster) = (&machine.plan, machine.plan.cluster());
-    let (mut moved, mut attempts, mut heard) = (Instant::now(), 0, Instant::now());
+    let (mut moved, mut resumer, mut heard) = (Instant::now(), Resumer::default(), Instant::now());
     let mut lacked = (None, Instant::now());
     loop {
         let is_seated = machine.is_seated.load(Relaxed);
@@ -40,16 +49,24 @@ pub fn follow(machine: &Machine) {
         }
         let mut lack = None;
         match stage {
-            Ok(Stage::Due(_)) if attempts == RESUMING_ATTEMPTS => return arrive(machine, &unfinished(plan)),
-            Ok(Stage::Due(checkpoint)) => {
-                match farline_admin::resume(&cluster, checkpoint, |_| {}) {
-                    Ok(restored) => tracing::info!(restored.checkpoint, "the records are back"),
+            Ok(Stage::Due { checkpoint, failure }) => {
+                if let Some(failure) = failure.filter(|_| is_seated) {
+                    let failure = failure.replace('\n', " ");
+                    arrive(
+                        machine,
+                        &format!("{NOT_READY}; it goes on trying to bring the records back: {failure}"),
+                    );
+                }
+                match resumer.take_turn(&cluster, &checkpoint, |stage| tracing::info!("restoring: {stage}")) {
+                    Ok(Some(restored)) => tracing::info!(restored.checkpoint, "the records are back"),
+                    Ok(None) => {}
                     Err(error) => tracing::warn!("the records have not been restored: {error}"),
                 }
-                (moved, attempts) = (Instant::now(), attempts + 1);
+                moved = Instant::now();
             }
             Ok(Stage::Restoring { is_loading: true }) => moved = Instant::now(),
             Ok(Stage::Serving { status, is_empty }) if is_seated => {
+                machine.has_served.store(true, Relaxed);
                 return arrive(machine, &serving(plan, &status, is_empty));
             }
             Ok(Stage::Founding(count, None)) if is_seated && count < plan.founders() => {
@@ -63,7 +80,7 @@ pub fn follow(machine: &Machine) {
                 if is_seated && farline_admin::has_served(&cluster.to_string()) =>
             {
                 let news = safety::explain(&outage, &checkpoint, &cluster.in_full().to_string());
-                return arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
+                arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
             }
             Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
                 arrive(

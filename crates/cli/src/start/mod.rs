@@ -12,6 +12,7 @@ mod keeper;
 mod plan;
 mod seats;
 mod secret_input;
+mod stop_watch;
 pub mod supervisor;
 
 use std::fs::File;

@@ -15,6 +15,7 @@ use farline_workers::println;
 
 use super::keeper::Keeper;
 use super::plan::Plan;
+use super::stop_watch::StopWatch;
 use super::{arrival, children};
 use crate::node;
 
@@ -47,6 +48,10 @@ pub struct Machine {
     pub is_seated: AtomicBool,
     /// Until then somebody is waiting, and a failure is theirs to see.
     pub has_arrived: AtomicBool,
+    /// Whether it has seen its cluster serve.
+    pub has_served: AtomicBool,
+    /// Whether the node has been started again since the cluster was last followed.
+    pub has_restarted_node: AtomicBool,
     /// From then on, the machine may be switched off at any moment, and takes no seat in etcd.
     has_node_ended: AtomicBool,
     /// The first that is sent ends the supervisor.
@@ -81,6 +86,8 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
             plan,
             is_seated: (!is_guarded).into(),
             has_arrived: false.into(),
+            has_served: false.into(),
+            has_restarted_node: false.into(),
             has_node_ended: false.into(),
             ending,
         });
@@ -109,7 +116,7 @@ fn spawn(
 
 fn keep_node(machine: &Machine) {
     let (plan, [least, most]) = (&machine.plan, RESTART_GAPS);
-    let run = || {
+    let run = |watch: &StopWatch| {
         let mut command = children::command(plan, children::FARLINE, "node")?;
         command.args([
             "node",
@@ -118,17 +125,30 @@ fn keep_node(machine: &Machine) {
             "--listen",
             &plan.endpoint(0).to_string(),
         ]);
-        match command.arg("--data").arg(&plan.data).args(plan.node_options()).status()? {
+        let mut node = command.arg("--data").arg(&plan.data).args(plan.node_options()).spawn()?;
+        if watch.sees_a_stop(|| !matches!(node.try_wait(), Ok(None))) {
+            node.kill().and_then(|()| node.wait())?;
+            let _etcd_may_have_gone = farline_admin::withdraw(&plan.cluster(), plan.endpoint(0));
+            return Ok(());
+        }
+        match node.wait()? {
             status if status.success() => Ok(()),
             status => Err(anyhow!("the node has ended with {status}: {}", plan.last_words("node"))),
         }
     };
     let (mut gap, mut started) = (least, Instant::now());
-    while let Err(error) = run() {
+    let mut watch = StopWatch::default();
+    while let Err(error) = run(&watch) {
         machine.fail(error);
         gap = if started.elapsed() > most { least } else { most.min(2 * gap) };
-        thread::sleep(gap);
+        let crashed = Instant::now();
+        watch = StopWatch::after_a_crash(plan, machine.has_served.load(Relaxed));
+        if watch.sees_a_stop(|| crashed.elapsed() >= gap) {
+            break;
+        }
+        thread::sleep(gap.saturating_sub(crashed.elapsed()));
         started = Instant::now();
+        machine.has_restarted_node.store(true, Relaxed);
     }
     let _ = machine.ending.send(Ok(()));
 }

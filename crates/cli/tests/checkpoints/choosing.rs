@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use farline_admin::{Restore, RestoreTable};
+
 use crate::common::{fail, json, succeed};
 use crate::keeping::take;
 use crate::lab::{Lab, interrupt};
@@ -127,4 +129,56 @@ fn copies_in_which_nothing_is_found_are_not_passed_over() {
     };
     let refusal = farline_admin::restore(&lab.name(), &wanted, |_| {}).unwrap_err().to_string();
     assert!(refusal.contains("holds no checkpoint"), "{refusal}");
+}
+
+#[test]
+fn a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last() {
+    let lab = Lab::new(3);
+    let (older, last) = (take(&lab, ""), take(&lab, ""));
+    succeed(&mut lab.farline("down"));
+    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
+    lab.up(3);
+    for command in ["restore", "restore --table wide"] {
+        fail(&mut lab.farline(command), &format!("no node has {last}"));
+    }
+    succeed(&mut lab.farline(&format!("restore --checkpoint {older}")));
+    let next = take(&lab, "");
+    succeed(&mut lab.farline("down"));
+    lab.up(3);
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], next);
+}
+
+#[test]
+fn and_that_its_tables_had_been_dropped() {
+    let lab = Lab::new(3);
+    for command in ["checkpoint", "table drop wide", "table drop narrow", "stop", "down", "up --nodes 3"] {
+        succeed(&mut lab.farline(command));
+    }
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    succeed(&mut lab.farline("restore --table wide"));
+}
+
+#[test]
+fn the_checkpoint_that_a_restore_has_chosen_is_not_removed_under_it() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for is_one_table in [false, true] {
+        let chosen = lab.full_checkpoint();
+        let checkpoint = Some(chosen.clone());
+        let overtake = |progress: farline_admin::Progress| {
+            if progress.stage == "creating" {
+                lab.full_checkpoint();
+            }
+        };
+        if is_one_table {
+            let wanted = RestoreTable { table: "wide".into(), checkpoint, force: true, ..Default::default() };
+            farline_admin::restore_table(&lab.name(), &wanted, overtake).unwrap();
+            lab.full_checkpoint();
+            assert!(!lab.folders(0).contains(&chosen), "it stays reserved");
+        } else {
+            let wanted = Restore { checkpoint, force: true, ..Default::default() };
+            farline_admin::restore(&lab.name(), &wanted, overtake).unwrap();
+        }
+        assert!(lab.contents() == contents);
+    }
 }

@@ -1,5 +1,6 @@
 //! Checkpoints, restores, verification and draining, on real clusters.
 
+mod awaiting;
 mod choosing;
 #[path = "../common/mod.rs"]
 mod common;

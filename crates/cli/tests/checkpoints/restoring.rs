@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use farline::{Client, Error, Options};
+use farline::{Client, Options};
 use farline_admin::{Admin, Progress, Restore};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
@@ -66,7 +66,8 @@ fn an_interrupted_restore_shows_no_table_and_can_be_run_again() {
     });
     assert!(interrupted.is_err());
     for name in ["narrow", "wide"] {
-        assert!(matches!(lab.client().open_table(name), Err(Error::NoSuchTable(_))));
+        assert!(lab.client().tables().unwrap().iter().all(|table| table.name() != name));
+        crate::awaiting::assert_due(lab.client(), name);
     }
     fail(&mut lab.farline("checkpoint"), "unfinished restore");
     succeed(&mut lab.farline("restore"));

@@ -212,13 +212,25 @@ fn once_the_end_is_decided_the_nodes_need_no_command() {
 }
 
 /// Nodes as on separate machines, which get other addresses each time.
-fn start_nodes(sandbox: &Sandbox, cluster: &str, has_data: impl Fn(usize) -> bool) -> Vec<Child> {
+pub fn spawn_nodes(sandbox: &Sandbox, cluster: &str, options: impl Fn(usize) -> String) -> Vec<Child> {
     let start = |node| {
-        let data = if has_data(node) { format!(" --data data-{node}") } else { String::new() };
-        let options = format!("--nodes 3 --machine m{node} --memory 1GiB --agent-threads 1{data}");
-        sandbox.farline(&format!("node --cluster {cluster} {options}")).stderr(Stdio::null()).spawn().unwrap()
+        let options =
+            format!("--nodes 3 --machine m{node} --memory 1GiB --agent-threads 1 {}", options(node));
+        sandbox
+            .farline(format!("node --cluster {cluster} {options}").trim())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
     };
-    let nodes = (0..3).map(start).collect();
+    (0..3).map(start).collect()
+}
+
+pub fn start_nodes(sandbox: &Sandbox, cluster: &str, has_data: impl Fn(usize) -> bool) -> Vec<Child> {
+    let data = |node| if has_data(node) { format!("--data data-{node}") } else { String::new() };
+    await_service(sandbox, cluster, spawn_nodes(sandbox, cluster, data))
+}
+
+pub fn await_service(sandbox: &Sandbox, cluster: &str, nodes: Vec<Child>) -> Vec<Child> {
     let status = || sandbox.farline(&format!("status --cluster {cluster}")).output().unwrap().status;
     wait_until("it serves", || status().success());
     nodes
@@ -285,14 +297,33 @@ fn a_stop_of_two_machines_does_not_take_their_silence_for_their_end() {
 }
 
 #[test]
-fn it_is_refused_if_a_node_has_no_data_directory() {
+fn it_is_refused_if_no_node_has_a_data_directory() {
     let lab = Lab { sandbox: Sandbox::new() };
     succeed(&mut lab.farline("secret"));
-    let _nodes = start_nodes(&lab.sandbox, "lab", |node| node != 1);
+    let _nodes = start_nodes(&lab.sandbox, "lab", |_| false);
     create_tables(&mut lab.client());
     fail(&mut lab.farline("stop"), "has no data directory");
     succeed(&mut update(&lab));
     assert_eq!(lab.sandbox.processes().len(), 3);
+}
+
+#[test]
+fn nodes_without_a_disk_keep_neither_the_schedule_nor_a_stop_from_saving() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    let founders = spawn_nodes(&lab.sandbox, "lab", |node| {
+        format!("--checkpoint-every 1s {}", if node == 1 { "--data data-1" } else { "" })
+    });
+    let mut nodes = await_service(&lab.sandbox, "lab", founders);
+    create_tables(&mut lab.client());
+    wait_until("one is taken", || json(&mut lab.farline("status"))["checkpoint"]["last"].is_string());
+    succeed(&mut update(&lab));
+    let contents = lab.contents();
+    calm_map(&lab.name());
+    assert_eq!(json(&mut lab.farline("stop"))["checkpoint"]["copies"], 1);
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == contents);
 }
 
 #[test]

@@ -450,7 +450,11 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     assert_eq!(tally.check(&mut client), stranded);
     assert_eq!(json(farline(&cluster).args(["table", "lost", "tally"])), serde_json::json!(stranded));
     tally.check_export(&cluster, &stranded);
-    fail(farline(&cluster).arg("checkpoint"), "table \"tally\" has lost records");
+    let kept_label = client.read(&tally.table, &[kept]).unwrap().get(0, tally.label);
+    let whole = farline_admin::checkpoints(cluster.name(), &[]).unwrap().checkpoints.remove(0).name;
+    succeed(farline(&cluster).args(["table", "create", "healthy", "--records", "9", "label:u64"]));
+    succeed(farline(&cluster).args(["update", "healthy", "7.label=42"]));
+    (0..2).for_each(|_| _ = succeed(farline(&cluster).args(["checkpoint", "--keep", "1"])));
     assert_serves(cluster.name());
 
     // Partial replicas may have taken different images, so the slot of a lost record holds anything.
@@ -467,8 +471,19 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     assert_eq!(client.verify(|_| {}).unwrap().differences, []);
     assert_reported(&cluster, stranded.len());
 
-    // The refused checkpoint has left the one before alone, and a restore drops the table.
-    succeed(farline(&cluster).args(["restore", "--force"]));
+    // What is left is saved, and comes back only by choice, and under a name that does not pass for the whole table's.
+    crate::common::fail_midway(farline(&cluster).arg("stop"), "table \"tally\" has lost records");
+    fail(farline(&cluster).args(["restore", "--force"]), "was taken after a salvage");
+    let damaged = farline_admin::checkpoints(cluster.name(), &[]).unwrap().checkpoints.remove(0).name;
+    let restored = json(farline(&cluster).args(["restore", "--force", "--checkpoint", &damaged]));
+    assert_eq!(restored["tables"], serde_json::json!(["damaged-in-salvage-tally", "healthy"]));
+    assert!(succeed(farline(&cluster).args(["get", "healthy", "7"])).contains("label=42"));
+    let copy = client.open_table("damaged-in-salvage-tally").unwrap();
+    assert_eq!(client.read(&copy, &[kept]).unwrap().get(0, copy.field::<u64>("label").unwrap()), kept_label);
+    succeed(farline(&cluster).args(["checkpoint", "--keep", "1"]));
+
+    // Those checkpoints have left the one before alone, and a restore drops the table.
+    succeed(farline(&cluster).args(["restore", "--force", "--checkpoint", &whole]));
     let table = client.open_table("tally").unwrap();
     let (label, total) = (table.field("label").unwrap(), table.field("total").unwrap());
     assert_eq!(Tally { table, label, total, totals: saved_totals }.check(&mut client), BTreeSet::new());

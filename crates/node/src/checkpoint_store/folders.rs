@@ -7,12 +7,15 @@
 
 use super::format::{CONFIRMED, DRAFT, MANIFEST, Manifest, RECORDS, WITHHELD};
 use super::mark::Mark;
+use super::reservations::Reservations;
+use super::sequel;
 use crate::predecessor;
 use crate::whereabouts::{Place, Whereabouts};
 use anyhow::{Context, Result, anyhow, ensure};
 use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{DiskId, Folder, JobResult, Present, Retention, StateId};
+use farline_protocol::model::stop::Saved;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -20,6 +23,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 const PREFIX: &str = "checkpoint-";
 /// Checkpoints leave so much of a disk, or this part of a small one. Others write there too, and etcd ends if it cannot.
@@ -32,6 +36,8 @@ pub struct DataDirectory {
     handle: Mutex<File>,
     /// For the node's thread, which must not wait for the disk.
     newest: Mutex<Option<StateId>>,
+    /// Nobody waits for the disk with this lock either.
+    reservations: Mutex<Reservations>,
 }
 
 /// For writing a file that only its owner can read. The data directory may be open to others, and a
@@ -55,7 +61,12 @@ impl DataDirectory {
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
             let newest = Mutex::new(confirmed_checkpoints(path).ok().and_then(Iterator::max));
-            anyhow::Ok(DataDirectory { place: Place::of(path, cluster)?, handle: Mutex::new(handle), newest })
+            anyhow::Ok(DataDirectory {
+                place: Place::of(path, cluster)?,
+                handle: Mutex::new(handle),
+                newest,
+                reservations: Mutex::default(),
+            })
         };
         open().with_context(|| format!("cannot use {} as the data directory", path.display()))
     }
@@ -66,6 +77,10 @@ impl DataDirectory {
 
     pub fn newest(&self) -> MutexGuard<'_, Option<StateId>> {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn reservations(&self) -> MutexGuard<'_, Reservations> {
+        self.reservations.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn folder(&self, state: StateId) -> PathBuf {
@@ -93,7 +108,12 @@ impl DataDirectory {
     }
 
     pub fn discard_even_if_confirmed(&self, state: StateId) -> Result<()> {
-        self.remove(|other, _| other == state)
+        self.remove(|other, _| other == state)?;
+        ensure!(
+            !is_directory(&self.folder(state))?,
+            "checkpoint {state} is being restored, so it cannot make room"
+        );
+        Ok(())
     }
 
     /// From now on the folder is marked only if it is already.
@@ -150,14 +170,23 @@ impl DataDirectory {
         let mut kept = Present { state, restored_from }.ancestors(confirmed, lineage);
         kept.truncate(keep.saturating_sub(1));
         kept.extend(spared);
-        self.remove(|other, folder| {
+        let removed = self.remove(|other, folder| {
             // A checkpoint that went on without this folder's mark is short of a copy.
             let its_copies = if is_confirmed(folder) { Mark::read(folder).copies } else { COPIES - 1 };
             state.has_come_of(other, &origins)
                 && (confirmed.contains(&other) || !(is_scheduled || is_confirmed(folder)))
                 && its_copies <= copies
                 && !kept.contains(&other)
-        })
+        });
+        removed.and(self.note_sequel(Saved::Checkpoint(state), |other| state.has_come_of(other, &origins)))
+    }
+
+    /// Notes what has been `saved` in each folder that `has_led_to_it`, and knows of no sequel yet.
+    pub fn note_sequel(&self, saved: Saved, has_led_to_it: impl Fn(StateId) -> bool) -> Result<()> {
+        let _lock = self.lock();
+        let mut earlier = folders(&self.place.path())?;
+        earlier.retain(|(state, folder)| has_led_to_it(*state) && sequel::read(folder).is_none());
+        earlier.iter().try_for_each(|(_, folder)| sequel::write(folder, saved))
     }
 
     /// A directory that has gone is on no disk that another could share.
@@ -177,15 +206,18 @@ impl DataDirectory {
 
     fn remove(&self, goes: impl Fn(StateId, &Path) -> bool) -> Result<()> {
         let _lock = self.lock();
-        for (_, folder) in
+        for (state, folder) in
             folders(&self.place.path())?.into_iter().filter(|(state, folder)| goes(*state, folder))
         {
+            if !self.reservations().begin_removal(state, Instant::now()) {
+                continue;
+            }
             // The mark goes first, so that half a folder is not taken for a damaged checkpoint.
             let unmarked =
                 if is_confirmed(&folder) { fs::remove_file(folder.join(CONFIRMED)) } else { Ok(()) };
-            unmarked
-                .and_then(|()| fs::remove_dir_all(&folder))
-                .with_context(|| format!("cannot remove {}", folder.display()))?;
+            let removed = unmarked.and_then(|()| fs::remove_dir_all(&folder));
+            self.reservations().end_removal();
+            removed.with_context(|| format!("cannot remove {}", folder.display()))?;
         }
         Ok(())
     }
@@ -298,6 +330,7 @@ pub fn list(
             let Mark { copies, is_scheduled, uncounted, earlier_origins } = Mark::read(&path);
             found.push(Folder {
                 bytes: bytes_of(&path),
+                sequel: sequel::read(&path),
                 confirmed: is_confirmed(&path),
                 copies,
                 uncounted,

@@ -10,8 +10,10 @@ mod format_2;
 mod load;
 mod mark;
 mod pace;
+mod reservations;
 mod save;
 mod schedule;
+mod sequel;
 
 pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use schedule::Scheduling;
@@ -22,6 +24,7 @@ use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
     Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saving, ScanCommand, StateId, UNKNOWN_JOB,
 };
+use farline_protocol::model::stop::Saved;
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
@@ -94,7 +97,7 @@ impl CheckpointStore {
         scheduling: Option<Scheduling>,
     ) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
-        let schedule = Schedule::start(scheduling.filter(|_| data.is_some()), cluster.clone())?;
+        let schedule = Schedule::start(scheduling, cluster.clone())?;
         let inherited = data.as_ref().and_then(|data| *data.newest());
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
     }
@@ -169,6 +172,10 @@ impl CheckpointStore {
         } else if job == Some(Job::ReleaseSchedule) {
             self.schedule.timetable().release(id);
             return done;
+        } else if let Some(Job::Reserve(state)) = job {
+            let must_wait =
+                self.data.as_ref().is_some_and(|it| it.reservations().reserve(id, state, Instant::now()));
+            return if must_wait { Progress::Running { done_bytes: 0, total_bytes: 0 } } else { done };
         } else if let Some(job) = job {
             let schedule = Arc::clone(&self.schedule);
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
@@ -181,7 +188,11 @@ impl CheckpointStore {
                         required(data)?.confirm(state, &Mark { copies, is_scheduled, ..Mark::default() })?;
                         schedule.timetable().note_checkpoint(Instant::now());
                     }
-                    Job::HoldSchedule | Job::ReleaseSchedule => {}
+                    Job::HoldSchedule | Job::ReleaseSchedule | Job::Reserve(_) => {}
+                    Job::NoteNoTables(states) => {
+                        data.map(|data| data.note_sequel(Saved::NoTables, |it| states.contains(&it)))
+                            .transpose()?;
+                    }
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }

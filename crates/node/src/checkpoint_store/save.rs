@@ -5,7 +5,10 @@ use super::folders::{self, DataDirectory};
 use super::format::{BLOCK_BYTES_MAX, Block, ID_BYTES, MANIFEST, Manifest, RECORDS};
 use super::pace::Pace;
 use anyhow::{Context, Result};
+use farline::owner_of;
+use farline_protocol::model::damaged;
 use farline_protocol::model::job::{Contents, Shortfall};
+use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::{Scan, Visited};
 use rustix::fs::{Advice, fadvise};
 use std::fs::File;
@@ -134,9 +137,21 @@ impl Writer<'_> {
     }
 }
 
+/// The tables that farline has made for one owner are of use only together, so all count as damaged if one is.
+fn saved_tables(scan: &Scan) -> Vec<TableSpec> {
+    let owners = Vec::from_iter(scan.damaged.iter().filter_map(|entry| owner_of(&entry.spec)));
+    let mut tables = Vec::from_iter(scan.tables.iter().map(|entry| entry.spec.clone()));
+    for (index, entry) in scan.tables.iter().enumerate() {
+        if scan.damaged.contains(entry) || owner_of(&entry.spec).is_some_and(|it| owners.contains(&it)) {
+            damaged::make_copy(&mut tables, index);
+        }
+    }
+    tables
+}
+
 fn fill(scan: &mut Scan, data: &DataDirectory, tracker: &Tracker) -> Result<Result<u64, Shortfall>> {
     let contents = Contents {
-        tables: scan.tables.iter().map(|entry| entry.spec.clone()).collect(),
+        tables: saved_tables(scan),
         shard_count: scan.tables.first().map_or(1, |entry| 1 << entry.shape.shard_bits),
         shards: scan.shards.clone(),
     };

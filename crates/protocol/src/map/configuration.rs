@@ -4,7 +4,7 @@ use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
-use crate::model::stop::{Bequest, Saved};
+use crate::model::stop::{Bequest, Resumption, Saved};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -158,6 +158,8 @@ pub struct Configuration {
     pub is_for_restore: bool,
     /// What the cluster before this one has left, if a stop ended it.
     pub stopped: Option<Bequest>,
+    /// The last try at bringing that back unasked.
+    pub resumption: Option<Resumption>,
     /// What this cluster has last saved or restored, or else the one before it.
     pub saved: Option<Saved>,
     /// The last few clusters that were given up on purpose. Nothing else makes a node forget its own (C10).
@@ -194,6 +196,7 @@ impl Configuration {
             roll_call: None,
             opened: None,
             stopped: None,
+            resumption: None,
             given_up: self.giving_up(false),
             is_in_doubt: false,
             ..self.clone()

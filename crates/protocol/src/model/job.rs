@@ -3,12 +3,14 @@
 //! An RPC must get its response at once, so a client starts a job and then asks how it is going.
 
 use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
+use crate::model::stop::Saved;
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
@@ -19,12 +21,17 @@ pub const ALREADY_SCANNING: &str = "another checkpoint or verification is under 
 
 /// Why a node neither saves a checkpoint nor removes one.
 pub const RESTORING: &str = "the cluster has an unfinished restore; wait for that, or run it again";
+/// Why nobody is told that there is no such table.
+pub const RECORDS_ARE_DUE: &str = "the cluster's tables have yet to come back from a checkpoint, and `farline status` says what they wait for";
 /// Why a checkpoint that a restore has overtaken is given up. It would pass for newer than the one that was restored.
 pub const DISCARDED: &str = "a restore has discarded the state that was being saved";
 /// Why there is nothing to save. A checkpoint of nothing would pass for the newest at the next restore.
 pub const NO_TABLES: &str = "the cluster has no tables to save";
 /// Why a node saves nothing.
 pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --data";
+
+/// How long a node keeps a checkpoint for a restore that it does not hear from.
+pub const RESERVATION_LEASE: Duration = Duration::from_secs(120);
 
 /// The attempt of a restore that has founded the cluster, and given no order yet.
 pub(crate) const AWAITED: JobId = JobId(0);
@@ -196,7 +203,7 @@ pub struct ScanCommand {
 /// Replaces all tables with empty ones, in one cut, for a checkpoint to be loaded into.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RestoreCommand {
-    /// Drawn for each run of the command.
+    /// See [`attempt`](Self::attempt()).
     pub attempt: JobId,
     /// The cluster that it is meant for.
     pub cluster: u64,
@@ -217,9 +224,21 @@ impl RestoreCommand {
         format!("{}{:016x}-{index}", Self::PREFIX, self.attempt.0)
     }
 
-    /// Whether a table is the one that stands in for a restore which has given no order yet.
-    pub fn is_stand_in(table_name: &str) -> bool {
-        table_name.starts_with(&format!("{}{:016x}-", Self::PREFIX, AWAITED.0))
+    /// The attempt whose [passing name](Self::passing_name) this is.
+    pub fn attempt_of(table_name: &str) -> Option<JobId> {
+        let (attempt, index) = table_name.strip_prefix(Self::PREFIX)?.split_once('-')?;
+        index.parse::<usize>().ok().filter(|_| attempt.len() == 16)?;
+        u64::from_str_radix(attempt, 16).ok().map(JobId)
+    }
+
+    /// Names one run of a restore, in a way that shows whether it [is unasked](Self::is_unasked).
+    pub fn attempt(random: u64, is_unasked: bool) -> JobId {
+        JobId(if is_unasked { random >> 1 | 1 } else { random | 1 << 63 })
+    }
+
+    /// Whether no operator has asked for it. It then only brings a new cluster the records that it was founded for.
+    pub fn is_unasked(attempt: JobId) -> bool {
+        attempt.0 >> 63 == 0
     }
 
     /// Why it is refused without [`force`](Self::force).
@@ -287,6 +306,11 @@ pub enum Job {
     HoldSchedule,
     /// End the hold that has the same id.
     ReleaseSchedule,
+    /// Remove no folder of this checkpoint for a [`RESERVATION_LEASE`]. It takes the place of the reservation that has the same id,
+    /// and is over once no such removal is under way.
+    Reserve(Option<StateId>),
+    /// Note in the folders of these checkpoints that their cluster is being stopped with no tables.
+    NoteNoTables(Vec<StateId>),
     /// Report that a checkpoint has failed for this reason, until one is marked.
     NoteFailure(String),
 }
@@ -406,6 +430,8 @@ pub struct Folder {
     pub restored_from: Option<StateId>,
     /// Its other [origins](StateId::origins), which the mark keeps for when the checkpoints in between have gone.
     pub earlier_origins: Vec<StateId>,
+    /// What its cluster is known to have saved next.
+    pub sequel: Option<Saved>,
     /// What it holds, or why that is not known.
     #[serde(with = "ContentsOrReason")]
     pub contents: Result<Contents, String>,

@@ -2,6 +2,7 @@
 
 pub mod activity;
 pub mod bounded;
+pub mod damaged;
 pub mod departed;
 mod float;
 pub mod form;

@@ -3,7 +3,7 @@
 //! The refusal is in the metadata, so it outlasts a failover. It is a lease, so it ends soon after its command does.
 //! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command.
 
-use crate::model::ids::{CutNumber, JobId};
+use crate::model::ids::{CutNumber, Epoch, JobId};
 use crate::model::job::StateId;
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,23 @@ impl Bequest {
             .as_ref()
             .map_or(Some(Saved::NoTables), |name| name.parse().ok().map(Saved::Checkpoint))
     }
+}
+
+/// One machine's try at restoring a [`Bequest`]. The others wait for as long as it changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resumption {
+    /// Drawn for each try.
+    pub claim: JobId,
+    /// How often the machine has shown that it is still at work.
+    pub renewals: u64,
+    /// The map under which it began.
+    pub epoch: Epoch,
+    /// How many tries have begun under that map, with this one.
+    pub tries: u32,
+    /// Whether it has failed.
+    pub is_over: bool,
+    /// Why the last try failed that did.
+    pub failure: Option<String>,
 }
 
 /// What a restore should find. The configuration store has it, since disks cannot say that they are not all there.

@@ -111,6 +111,8 @@ pub struct Scan {
     pub restored_from: Option<StateId>,
     /// Its tables, by rising id.
     pub tables: Vec<Arc<TableEntry>>,
+    /// Those that have lost records, which are not visited.
+    pub damaged: Vec<Arc<TableEntry>>,
     /// The shards of which this node is a complete replica, in rising order.
     pub shards: Vec<ShardId>,
     /// One for each table and shard, in the order of the scan.
@@ -157,6 +159,7 @@ impl Scan {
             }),
             state,
             restored_from: None,
+            damaged: Vec::new(),
             lost: vec![BTreeMap::new(); tables.len()],
             rescued: Rescued::default(),
             tables,

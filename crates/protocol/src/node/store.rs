@@ -259,16 +259,12 @@ impl Tables {
     ) {
         let losses = role.map.losses_but(&metadata.rescued);
         let lost: Vec<_> = self.stores.iter().map(|store| losses.lost_tails(store.shape)).collect();
-        let damaged = metadata.tables.values().find(|entry| losses.affect(entry.shape));
         let scan = if self.handover().is_some_and(|handover| !handover.has_ended()) {
             Err(ALREADY_SCANNING.into())
         } else if command.save && metadata.is_restoring() {
             Err(RESTORING.into())
         } else if command.save && metadata.tables.is_empty() {
             Err(NO_TABLES.into())
-        } else if let Some(entry) = damaged.filter(|_| command.save) {
-            // A restore would bring them back as zeros, and the checkpoint before may be all that has them.
-            Err(format!("table {:?} has lost records, and must be dropped first", entry.spec.name))
         } else {
             let map = &role.map;
             let Present { state, restored_from } =
@@ -278,6 +274,7 @@ impl Tables {
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
             scan.restored_from = restored_from;
+            scan.damaged = scan.tables.iter().filter(|entry| losses.affect(entry.shape)).cloned().collect();
             (scan.lost, scan.rescued) = (lost, metadata.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))

@@ -273,6 +273,8 @@ pub enum Command {
         /// The table that had the name when the restore set out. It is dropped in the same cut, and no other is.
         replaces: Option<TableId>,
     },
+    /// As `Describe`, but it is refused while tables are due back from a checkpoint.
+    DescribeWhole,
 }
 
 impl Command {
@@ -281,7 +283,11 @@ impl Command {
     pub(crate) fn needs_fence(&self) -> bool {
         !matches!(
             self,
-            Command::Describe | Command::Pin(_) | Command::Join { .. } | Command::Stop(_, StopStep::Renew)
+            Command::Describe
+                | Command::DescribeWhole
+                | Command::Pin(_)
+                | Command::Join { .. }
+                | Command::Stop(_, StopStep::Renew)
         )
     }
 }

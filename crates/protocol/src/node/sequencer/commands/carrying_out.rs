@@ -57,6 +57,9 @@ impl Commands {
             // The first cut may wait long for a replica that is catching up, and `descriptions` need not.
             Command::Describe if draft.is_first => return Ok(None),
             Command::Describe => {}
+            Command::DescribeWhole => {
+                restore::require_whole(draft.metadata, shared.is_for_restore).map_err(Response::Rejected)?
+            }
             Command::Stop(attempt, step) => {
                 if !self
                     .stopping

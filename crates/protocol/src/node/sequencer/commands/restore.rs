@@ -6,8 +6,8 @@
 use super::tables;
 use crate::map::{COPIES, Map, machines};
 use crate::model::ids::TableId;
-use crate::model::job::{AWAITED, RestoreCommand};
-use crate::model::metadata::{Event, Metadata};
+use crate::model::job::{AWAITED, RECORDS_ARE_DUE, RestoreCommand};
+use crate::model::metadata::{Event, Metadata, Restoration};
 use crate::model::schema::{Schema, Type};
 use crate::model::table::{TableEntry, TableSpec};
 use crate::wire::message::{BOOTSTRAPPED_ANEW, Rejection, TOO_FEW_MACHINES};
@@ -28,14 +28,33 @@ pub fn begin(
         BOOTSTRAPPED_ANEW.into()
     } else if let Some(entry) = live.filter(|_| !command.force) {
         RestoreCommand::refusal(&entry.spec.name)
-    } else if last.is_some_and(|last| last.attempt != AWAITED && last.began > command.table_changes) {
+    } else if last.is_some_and(|last| must_yield(command, last)) {
         "another restore has begun since this one did".into()
+    } else if RestoreCommand::is_unasked(command.attempt) && require_whole(metadata, true).is_ok() {
+        "the cluster awaits no restore any more".into()
     } else {
         let entries = admit(map, metadata, command)?;
         let restoring = Event::Restoring(command.attempt, entries.iter().map(|it| it.shape.table).collect());
         return Ok(Some([restoring].into_iter().chain(entries.into_iter().map(Event::Create)).collect()));
     };
     Err(Rejection::Invalid(refusal))
+}
+
+/// An operator's restore goes before an unfinished one that nobody has asked for. Otherwise the first to begin goes on.
+fn must_yield(command: &RestoreCommand, last: &Restoration) -> bool {
+    match [command.attempt, last.attempt].map(RestoreCommand::is_unasked) {
+        [true, false] => true,
+        [false, true] if !last.is_finished => false,
+        _ => last.attempt != AWAITED && last.began > command.table_changes,
+    }
+}
+
+/// Fails while tables are due back: a restore is unfinished, or the cluster `is_for_restore` and none has begun.
+pub fn require_whole(metadata: &Metadata, is_for_restore: bool) -> Result<(), Rejection> {
+    if metadata.is_restoring() || (is_for_restore && metadata.table_changes == 0) {
+        return Err(Rejection::Invalid(RECORDS_ARE_DUE.into()));
+    }
+    Ok(())
 }
 
 /// What begins a restore of one small table, in place of the one that a new cluster awaits. As after any restore that

@@ -1,0 +1,29 @@
+//! What the commands say of a cluster whose tables are due back from a checkpoint.
+
+use farline_admin::Awaited;
+
+use crate::safety::quoted;
+
+/// What they wait for, with the command that an operator can run in the last line.
+pub fn explain(
+    Awaited { checkpoint, missing_nodes, is_under_way, failure }: &Awaited,
+    cluster: &str,
+) -> String {
+    let mut lines = vec![match checkpoint {
+        Some(name) if *is_under_way => format!("the tables are being restored from checkpoint {name}"),
+        Some(name) if *missing_nodes > 0 => format!(
+            "the tables are due back from checkpoint {name}, and `farline start` waits for {missing_nodes} more nodes"
+        ),
+        Some(name) => format!("the tables are due back from checkpoint {name}"),
+        None => "the tables are due back from a restore that has not finished".into(),
+    }];
+    lines.extend(
+        failure.iter().map(|it| format!("the last try FAILED, and `farline start` tries again: {it}")),
+    );
+    lines.push(format!(
+        "unless a restore is running, this brings them back, and with --empty it does without them:\n  \
+         farline restore --cluster {}",
+        quoted(cluster)
+    ));
+    lines.join("\n")
+}
