@@ -97,13 +97,21 @@ fn list(
     Ok(found)
 }
 
+pub(crate) fn time_of<'a>(state: StateId, folders: impl IntoIterator<Item = &'a Folder>) -> u64 {
+    folders
+        .into_iter()
+        .filter(|it| it.state == state)
+        .map(|it| it.unix_milliseconds)
+        .fold(state.unix_milliseconds, u64::min)
+}
+
 fn describe(state: StateId, folders: &[Folder]) -> Listed {
     let contents = Vec::from_iter(folders.iter().filter(|it| it.state == state).flat_map(|it| &it.contents));
     let copies = |shard| contents.iter().filter(|it| it.shards.contains(&ShardId(shard))).count();
     let tables = contents.iter().map(|it| &it.tables).find(|tables| !tables.is_empty());
     Listed {
         name: state.to_string(),
-        unix_milliseconds: state.unix_milliseconds,
+        unix_milliseconds: time_of(state, folders),
         scheduled: folders.iter().any(|it| it.state == state && it.is_scheduled),
         tables: tables.into_iter().flatten().map(|table| table.name.clone()).collect(),
         copies: contents.first().map_or(0, |it| (0..it.shard_count).map(copies).fold(COPIES, usize::min)),

@@ -124,6 +124,13 @@ fn take(
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     crate::saved::record_checkpoint(client, state);
+    // These have nothing to mark, but keep the schedule too.
+    let diskless = listing.disks.iter().filter(|(_, disk)| disk.is_none());
+    let news = Job::Confirm { state, copies: saved.lasting_copies(), is_scheduled: kind == Kind::Scheduled };
+    jobs::tell(
+        client,
+        diskless.map(|(&node, _)| (node, Request::Job(JobId(draw_random()), Some(news.clone())))),
+    );
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
     let (confirmed, mut spared): (Vec<_>, Vec<_>) =

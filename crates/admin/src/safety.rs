@@ -42,7 +42,9 @@ impl CheckpointStatus {
         let all = || {
             map.members.iter().zip(reports).filter_map(|(it, report)| Some((it, &report.as_ref()?.saving)))
         };
-        let newest = all().filter_map(|(_, saving)| saving.newest).max();
+        // A machine that has served elsewhere may have a later one of another cluster.
+        let newest =
+            all().filter_map(|(_, saving)| Some((saving.is_own, saving.newest?))).max().map(|(_, it)| it);
         // A node that has missed the newest may remember a failure from before it.
         let informed = || all().filter(|(_, saving)| saving.newest == newest);
         let sequencer = reports[map.sequencer().index()].as_ref().map(|report| &report.saving);
@@ -52,7 +54,7 @@ impl CheckpointStatus {
         };
         CheckpointStatus {
             last: newest.map(|state| state.to_string()),
-            unix_milliseconds: newest.map(|state| state.unix_milliseconds),
+            unix_milliseconds: informed().filter_map(|(_, saving)| saving.unix_milliseconds).min(),
             is_own: informed().any(|(_, saving)| saving.is_own),
             interval_seconds: sequencer
                 .or(all().map(|(_, it)| it).next())

@@ -31,6 +31,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     exit::explain_any_signal("if the drain has begun it goes on, which `farline status` shows")?;
     let mut client = arguments.cluster.connect()?;
     let address = arguments.node;
+    let lost_before = client.status()?.lost_records;
     client.drain(address)?;
     let bar = progress::bar("{pos}/{len} shards").with_message("draining");
     let (mut most_shards, mut last_busy) = (0, Instant::now());
@@ -49,6 +50,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             farline_admin::await_handover(arguments.cluster.required()?, address, || {
                 println!("leave its machine running until it has handed over its member of etcd");
             })?;
+            let lost = client.status().map_err(Error::into_partial)?.lost_records;
+            if let Some((table, _)) = lost.iter().find(|&(table, count)| lost_before.get(table) < Some(count))
+            {
+                bail!(Error::Partial(format!("a salvage has given up records of table {table:?} meanwhile")));
+            }
             let short = client.description().map.short_shards();
             if short > 0 {
                 bail!(Error::Partial(format!(

@@ -153,6 +153,7 @@ mod tests {
             restored_from: Some(first),
             earlier_origins: Vec::new(),
             sequel: None,
+            unix_milliseconds: 0,
             contents: Err(String::new()),
         };
         assert_eq!(

@@ -204,7 +204,7 @@ impl From<Sources> for Restored {
     fn from(sources: Sources) -> Restored {
         Restored {
             checkpoint: sources.state.to_string(),
-            unix_milliseconds: sources.state.unix_milliseconds,
+            unix_milliseconds: sources.unix_milliseconds,
             scheduled: sources.is_scheduled,
             tables: sources.tables.into_iter().map(|spec| spec.name).collect(),
             damage: sources.damage.into_iter().collect(),

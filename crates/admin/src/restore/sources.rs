@@ -22,6 +22,7 @@ type Copy<'a> = (SocketAddr, &'a Path);
 
 pub struct Sources {
     pub state: StateId,
+    pub unix_milliseconds: u64,
     pub is_scheduled: bool,
     pub tables: Vec<TableSpec>,
     /// What each node is to load.
@@ -57,7 +58,8 @@ pub fn find(
     // A list has the tables of one checkpoint, so it may take one list to choose, and another to learn those.
     let mut described = wanted.or(checked.as_ref().map(|checked| checked.state));
     let (mut folders, confirmed, state) = loop {
-        let folders = list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
+        let Listed { folders, level_off } =
+            list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
         let mut confirmed = Found(&folders).confirmed();
         // The only node with its mark may have gone since, which must not lead to an older one.
         confirmed.extend(described.filter(|_| wanted.is_none()));
@@ -68,6 +70,9 @@ pub fn find(
             return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
         }
         let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, saved, table.is_some()), Ok)?;
+        if let Some(path) = level_off.filter(|_| wanted.is_none()) {
+            return Err(wrong_path(&path));
+        }
         if !eligible.contains(&state) {
             return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(&eligible))));
         }
@@ -161,6 +166,7 @@ pub fn find(
     let others = confirmed.into_iter().filter(|&other| other != state).collect();
     let is_scheduled = folders.iter().any(|(_, it)| it.state == state && it.is_scheduled);
     Ok(Sources {
+        unix_milliseconds: crate::catalogue::time_of(state, folders.iter().map(|(_, it)| it)),
         is_scheduled,
         state,
         tables: contents.tables.clone(),
@@ -172,7 +178,7 @@ pub fn find(
 
 /// Whether the disks of `nodes` show that another cluster has gone on from `state`.
 pub fn has_successor(client: &mut Client, nodes: &[SocketAddr], state: StateId) -> Result<bool> {
-    let folders = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
+    let Listed { folders, .. } = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
     Ok(Found(&folders).has_successor(state))
 }
 
@@ -186,6 +192,19 @@ fn take_least_busy<'a>(
     Some(copies.swap_remove(index))
 }
 
+struct Listed {
+    folders: Vec<(SocketAddr, Folder)>,
+    /// A path that is a level above or below some checkpoints.
+    level_off: Option<PathBuf>,
+}
+
+fn wrong_path(path: &Path) -> Error {
+    Error::Invalid(format!(
+        "{} holds no checkpoint: name the directories that have the folders `checkpoint-NAME` in them",
+        path.display()
+    ))
+}
+
 /// The folders that `nodes` find. One that does not say is noted in `damage`. An active member may have the only mark of
 /// the newest checkpoint, so it is done without only if the checkpoint `is_named`. So is any node that has tried and failed,
 /// since what it could not look at may be in `from`.
@@ -197,13 +216,13 @@ fn list(
     is_named: bool,
     damage: &mut BTreeSet<String>,
     observe: &mut dyn FnMut(Progress),
-) -> Result<Vec<(SocketAddr, Folder)>> {
+) -> Result<Listed> {
     let from: Vec<_> = from.iter().map(std::path::absolute).collect::<Result<_, _>>()?;
     if let Some(path) = from.iter().find(|path| path.to_str().is_none()) {
         return Err(Error::Invalid(format!("{} is not UTF-8", path.display())));
     }
     let jobs = nodes.iter().map(|&address| (address, Job::List { others: from.clone(), described }));
-    let (mut found, mut unseen) = (Vec::new(), from.clone());
+    let (mut found, mut unseen, mut level_off) = (Vec::new(), from.clone(), None);
     let results = jobs::try_jobs(client, "listing", jobs, observe)?;
     // Where no map serves, every node that is asked is to found the next.
     let is_active =
@@ -212,10 +231,11 @@ fn list(
     let missed = results.absent.iter().find(|&&(address, _)| is_needed(address)).cloned();
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
     for (address, result) in results.finished {
-        let JobResult::Listed { folders, directories, .. } = result else {
+        let JobResult::Listed { folders, directories, level_off: wrong, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         found.extend(folders.into_iter().map(|folder| (address, folder)));
+        level_off = level_off.or(wrong);
         unseen.retain(|path| !directories.contains(path));
     }
     let is_in_a_copy = |(_, folder): &(SocketAddr, Folder)| folder.is_in_others;
@@ -233,12 +253,9 @@ fn list(
         (_, None)
             if !is_named && !from.is_empty() && !found.is_empty() && !found.iter().any(is_in_a_copy) =>
         {
-            Err(Error::Invalid(format!(
-                "{} holds no checkpoint: name the directories that have the folders `checkpoint-NAME` in them",
-                from[0].display()
-            )))
+            Err(wrong_path(&from[0]))
         }
-        (_, None) => Ok(found),
+        (_, None) => Ok(Listed { folders: found, level_off }),
     }
 }
 

@@ -1,10 +1,12 @@
 //! A plain restore brings back what the cluster has saved last, or refuses and names the choice.
 
 use std::fs;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::process::Stdio;
 
 use farline_admin::{Restore, RestoreTable};
 
-use crate::common::{fail, json, succeed};
+use crate::common::{Sandbox, fail, json, succeed, wait_until};
 use crate::keeping::take;
 use crate::lab::{Lab, interrupt};
 
@@ -180,5 +182,44 @@ fn the_checkpoint_that_a_restore_has_chosen_is_not_removed_under_it() {
             farline_admin::restore(&lab.name(), &wanted, overtake).unwrap();
         }
         assert!(lab.contents() == contents);
+    }
+}
+
+#[test]
+fn nor_is_one_path_among_right_ones_that_is_a_level_off() {
+    let (lab, other) = (Lab::new(3), Lab::new(3));
+    let (_, later) = (take(&lab, ""), take(&other, ""));
+    move_folders(&other, &later, |node| lab.sandbox.path(&format!("copies/{node}")));
+    let folder = (0..3).map(|node| format!("copies/{node}/checkpoint-{later}"));
+    for path in folder.filter(|it| lab.sandbox.path(it).exists()).take(1).chain(["copies".into()]) {
+        fail(&mut lab.farline(&format!("restore --force --from {path}")), "holds no checkpoint");
+    }
+}
+
+#[test]
+fn the_status_gives_the_clusters_own_checkpoint_as_the_last() {
+    let (lab, other) = (Lab::new(3), Lab::new(3));
+    let (own, _) = (take(&lab, ""), other.full_checkpoint());
+    other.cut_power();
+    let mut node = lab.farline("node --agent-threads 1 --machine reused");
+    let node = node.arg("--data").arg(other.disk(0)).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has joined", || lab.map().members.len() == 4);
+    assert_eq!(json(&mut lab.farline("status"))["checkpoint"]["last"], own);
+    crate::giving_up::end(&lab, vec![node]);
+}
+
+/// Only root can act for another user. For others, this shows that their own folders count in such a directory.
+#[test]
+fn a_folder_that_another_user_has_put_in_a_sticky_directory_is_no_checkpoint() {
+    let sandbox = Sandbox::new();
+    let folder = sandbox.path("data/checkpoint-9000-000000000000000a-1-70");
+    fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("confirmed"), "")).unwrap();
+    let found = |mode| {
+        fs::set_permissions(sandbox.path("data"), fs::Permissions::from_mode(mode)).unwrap();
+        farline_node::confirmed_checkpoints(&sandbox.path("data")).unwrap().count()
+    };
+    assert_eq!(found(0o1777), 1);
+    if chown(&folder, Some(54321), None).is_ok() {
+        assert_eq!([0o1777, 0o755].map(found), [0, 1]);
     }
 }

@@ -67,6 +67,15 @@ fn a_node_that_has_been_started_again_is_not_said_to_go_on_draining() {
 /// The command asks the nodes before the salvage, when none serves, and then finds the new map in the store.
 #[test]
 fn a_drain_does_not_succeed_by_a_salvage_that_gives_its_node_up() {
+    salvage_during_a_drain(false);
+}
+
+#[test]
+fn nor_if_it_sleeps_until_the_shards_have_their_replicas_again() {
+    salvage_during_a_drain(true);
+}
+
+fn salvage_during_a_drain(is_made_good: bool) {
     let lab = Lab::new(3);
     let (small, Member { id, address, .. }) = cramp(&lab);
     let mut drain = lab.farline(&format!("drain {address}"));
@@ -83,11 +92,17 @@ fn a_drain_does_not_succeed_by_a_salvage_that_gives_its_node_up() {
         lab.farline(&format!("salvage --confirm-ended --give-up {addresses}")).output().unwrap();
         lab.map().index_of(id).is_none()
     });
+    let mut nodes = vec![small];
+    if is_made_good {
+        let start = |it| lab.farline(&format!("node --agent-threads 1 --memory 1GiB --machine new-{it}"));
+        nodes.extend((0..3).map(|it| start(it).stderr(Stdio::null()).spawn().unwrap()));
+        wait_until("no shard is short", || lab.map().short_shards() == 0);
+    }
     signal(drain.id(), Signal::CONT);
 
     let ended = drain.wait_with_output().unwrap();
     assert_eq!(ended.status.code(), Some(4), "{ended:?}");
-    end(&lab, vec![small]);
+    end(&lab, nodes);
 }
 
 /// The five have no room for the shards of one that is lost, so the log that the sixth took as a spare stays needed.

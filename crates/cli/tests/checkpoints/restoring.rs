@@ -12,7 +12,7 @@ use farline_admin::{Admin, Progress, Restore};
 use farline_protocol::model::ids::ShardId;
 use rustix::process::Signal;
 
-use crate::common::{calm_map, fail, fail_midway, json, signal, stop, succeed, wait_until};
+use crate::common::{calm_map, fail, json, signal, stop, succeed, wait_until};
 use crate::lab::Lab;
 
 /// `share` says how far into the file.
@@ -122,10 +122,11 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew(
             .contains("no complete replica of shards")
     });
 
-    fail_midway(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");
-    assert!(lab.map().epoch > old_map.epoch);
+    fail(&mut lab.farline("restore --nodes 3"), "has no good copy of shards");
     fail(&mut lab.farline("restore --from copy-1 copy-9"), "no node's machine has a directory");
-    succeed(&mut lab.farline("restore --from copy-1 copy-2"));
+    assert_eq!(lab.map().cluster, old_map.cluster);
+    succeed(&mut lab.farline("restore --nodes 3 --from copy-1 copy-2"));
+    assert!(lab.map().epoch > old_map.epoch);
     assert!(lab.contents() == before);
     old_client.set_timeout(Duration::from_secs(1));
     let table = lab.client().open_table("wide").unwrap();
@@ -137,14 +138,29 @@ fn after_a_power_cut_the_nodes_wait_until_a_restore_bootstraps_the_cluster_anew(
 
 #[test]
 fn a_restore_finds_the_checkpoint_on_nodes_that_the_first_map_did_not_wait_for() {
+    restore_from_a_late_node(true);
+}
+
+#[test]
+fn and_on_nodes_that_start_while_it_is_looking_after_a_power_cut() {
+    restore_from_a_late_node(false);
+}
+
+fn restore_from_a_late_node(is_stopped: bool) {
     let lab = Lab::new(3);
-    let (name, old_map) = (lab.full_checkpoint(), lab.map());
+    let (mut name, old_map) = (lab.full_checkpoint(), lab.map());
+    if is_stopped {
+        name = json(&mut lab.farline("stop"))["checkpoint"]["name"].as_str().unwrap().to_owned();
+    }
     lab.cut_power();
-    fs::rename(lab.disk(0), lab.sandbox.path("disk-3")).unwrap();
+    let holder = (0..3).find(|&node| lab.file(node, &name, "confirmed").exists()).unwrap();
+    fs::rename(lab.disk(holder), lab.sandbox.path("disk-3")).unwrap();
     let listen = |node: usize| format!("--nodes 3 --listen {}", old_map.members[node].address);
-    let mut nodes = Vec::from([0, 1, 2].map(|node| restart(&lab, node, &listen(node))));
+    let founders = || Vec::from([0, 1, 2].map(|node| restart(&lab, node, &listen(node))));
+    let mut nodes = if is_stopped { Vec::new() } else { founders() };
     let start_late = |progress: Progress| {
-        if progress.stage == "bootstrapping" {
+        if progress.stage == (if is_stopped { "bootstrapping" } else { "listing" }) && nodes.len() < 4 {
+            nodes.extend(is_stopped.then(founders).into_iter().flatten());
             wait_until("the first map is drawn", || lab.has_map());
             let mut node = lab.farline("node --agent-threads 1 --machine late --nodes 3 --data disk-3");
             nodes.push(node.stderr(fs::File::create(lab.sandbox.path("log")).unwrap()).spawn().unwrap());
@@ -226,7 +242,13 @@ fn a_restore_that_stops_once_it_has_cleared_the_map_lets_no_table_be_created() {
             .for_each(|node| fs::rename(lab.disk(node), lab.sandbox.path(&format!("copy-{node}"))).unwrap());
         let listen = |node: usize| format!("--nodes 3 --listen {}", old_map.members[node].address);
         let nodes = [0, 1, 2].map(|node| restart(&lab, node, &listen(node)));
-        fail_midway(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+        fail(&mut lab.farline("restore"), "no node has a confirmed checkpoint");
+        assert_eq!(lab.map().cluster, old_map.cluster);
+        let from = Vec::from_iter((0..3).map(|node| lab.sandbox.path(&format!("copy-{node}"))));
+        let restore = Restore { from, ..Restore::default() };
+        crate::lab::interrupt("bootstrapping", |observe| {
+            farline_admin::restore(&lab.name(), &restore, observe)
+        });
 
         let create = || lab.farline("table create fresh --records 10 v:u64");
         fail(&mut create(), "during a restore");

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::net::TcpListener;
 use std::process::Stdio;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use farline::rpc::Rpc;
 use farline::{Schema, Type};
 use farline_admin::RestoreTable;
 use farline_protocol::timing::STANDSTILL_MAX;
+use farline_protocol::wire::message::{Request, Response};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -218,5 +220,33 @@ fn a_restarted_sequencer_counts_from_the_last_checkpoint_and_not_from_its_start(
     wait_until("a checkpoint is taken", is_taken);
     for mut node in restarted {
         node.kill().and_then(|()| node.wait()).unwrap();
+    }
+}
+
+#[test]
+fn a_newcomer_counts_on_from_where_the_members_are_though_there_is_no_checkpoint_yet() {
+    let (lab, founded) = (Lab::new(3), Instant::now());
+    let node =
+        lab.farline("node --agent-threads 1 --machine new --data new").stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has joined", || lab.map().members.len() == 4);
+    let address = lab.map().members.iter().find(|it| it.machine == "new").unwrap().address;
+    let mut client = lab.client();
+    wait_until("it has waited for longer than it has run", || {
+        let age = founded.elapsed();
+        matches!(client.ask(Some(address), &Request::Report), Ok(Response::Reported(it)) if it.saving.waited >= age)
+    });
+    crate::giving_up::end(&lab, vec![node]);
+}
+
+#[test]
+fn a_fast_clock_dates_no_checkpoint_in_the_future() {
+    let lab = Lab::new(3);
+    let fast = [("FAKETIME", "+8h"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")];
+    succeed(lab.farline("checkpoint").env("LD_PRELOAD", libfaketime()).envs(fast));
+    take(&lab, "");
+    let listed = json(&mut lab.farline("checkpoint list"))["checkpoints"][0].take();
+    for report in [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --force"))] {
+        let taken = UNIX_EPOCH + Duration::from_millis(report["unix_milliseconds"].as_u64().unwrap());
+        assert!(taken.elapsed().is_ok_and(|age| age.as_secs() < 3600), "{report}");
     }
 }

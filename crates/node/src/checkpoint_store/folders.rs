@@ -16,6 +16,7 @@ use farline_protocol::map::COPIES;
 use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{DiskId, Folder, JobResult, Present, Retention, StateId};
 use farline_protocol::model::stop::Saved;
+use rustix::fs::Mode;
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -23,19 +24,21 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Instant;
+use std::time::{Instant, UNIX_EPOCH};
 
 const PREFIX: &str = "checkpoint-";
 /// Checkpoints leave so much of a disk, or this part of a small one. Others write there too, and etcd ends if it cannot.
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
 const RESERVE_DIVISOR: u64 = 16;
+/// A file system may round the time of a file down by so much.
+const FILE_TIME_GRAIN_MS: u64 = 2000;
 
 pub struct DataDirectory {
     place: Place,
     /// Locked against other nodes. The mutex keeps a folder from being removed while it is marked.
     handle: Mutex<File>,
     /// For the node's thread, which must not wait for the disk.
-    newest: Mutex<Option<StateId>>,
+    newest: Mutex<Option<(StateId, u64)>>,
     /// Nobody waits for the disk with this lock either.
     reservations: Mutex<Reservations>,
 }
@@ -60,7 +63,8 @@ impl DataDirectory {
             let handle = File::open(path)?;
             predecessor::outwait(path.display(), || Ok(handle.try_lock()?))
                 .context("another node is using it")?;
-            let newest = Mutex::new(confirmed_checkpoints(path).ok().and_then(Iterator::max));
+            let newest = confirmed_checkpoints(path).ok().and_then(Iterator::max);
+            let newest = Mutex::new(newest.map(|it| (it, time_of(it, &path.join(format!("{PREFIX}{it}"))))));
             anyhow::Ok(DataDirectory {
                 place: Place::of(path, cluster)?,
                 handle: Mutex::new(handle),
@@ -75,7 +79,8 @@ impl DataDirectory {
         self.handle.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn newest(&self) -> MutexGuard<'_, Option<StateId>> {
+    /// With [when it was taken](Folder::unix_milliseconds).
+    pub fn newest(&self) -> MutexGuard<'_, Option<(StateId, u64)>> {
         self.newest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
@@ -142,8 +147,8 @@ impl DataDirectory {
             .and_then(|()| fs::rename(&draft, name))
             .and_then(|()| sync(&folder))
             .with_context(|| format!("cannot mark {}", folder.display()))?;
-        let mut newest = self.newest();
-        *newest = newest.max(Some(state));
+        let (taken, mut newest) = (time_of(state, &folder), self.newest());
+        *newest = newest.max(Some((state, taken)));
         Ok(())
     }
 
@@ -223,6 +228,13 @@ impl DataDirectory {
     }
 }
 
+/// A name ranks after all earlier ones, so one wrong clock dates all that follow it in the future.
+fn time_of(state: StateId, folder: &Path) -> u64 {
+    let written = fs::metadata(folder.join(MANIFEST)).and_then(|it| it.modified()).ok();
+    let written = written.and_then(|it| it.duration_since(UNIX_EPOCH).ok()).map(|it| it.as_millis() as u64);
+    written.filter(|it| it + FILE_TIME_GRAIN_MS < state.unix_milliseconds).unwrap_or(state.unix_milliseconds)
+}
+
 fn bytes_of(folder: &Path) -> u64 {
     [RECORDS, MANIFEST].iter().flat_map(|name| fs::metadata(folder.join(name))).map(|file| file.len()).sum()
 }
@@ -259,6 +271,22 @@ fn directories_among(paths: impl IntoIterator<Item = PathBuf>) -> Result<Vec<Pat
         .collect()
 }
 
+/// Whether another user has put this in a `directory` that is open to others. The sticky bit does not prevent that.
+fn is_planted(path: &Path, directory: &Path) -> bool {
+    let (Ok(entry), Ok(directory)) = (path.symlink_metadata(), directory.metadata()) else { return false };
+    let mode = Mode::from_raw_mode(directory.mode());
+    mode.contains(Mode::SVTX)
+        && mode.intersects(Mode::WGRP | Mode::WOTH)
+        && ![0, directory.uid(), rustix::process::geteuid().as_raw()].contains(&entry.uid())
+}
+
+/// Whether a path that holds no checkpoint is one, or has them a level further down.
+fn is_a_level_off(directory: &Path) -> bool {
+    let holds_one = |path: &Path| folders(path).is_ok_and(|found| !found.is_empty());
+    let below = || fs::read_dir(directory).into_iter().flatten().flatten().any(|it| holds_one(&it.path()));
+    !holds_one(directory) && (directory.join(MANIFEST).is_file() || below())
+}
+
 /// The checkpoints' folders in a directory; none if it is missing, or a file.
 fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     let paths: io::Result<Vec<_>> =
@@ -268,7 +296,8 @@ fn folders(directory: &Path) -> Result<Vec<(StateId, PathBuf)>> {
     }
     let paths = paths.with_context(|| format!("cannot list {}", directory.display()))?;
     let state = |path: &PathBuf| path.file_name()?.to_str()?.strip_prefix(PREFIX)?.parse::<StateId>().ok();
-    let found = directories_among(paths.into_iter().filter(|path| state(path).is_some()))?;
+    let is_candidate = |path: &PathBuf| state(path).is_some() && !is_planted(path, directory);
+    let found = directories_among(paths.into_iter().filter(is_candidate))?;
     Ok(found.into_iter().filter_map(|path| Some((state(&path)?, path))).collect())
 }
 
@@ -330,6 +359,7 @@ pub fn list(
             let Mark { copies, is_scheduled, uncounted, earlier_origins } = Mark::read(&path);
             found.push(Folder {
                 bytes: bytes_of(&path),
+                unix_milliseconds: time_of(state, &path),
                 sequel: sequel::read(&path),
                 confirmed: is_confirmed(&path),
                 copies,
@@ -344,5 +374,6 @@ pub fn list(
             });
         }
     }
-    Ok(JobResult::Listed { saving, folders: found, directories: others, present, disk })
+    let level_off = others.iter().find(|it| is_a_level_off(it)).cloned();
+    Ok(JobResult::Listed { level_off, saving, folders: found, directories: others, present, disk })
 }

@@ -19,7 +19,7 @@ pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
     Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saving, ScanCommand, StateId, UNKNOWN_JOB,
@@ -83,7 +83,7 @@ pub struct CheckpointStore {
     last_save: Option<(JobId, StateId)>,
     schedule: Arc<Schedule>,
     /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
-    inherited: Option<StateId>,
+    inherited: Option<(StateId, u64)>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -102,27 +102,35 @@ impl CheckpointStore {
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
     }
 
-    pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl FnOnce() -> Option<Present>) {
+    pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl Fn() -> Option<Present>) {
+        if self.schedule.has_joined_late.get().is_none()
+            && let Some(present) = present()
+        {
+            self.schedule.has_joined_late.get_or_init(|| present.state.cut.0 > 1);
+        }
         if is_sequencer
             && self.inherited.is_some()
             && let Some(present) = present()
-            && let Some(last) = self.inherited.take().filter(|last| last.history == present.state.history)
+            && let Some((_, taken)) =
+                self.inherited.take().filter(|(last, _)| last.history == present.state.history)
         {
-            let age =
-                (UNIX_EPOCH + Duration::from_millis(last.unix_milliseconds)).elapsed().unwrap_or_default();
-            self.schedule.timetable().recall_checkpoint(age, Instant::now());
+            let age = (UNIX_EPOCH + Duration::from_millis(taken)).elapsed().unwrap_or_default();
+            self.schedule.timetable().adopt(age, Instant::now());
         }
         self.schedule.is_sequencer.store(is_sequencer, Relaxed);
     }
 
     pub fn report(&self, present: Option<Present>) -> Saving {
-        let newest = self.data.as_ref().and_then(|data| *data.newest());
+        let (newest, unix_milliseconds) = self.data.as_ref().and_then(|data| *data.newest()).unzip();
+        let waited = self.schedule.timetable().waited(Instant::now());
         let is_own = |(newest, present): (StateId, Present)| {
             newest.history == present.state.history || present.restored_from == Some(newest)
         };
         Saving {
             has_data: self.data.is_some(),
             newest,
+            unix_milliseconds,
+            waited,
             is_own: newest.zip(present).is_some_and(is_own),
             interval_seconds: self.schedule.interval.map(|interval| interval.as_secs_f64()),
             failure: self.schedule.timetable().failure.clone(),
@@ -184,6 +192,10 @@ impl CheckpointStore {
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
+                    Job::Confirm { .. } if data.is_none() => {
+                        schedule.timetable().note_checkpoint(Instant::now());
+                        bail!(NO_DATA_DIRECTORY);
+                    }
                     Job::Confirm { state, copies, is_scheduled } => {
                         required(data)?.confirm(state, &Mark { copies, is_scheduled, ..Mark::default() })?;
                         schedule.timetable().note_checkpoint(Instant::now());

@@ -4,17 +4,23 @@
 //! checkpoint, whoever took that, so a slow disk is never kept busy throughout.
 
 use crate::whereabouts::Whereabouts;
+use farline::rpc::{self, Rpc};
+use farline::{Options, Route};
 use farline_protocol::model::ids::JobId;
-use farline_protocol::timing::STANDSTILL_MAX;
+use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
+use farline_protocol::wire::message::{Request, Response};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// After a failure, the wait is so many halvings shorter than the interval, and doubles with each further one.
 const RETRY_HALVINGS: u32 = 4;
+/// How many members a newcomer asks how long they have waited, and how often.
+const ASKED_MAX: usize = 4;
+const ASKING_TRIES: u32 = 8;
 
 /// Checkpoints that nobody asks for.
 #[derive(Clone, Copy, Debug)]
@@ -28,13 +34,15 @@ pub struct Scheduling {
 pub struct Schedule {
     pub interval: Option<Duration>,
     pub is_sequencer: AtomicBool,
+    /// Once the node is a member, whether the cluster has served without it.
+    pub has_joined_late: OnceLock<bool>,
     timetable: Mutex<Timetable>,
 }
 
 pub struct Timetable {
     /// When the last checkpoint or attempt ended, or else the node started.
     since: Instant,
-    /// How long before that start the last one was taken, for as long as it is the last.
+    /// How long the cluster had waited before that start, until the next checkpoint or attempt.
     head_start: Option<Duration>,
     /// How many attempts have been made since the last checkpoint.
     attempts: u32,
@@ -66,9 +74,13 @@ impl Timetable {
         self.holds.remove(&command);
     }
 
-    /// Counts from a checkpoint of this `age` that the node had when it started, unless there has been one since.
-    pub fn recall_checkpoint(&mut self, age: Duration, now: Instant) {
-        self.head_start = self.head_start.and(Some(age.saturating_sub(now - self.since)));
+    /// Learns that the cluster has `waited` so long, unless there has been a checkpoint or an attempt since the start.
+    pub fn adopt(&mut self, waited: Duration, now: Instant) {
+        self.head_start = self.head_start.map(|it| it.max(waited.saturating_sub(now - self.since)));
+    }
+
+    pub fn waited(&self, now: Instant) -> Duration {
+        (now - self.since).saturating_add(self.head_start.unwrap_or_default())
     }
 
     pub fn note_checkpoint(&mut self, now: Instant) {
@@ -81,7 +93,7 @@ impl Timetable {
         self.holds.retain(|_, &mut held| now - held < interval.max(STANDSTILL_MAX));
         let halvings =
             self.attempts.checked_sub(1).map_or(0, |repeats| RETRY_HALVINGS.saturating_sub(repeats));
-        let waited = now - self.since + self.head_start.unwrap_or_default();
+        let waited = self.waited(now);
         self.is_running = is_sequencer && self.holds.is_empty() && waited >= interval / (1 << halvings);
         self.attempts = self.attempts.saturating_add(self.is_running.into());
         self.is_running
@@ -97,6 +109,7 @@ impl Schedule {
         let schedule = Arc::new(Schedule {
             interval: scheduling.map(|it| it.interval),
             is_sequencer: AtomicBool::new(false),
+            has_joined_late: OnceLock::new(),
             timetable: Mutex::new(Timetable::new(Instant::now())),
         });
         if let Some(scheduling) = scheduling {
@@ -114,8 +127,17 @@ impl Schedule {
     }
 
     fn keep(&self, Scheduling { interval, take }: Scheduling, cluster: &Whereabouts) {
+        let mut tries_left = ASKING_TRIES;
         loop {
             std::thread::sleep(LOOK_INTERVAL);
+            if tries_left > 0 && self.has_joined_late.get() == Some(&true) {
+                tries_left -= 1;
+                let asked = Instant::now();
+                if let Some(waited) = longest_wait(cluster) {
+                    self.timetable().adopt(waited, asked);
+                    tries_left = 0;
+                }
+            }
             if self.timetable().begin_if_due(interval, self.is_sequencer.load(Relaxed), Instant::now()) {
                 let failure = take(&cluster.name().to_string()).err();
                 failure.iter().for_each(|reason| tracing::warn!(reason, "a scheduled checkpoint has failed"));
@@ -123,6 +145,23 @@ impl Schedule {
             }
         }
     }
+}
+
+/// Without this, nodes that are restarted in turn would put the next checkpoint off for ever.
+fn longest_wait(cluster: &Whereabouts) -> Option<Duration> {
+    let options = Options { route: Route::Direct, ..Options::default() };
+    let mut client = rpc::open(&cluster.name().to_string(), options).ok()?;
+    let nodes = match client.description_or_addresses() {
+        Ok(description) => description.map.members.iter().map(|member| member.address).collect(),
+        Err(addresses) => addresses.to_vec(),
+    };
+    let requests = nodes.into_iter().take(ASKED_MAX).map(|node| (node, Request::Report));
+    let waits = client.ask_each_within(SILENCE_LIMIT, requests).into_iter().filter_map(|it| match it {
+        Ok(Response::Reported(report)) => Some(report.saving.waited),
+        _ => None,
+    });
+    // One answer may be its own.
+    Some(Vec::from_iter(waits)).filter(|waits| waits.len() > 1)?.into_iter().max()
 }
 
 #[cfg(test)]

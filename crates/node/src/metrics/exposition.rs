@@ -72,7 +72,7 @@ impl Collector for Scrape {
             single(encoder, name, help, ConstCounter::new(value))?;
         }
         single(encoder, "cpu_seconds", "Processor time used.", ConstCounter::new(report.cpu_seconds))?;
-        let taken = report.saving.newest.map(|it| UNIX_EPOCH + Duration::from_millis(it.unix_milliseconds));
+        let taken = report.saving.unix_milliseconds.map(|it| UNIX_EPOCH + Duration::from_millis(it));
         if let Some(age) = taken.map(|taken| taken.elapsed().unwrap_or_default().as_secs_f64()) {
             single(
                 encoder,

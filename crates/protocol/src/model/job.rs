@@ -181,6 +181,10 @@ pub struct Saving {
     pub has_data: bool,
     /// The newest that it found confirmed there when it started, or has marked since.
     pub newest: Option<StateId>,
+    /// See [`Folder::unix_milliseconds`].
+    pub unix_milliseconds: Option<u64>,
+    /// How much of the interval has passed, by its count.
+    pub waited: Duration,
     /// Whether its cluster took that one, or was restored from it.
     pub is_own: bool,
     /// How long after one it takes the next, while it is the sequencer.
@@ -381,6 +385,8 @@ pub enum JobResult {
         folders: Vec<Folder>,
         /// Which of the directories that were named are on this machine.
         directories: Vec<PathBuf>,
+        /// One of them that is a level above or below a directory of checkpoints.
+        level_off: Option<PathBuf>,
         /// The last state that the node knows of, dated at the end of time.
         present: Option<Present>,
         /// That of its own data directory, if it has been given one.
@@ -416,6 +422,8 @@ pub struct Folder {
     pub is_in_others: bool,
     /// The checkpoint.
     pub state: StateId,
+    /// When it was taken: as its name says, unless the files were written before that.
+    pub unix_milliseconds: u64,
     /// What its records and its manifest take.
     pub bytes: u64,
     /// Whether it has the mark that every shard had been synced.
