@@ -1,5 +1,6 @@
 //! Checkpoints and verification. Both begin with a [scan](crate::scan) of one committed state.
 
+use crate::damaged;
 use crate::jobs::{self, Progress, Results};
 use crate::room;
 use crate::scan::{Scanned, scan};
@@ -123,6 +124,13 @@ fn take(
         Error::Partial(format!("{error}; a restore may find checkpoint {state} or the one before"))
     })?;
     crate::saved::record_checkpoint(client, state);
+    // These have nothing to mark, but keep the schedule too.
+    let diskless = listing.disks.iter().filter(|(_, disk)| disk.is_none());
+    let news = Job::Confirm { state, copies: saved.lasting_copies(), is_scheduled: kind == Kind::Scheduled };
+    jobs::tell(
+        client,
+        diskless.map(|(&node, _)| (node, Request::Job(JobId(draw_random()), Some(news.clone())))),
+    );
     // The checkpoint stands whatever comes of this, and the next one removes what is left.
     let copies = saved.lasting_copies();
     let (confirmed, mut spared): (Vec<_>, Vec<_>) =
@@ -130,6 +138,7 @@ fn take(
     if kind == Kind::Scheduled {
         spared.extend(schedule::last_with_a_table(client, &listing).unwrap_or_else(|_| confirmed.clone()));
     }
+    spared.extend(damaged::from_before(client, &listing));
     // One that has lost a shard is no way back, and takes no other's place.
     let ancestors = listing.ancestors().into_iter().filter(|it| confirmed.contains(it));
     let mut whole = 1;
