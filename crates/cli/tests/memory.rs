@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 
 use common::{Sandbox, assert_serves, calm_map, cluster_with, connect, fail, succeed, wait_until};
-use farline::{Schema, Type, Update};
+use farline::{Outcome, Schema, Type, Update};
 use farline_admin::local::Plan;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
@@ -65,7 +65,7 @@ fn nodes_that_are_refused_memory_keep_their_records_until_they_get_it() {
     let value = table.field::<u64>("value").unwrap();
     let mut first = Update::new();
     first.set(0, value, 7);
-    client.update(first).unwrap();
+    assert_eq!(client.update(first).unwrap(), Outcome::Committed);
 
     cluster.pids().into_iter().for_each(|pid| limit(pid, Resource::Data, Some(1)));
     let mut large = Update::new();

@@ -4,7 +4,7 @@
 //! end that trails.
 //!
 //! Overload makes links fail all over a crowd of members, and to set many aside would only make it worse. So there such
-//! findings count only while they can be blamed on a few.
+//! findings count only while they can be blamed on a few machines.
 
 use super::FailureDetector;
 use super::observed::{Observed, Verdict};
@@ -20,24 +20,34 @@ use std::net::SocketAddr;
 /// A member is shut when so many machines say so. The fault may be on the way from one alone.
 const SHUT_TO_MACHINES: usize = 2;
 
-/// In a crowd, so many members may be blamed, or one in so many if that is more.
+/// In a crowd, so many machines may be blamed, or one for so many members if that is more.
 const CULPRITS_MIN: usize = 3;
 const MEMBERS_PER_CULPRIT: usize = 32;
 
-/// The fewest members that can be to blame for these links, roughly: so many of the links have no end in common.
-fn culprits(links: &[(MemberIndex, MemberIndex)]) -> usize {
-    let mut ends = BTreeSet::<MemberIndex>::new();
-    for (from, to) in links {
-        if !ends.contains(from) && !ends.contains(to) {
-            ends.extend([from, to]);
-        }
-    }
-    ends.len() / 2
-}
-
 impl FailureDetector {
+    /// The fewest machines that can be to blame for these links, roughly: so many of the links have no machine in common.
+    fn culprits(&self, links: impl Iterator<Item = (MemberIndex, MemberIndex)>) -> usize {
+        let mut blamed = BTreeSet::new();
+        let ends = links.map(|(from, to)| [from, to].map(|end| &self.map.members[end.index()].machine));
+        let is_apart = |ends: &[_; 2]| {
+            let is_apart = !ends.iter().any(|end| blamed.contains(end));
+            blamed.extend(ends.iter().copied().filter(|_| is_apart));
+            is_apart
+        };
+        ends.filter(is_apart).count()
+    }
+
     fn are_too_many(&self, culprits: usize) -> bool {
         self.map.crowd() > 0 && culprits > (self.map.members.len() / MEMBERS_PER_CULPRIT).max(CULPRITS_MIN)
+    }
+
+    fn are_on_too_many(&self, nodes: &[NodeId]) -> bool {
+        self.are_too_many(nodes.len()) && {
+            let nodes = BTreeSet::from_iter(nodes);
+            self.are_too_many(machines(
+                self.nodes.iter().map(|it| &it.member).filter(|it| nodes.contains(&it.id)),
+            ))
+        }
     }
 
     pub fn take_complaint(&mut self, now: Time, members: &[NodeId]) {
@@ -113,7 +123,7 @@ impl FailureDetector {
         let mut links: Vec<_> = links.filter(|(from, to)| from != to).collect();
         let is_in_use =
             |&(from, to): &(MemberIndex, MemberIndex)| self.map.is_active(from) && self.map.is_active(to);
-        if self.are_too_many(culprits(&Vec::from_iter(links.iter().copied().filter(is_in_use)))) {
+        if self.are_too_many(self.culprits(links.iter().copied().filter(is_in_use))) {
             links.retain(|link| !is_in_use(link));
         }
         let known = BTreeSet::from_iter(&self.broken_links);
@@ -132,12 +142,12 @@ impl FailureDetector {
         self.shut_to = heard.clone().filter(calls_in_vain).map(|by| by.member.address).collect();
         let mut finders = BTreeMap::<_, Vec<_>>::new();
         for by in heard {
-            let blamed = by.status.iter().map(|it| &it.shut).filter(|shut| !self.are_too_many(shut.len()));
+            let blamed = by.status.iter().map(|it| &it.shut).filter(|shut| !self.are_on_too_many(shut));
             blamed.flatten().for_each(|&node| finders.entry(node).or_default().push(&by.member));
         }
         finders.retain(|_, finders| machines(finders.iter().copied()) >= SHUT_TO_MACHINES);
-        let is_shut =
-            |it: &Observed| finders.contains_key(&it.member.id) && !self.are_too_many(finders.len());
+        let are_few = !self.are_on_too_many(&Vec::from_iter(finders.keys().copied()));
+        let is_shut = |it: &Observed| are_few && finders.contains_key(&it.member.id);
         let are_shut = Vec::from_iter(self.nodes.iter().map(is_shut));
         self.nodes.iter_mut().zip(are_shut).for_each(|(observed, is_shut)| observed.is_shut = is_shut);
     }

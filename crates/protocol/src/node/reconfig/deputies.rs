@@ -6,17 +6,25 @@
 use crate::map::Map;
 use crate::model::ids::NodeId;
 use crate::timing::SILENCE_LIMIT;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// `None` for a witness, and where there is no crowd. The active members come first, and those that are no members last.
+/// `None` for a witness, and where there is no crowd. Nodes fail with their machine, so each machine has one rank
+/// before any has two. Among equals the active members come first. Nodes that are no members come last.
 pub fn rank(map: &Map, node: NodeId) -> Option<u16> {
     let me = map.index_of(node);
     if map.crowd() == 0 || me.is_some_and(|me| map.witnesses().contains(&me)) {
         return None;
     }
-    let place = map.active().filter(|it| !map.witnesses().contains(it)).position(|it| Some(it) == me);
-    let count = map.members.len();
-    Some(place.or(me.map(|me| count + me.index())).unwrap_or(2 * count + node.index() % count) as u16)
+    let mut others = Vec::from_iter(map.indexes().filter(|it| !map.witnesses().contains(it)));
+    others.sort_by_key(|&it| !map.is_active(it));
+    let mut counts = BTreeMap::<&str, usize>::new();
+    let mut rounds = Vec::from_iter(others.into_iter().map(|it| {
+        (*counts.entry(&map.members[it.index()].machine).and_modify(|earlier| *earlier += 1).or_default(), it)
+    }));
+    rounds.sort_by_key(|&(round, _)| round);
+    let (place, count) = (rounds.iter().position(|&(_, it)| Some(it) == me), map.members.len());
+    Some(place.unwrap_or(2 * count + node.index() % count) as u16)
 }
 
 /// For how long a node must have gone unprobed to become a monitor. Where no deputy is heard, their number doubles each second.

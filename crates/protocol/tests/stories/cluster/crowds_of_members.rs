@@ -14,6 +14,10 @@ fn crowd() -> Rig {
     rig
 }
 
+fn set_aside(rig: &Rig) -> Vec<u16> {
+    Vec::from_iter(rig.hosts.keys().copied().filter(|&number| !rig.is_active(number)))
+}
+
 /// Who probes in the next so many milliseconds.
 fn probers(rig: &mut Rig, milliseconds: u64) -> Vec<u16> {
     rig.delivered.clear();
@@ -72,6 +76,42 @@ fn the_ends_of_broken_links_are_set_aside_only_if_they_are_few() {
         }
         assert_eq!(rig.ever_trailed(), set_aside);
     }
+}
+
+#[test]
+fn one_machine_that_takes_no_new_links_is_set_aside_however_many_nodes_it_has() {
+    let (mut rig, shut) = (Rig::on_machines(7, 5), Vec::from_iter(1500..1505));
+    rig.create(4);
+    let blamed = Vec::from_iter(shut.iter().map(|&it| member(it).address));
+    for finder in [1201, 1301] {
+        rig.host(finder).node.set_unanswering(blamed.clone(), blamed.clone());
+    }
+    rig.run(2000);
+    assert_eq!(set_aside(&rig), shut);
+}
+
+#[test]
+fn one_machine_whose_links_are_down_is_set_aside_however_many_nodes_it_has() {
+    let (mut rig, cut_off) = (Rig::on_machines(7, 5), Vec::from_iter(1500..1505));
+    rig.create(4);
+    let missed = Vec::from_iter((1200..1205).chain(1300..1305).map(|it| rig.host(it).id));
+    for _ in 0..10 {
+        cut_off.iter().for_each(|&from| rig.send_stray(from, Request::Unreachable(missed.clone())));
+        rig.run(200);
+    }
+    assert_eq!(set_aside(&rig), cut_off);
+}
+
+#[test]
+fn a_machine_that_trails_takes_over_in_time_however_many_nodes_the_crashed_ones_had() {
+    let mut rig = Rig::on_machines(3, 11);
+    rig.create(4);
+    (1100..1111).for_each(|number| rig.freeze(number));
+    rig.run_until(FAILOVER_MS, |rig| (1100..1111).all(|number| !rig.is_active(number)));
+    rig.run(500);
+    (900..911).chain(1000..1011).for_each(|number| rig.crash(number));
+    (1100..1111).for_each(|number| rig.thaw(number));
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(1100));
 }
 
 #[test]

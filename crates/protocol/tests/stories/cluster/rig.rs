@@ -146,6 +146,12 @@ impl Rig {
         Rig::begin_with(first, Settings::default(), |number| alive.contains(&number))
     }
 
+    /// The same, on so many machines with so many nodes each. Those of the first are numbered from 900, the next from 1000.
+    pub fn on_machines(machines: u16, nodes: u16) -> Rig {
+        let numbers = (9..9 + machines).flat_map(|machine| 100 * machine..100 * machine + nodes);
+        Rig::begin(Map::first(CLUSTER, Epoch(1), numbers.map(member).collect()), Settings::default())
+    }
+
     fn begin(first: Map, settings: Settings) -> Rig {
         Rig::begin_with(first, settings, |_| true)
     }
