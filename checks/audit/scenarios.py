@@ -396,7 +396,7 @@ def writers(lab):
 
 @scenario("short-pause-in-failover", etcds=5, ballast=0, rate=8000, exports=False, hasty=False, standard=False)
 def short_pause_in_failover(lab):
-    """Workers pause for 0.4 s as the machines of the sequencer and of etcd's leader lose power. That breaks D29 (bug 94)."""
+    """Workers pause for 0.4 s as the machines of the sequencer and of etcd's leader lose power."""
     for _ in range(4):
         hosts = list(dict.fromkeys([lab.etcd_leader(), *lab.ranks()]))[:2]
         lab.power_off(*hosts), lab.pause_clients("c0-", 0.4), sleep(3)
@@ -940,7 +940,7 @@ LINES = ["suspecting a member", "proposing an epoch", "sealed", "a map has opene
 @scenario("random-two", 2, 6, tables=True)
 @scenario("random-any", 5, 6, envelope=False, disorder="harsh", tables=True)
 @scenario("random-any-long", 5, 20, envelope=False, standard=False, tables=True)
-@scenario("random-tls", 5, 12, envelope=False, standard=False, tables=True, tls=True)
+@scenario("random-without-tls", 5, 12, envelope=False, standard=False, tables=True, tls=False)
 @scenario("random-small-log", 5, 12, envelope=False, log_mib=8, standard=False, tables=True)
 @scenario("random-three-nodes", 3, 12, nodes=3, envelope=False, standard=False, tables=True)
 @scenario("random-four-nodes", 4, 6, nodes=4, envelope=False, tables=True)

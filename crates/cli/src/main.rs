@@ -1,6 +1,7 @@
 //! The `farline` command. Each subcommand has a file of its own.
 
 mod arguments;
+mod awaited;
 mod bench;
 mod chaos;
 mod checkpoint;
@@ -40,6 +41,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use farline_graph::Method;
+
+#[global_allocator]
+static ALLOCATOR: farline_verbs::shortage::Allocator = farline_verbs::shortage::Allocator;
 
 /// A remote-memory record store with atomic reads and updates of many records.
 #[derive(Parser)]
