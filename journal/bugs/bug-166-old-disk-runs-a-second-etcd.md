@@ -21,5 +21,5 @@ The finder proposed to refuse a revision lower than one that was seen. But a new
 
 **Cost.** A request that the first member answers takes a second round trip.
 
-**What is left.** If a majority of some early set of members all boot from copies of that time, as the first two could, they have a quorum and are not alone. Nothing tells them apart yet.
+**What is left.** If a majority of some early set of members all boot from copies of that time, as the first two could, they have a quorum and are not alone. That became [bug 295](bug-295-two-early-disks-run-a-second-etcd.md).
 A machine that only runs workers remembers nothing, so it can get the copy's answer in the seconds before that is called back.

@@ -4,12 +4,13 @@
 //! ever copied. Each such etcd has a secret of its own, so whatever answers under that authority is the same etcd, or
 //! a member that has been started from an old copy of its data.
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 
-use crate::{ClusterName, Error};
+use crate::{ClusterName, Error, Past};
 
 /// What comes before the seed of an Ed25519 key, in PKCS #8 (RFC 8410).
 const KEY_HEADING: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -61,7 +62,7 @@ fn issue(secret: &[u8], hosts: Vec<String>) -> Result<Credentials, rcgen::Error>
 pub(crate) struct Follower {
     cluster: ClusterName,
     read: Instant,
-    reading: Option<Receiver<(Vec<String>, bool)>>,
+    reading: Option<Receiver<(Vec<String>, Arc<Past>)>>,
 }
 
 impl Follower {
@@ -73,14 +74,14 @@ impl Follower {
         })
     }
 
-    /// The endpoints, and whether etcd has had three members, if that has been read since the last call.
-    pub(crate) fn news(&mut self) -> Option<(Vec<String>, bool)> {
+    /// The endpoints, and etcd's past, if those have been read since the last call.
+    pub(crate) fn news(&mut self) -> Option<(Vec<String>, Arc<Past>)> {
         let mut wait = Duration::ZERO;
         if self.reading.is_none() && self.read.elapsed() > REREADING_INTERVAL {
             let (cluster, (sender, reading)) = (self.cluster.clone(), channel());
             std::thread::Builder::new()
                 .name("etcd".into())
-                .spawn(move || sender.send((cluster.endpoints(), cluster.has_grown())))
+                .spawn(move || sender.send((cluster.endpoints(), cluster.past())))
                 .ok()?;
             (self.read, self.reading, wait) = (Instant::now(), Some(reading), READING_WAIT);
         }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
@@ -19,6 +20,7 @@ use crate::{ClusterName, Error};
 
 /// How long the addresses in a name have to answer. The second wait is made only if the name would else be refused.
 const WAITS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(3)];
+const REMOVED_MAX: usize = 256;
 
 /// Tells one secret from another, and reveals nothing of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,9 +71,26 @@ pub struct Past {
     pub cluster_id: u64,
     /// Whether it has had three members at once.
     pub has_grown: bool,
+    /// The ids of the members that it has removed, oldest first. One that answers has been started from an old copy of its data.
+    pub removed: Vec<u64>,
 }
 
 impl Past {
+    /// Enters those of the `former` members that are not among the `present` ones.
+    pub fn note_removals(&mut self, former: impl Iterator<Item = u64>, present: &[u64]) {
+        self.removed.extend(former);
+        self.removed.retain(|id| !present.contains(id));
+        // Copies are likeliest to be of the first days, or of the last.
+        while self.removed.len() > REMOVED_MAX {
+            self.removed.remove(REMOVED_MAX / 2);
+        }
+    }
+
+    /// Whether this answer comes from a member that has been removed.
+    pub(crate) fn disowns(&self, answer: &Value) -> bool {
+        number(&answer["header"]["member_id"]).is_some_and(|id| self.removed.contains(&id))
+    }
+
     fn includes(&self, endpoint: &str) -> bool {
         self.endpoints.contains(endpoint) || self.began_at(endpoint)
     }
@@ -199,9 +218,9 @@ impl ClusterName {
         !self.is_guarded() || self.mark().is_some()
     }
 
-    /// Whether this machine remembers that its etcd has had three members.
-    pub(crate) fn has_grown(&self) -> bool {
-        self.remembered_past().is_some_and(|past| past.has_grown)
+    /// What this machine remembers of its etcd.
+    pub(crate) fn past(&self) -> Arc<Past> {
+        self.remembered_past().unwrap_or_default().into()
     }
 }
 

@@ -18,7 +18,7 @@ use ureq::http::StatusCode;
 
 use crate::guarded::Follower;
 use crate::scouting::Scouting;
-use crate::{ClusterName, Error, identity, tls};
+use crate::{ClusterName, Error, Past, identity, tls};
 
 /// While none answers, every member is asked once in this time.
 const ROUND: Duration = Duration::from_millis(500);
@@ -40,8 +40,8 @@ pub(crate) struct Members {
     listed: Vec<String>,
     /// A guarded cluster's name, until it is known to mean the cluster of this machine's secret.
     unidentified: Option<ClusterName>,
-    /// Whether this etcd has had three members. One that is alone has then been started from an old copy of its data.
-    has_grown: bool,
+    /// It shows which members have been started from old copies of their data.
+    past: Arc<Past>,
     /// If they may change.
     follower: Option<Follower>,
     /// The member to ask next. After a response, it is the one that gave it.
@@ -182,7 +182,7 @@ impl Members {
             endpoints: cluster.endpoints(),
             listed: Vec::new(),
             unidentified: (!cluster.is_identified()).then(|| cluster.clone()),
-            has_grown: cluster.has_grown(),
+            past: cluster.past(),
             follower: Follower::of(cluster),
             next: 0,
             term: 0,
@@ -278,10 +278,13 @@ impl Members {
         let identified = self.unidentified.as_ref().map(ClusterName::identified).transpose()?;
         if let Some(cluster) = identified.filter(|it| it.mark().is_some()) {
             (self.unidentified, self.follower) = (None, Follower::of(&cluster));
-            news = Some((cluster.endpoints(), cluster.has_grown()));
+            news = Some((cluster.endpoints(), cluster.past()));
         }
-        if let Some((endpoints, has_grown)) = news {
-            (self.endpoints, self.has_grown) = (endpoints, self.has_grown || has_grown);
+        if let Some((endpoints, past)) = news {
+            self.endpoints = endpoints;
+            if past.has_grown || !self.past.has_grown {
+                self.past = past;
+            }
         }
         let further = Vec::from_iter(self.listed.iter().filter(|it| !self.endpoints.contains(it)).cloned());
         self.endpoints.extend(further);
@@ -314,11 +317,13 @@ impl Members {
         timeout: Duration,
         reply_to: Sender<Reply>,
     ) -> Result<(), Error> {
-        let (line, has_grown) = (self.lines()(&self.endpoints[member], timeout), self.has_grown);
+        let (line, past) = (self.lines()(&self.endpoints[member], timeout), Arc::clone(&self.past));
         let send = move || {
             let result = line.ask(call, &request).and_then(|body| {
                 // Only the first member has ever been alone, so the others are spared the question.
-                if has_grown && identity::is_from_first_member(&body) && line.is_alone()? {
+                if past.disowns(&body)
+                    || (past.has_grown && identity::is_from_first_member(&body) && line.is_alone()?)
+                {
                     return Err(Failure::astray("it has been started from an old copy of its data"));
                 }
                 Ok(body)

@@ -113,8 +113,7 @@ impl EtcdRoster {
         let members = members_in(&self.ask_at(&read.endpoint, "cluster/member/list", json!({}))?)?;
         self.members.learn(members.iter().filter(|it| !it.is_learner).map(EtcdMember::endpoint).collect());
         let (header, held) = (&read.body["header"], &read.body["kvs"][0]);
-        let parse = |text: &str| serde_json::from_slice(&BASE64_STANDARD.decode(text).ok()?).ok();
-        let ledger = held["value"].as_str().map_or(Some(Ledger::default()), parse);
+        let ledger = held["value"].as_str().map_or(Some(Ledger::default()), ledger_in);
         Ok(Roll {
             members,
             ledger: ledger.ok_or_else(|| Error::Etcd("its record of its members is malformed".into()))?,
@@ -165,18 +164,40 @@ impl EtcdRoster {
         })
     }
 
-    /// If the first member has been started from a copy of its data in which it is alone, this tells its supervisor where the
-    /// others are. Nothing else could, since that machine knows of no other. It may have lost its seat long ago.
-    pub fn recall_first_member(&self, roll: &Roll) {
-        let Some(first) = roll.ledger.past.first_endpoint().filter(|_| roll.voters().count() > 2) else {
-            return;
+    /// If members have been started from old copies of their data and form an etcd of their own, this tells their supervisors
+    /// where the others are. Nothing else could, since those machines may know of no other. It tries the first member's
+    /// address, and one more.
+    pub fn recall_copies(&self, roll: &Roll) {
+        let (past, present) = (&roll.ledger.past, roll.endpoints());
+        let first = past.first_endpoint();
+        let former = past.endpoints.iter().filter(|&it| Some(it) != first && !present.contains(it));
+        let other = fastrand::choose_multiple(former, 1);
+        let line_to = self.members.lines();
+        let ledger_for = |endpoint: &String| {
+            let others = present.iter().filter(|&it| it != endpoint).cloned();
+            (endpoint.clone(), self.put(&Ledger { superseded_by: others.collect(), ..roll.ledger.clone() }))
         };
-        let line = self.members.lines()(first, SILENT_WAIT);
-        if line.is_alone().unwrap_or(false) {
-            let others = roll.voters().map(EtcdMember::endpoint).filter(|it| it != first);
-            let ledger = Ledger { superseded_by: others.collect(), ..roll.ledger.clone() };
-            let _is_tried_again = line.ask("put", &self.put(&ledger));
+        let tried = first.into_iter().chain(other).filter(|_| present.len() > 2);
+        at_once(&Vec::from_iter(tried.map(ledger_for)), |(endpoint, put)| {
+            let line = line_to(endpoint, SILENT_WAIT);
+            if line.list().is_ok_and(|list| list["members"].get(1).is_none() || past.disowns(&list)) {
+                let _is_tried_again = line.ask("put", put);
+            }
+        });
+    }
+
+    /// Has this machine turn to the real etcd, if that has removed the member at this `endpoint` and has
+    /// [recalled](Self::recall_copies) it. It needs no quorum, since the other copies may have gone first.
+    pub fn heed_recall(&self, endpoint: &str) -> bool {
+        let request = json!({ "key": self.key, "serializable": true });
+        let answer = self.members.lines()(endpoint, SILENT_WAIT).ask("range", &request).unwrap_or_default();
+        let ledger = answer["kvs"][0]["value"].as_str().and_then(ledger_in).unwrap_or_default();
+        let is_recalled = ledger.past.disowns(&answer) && !ledger.superseded_by.is_empty();
+        if is_recalled {
+            self.cluster.remember_past(&ledger.past);
+            self.cluster.remember_endpoints(&ledger.superseded_by);
         }
+        is_recalled
     }
 
     /// Returns the members that there are afterwards. It fails while another is a learner.
@@ -235,6 +256,10 @@ impl EtcdRoster {
         let answer = self.members.lines()(endpoint, ANSWER_WAIT).ask(call, &request);
         answer.map_err(|failure| Error::Etcd(format!("{endpoint}: {}", failure.reason)))
     }
+}
+
+fn ledger_in(text: &str) -> Option<Ledger> {
+    serde_json::from_slice(&BASE64_STANDARD.decode(text).ok()?).ok()
 }
 
 fn members_in(answer: &Value) -> Result<Vec<EtcdMember>, Error> {

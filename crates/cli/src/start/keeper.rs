@@ -88,7 +88,14 @@ impl Keeper {
 
     /// Makes the next change of members that falls to this machine. Returns whether there was none.
     pub fn take_step(&mut self) -> Result<bool> {
-        let mut roll = self.roster.call_roll().inspect_err(|_| self.search())?;
+        let roll = self.roster.call_roll();
+        let may_be_copy =
+            self.has_member() && !roll.as_ref().is_ok_and(|it| it.ledger.superseded_by.is_empty());
+        if may_be_copy && self.roster.heed_recall(&self.plan.endpoint(1).to_string()) {
+            // The real etcd does not list it, so it is given up as soon as that answers.
+            return Ok(false);
+        }
+        let mut roll = roll.inspect_err(|_| self.search())?;
         self.next_search = Instant::now() + SEARCH_INTERVAL;
         if self.is_superseded(&roll) {
             tracing::warn!("this machine's member of etcd is from an old copy of its data, and is made anew");
@@ -123,7 +130,7 @@ impl Keeper {
         match &step {
             Step::Rest | Step::Wait => {
                 if self.has_member() {
-                    self.roster.recall_first_member(&roll);
+                    self.roster.recall_copies(&roll);
                 }
                 return Ok(step == Step::Rest);
             }
@@ -198,7 +205,7 @@ impl Keeper {
         Ok(())
     }
 
-    /// See [`EtcdRoster::recall_first_member`]. An etcd under which a cluster has served is never given up for another.
+    /// See [`EtcdRoster::recall_copies`]. An etcd under which a cluster has served is never given up for another.
     fn is_superseded(&self, roll: &Roll) -> bool {
         matches!(&roll.members[..], [only] if only.peer == self.plan.endpoint(2))
             && !self.roster.serving_among(&roll.ledger.superseded_by).is_empty()

@@ -178,6 +178,43 @@ fn a_first_machine_that_boots_from_an_early_copy_of_its_disk_joins_the_others() 
 }
 
 #[test]
+fn two_former_members_that_boot_from_early_copies_of_their_disks_join_the_others() {
+    let machines = Machines::new(5);
+    let folders = |machine: usize| ["", "copy-"].map(|it| machines.sandbox.path(&format!("{it}{machine}")));
+    succeed(&mut machines.start_as(0, 0, None));
+    succeed(&mut machines.start_as(1, 1, Some(0)));
+    wait_until("both have a vote", || (0..2).all(|it| machines.voters(it) == [0, 1]));
+    for machine in 0..2 {
+        machines.power_off(machine);
+        succeed(Command::new("cp").arg("-a").args(folders(machine)));
+    }
+    let start_both = || {
+        thread::scope(|scope| {
+            for mut command in (0..2).map(|it| machines.start_as(it, it, None)) {
+                scope.spawn(move || succeed(&mut command));
+            }
+        })
+    };
+    start_both();
+    (2..5).for_each(|it| _ = succeed(&mut machines.start_as(it, it, Some(0))));
+    succeed(&mut machines.farline(2, "table create graph --records 9 label:u64"));
+    wait_until("all have a vote", || machines.voters(2).len() == 5);
+    machines.drain_together(0..2, 2);
+    wait_until("the first two have lost theirs", || (2..5).all(|it| machines.voters(it) == [2, 3, 4]));
+    for machine in 0..2 {
+        machines.power_off(machine);
+        let [disk, copy] = folders(machine);
+        fs::remove_dir_all(&disk).and_then(|()| fs::rename(copy, disk)).unwrap();
+    }
+
+    start_both();
+    succeed(&mut machines.farline(2, "update graph 7.label=42"));
+    machines.await_whole(2, 5);
+    wait_until("all have a vote again", || (0..5).all(|it| machines.voters(it).len() == 5));
+    assert_eq!(succeed(&mut machines.farline(1, "get graph 7")), "7: label=42\n");
+}
+
+#[test]
 fn a_supervisor_that_has_missed_the_replacement_of_all_members_finds_the_new_ones() {
     let machines = Machines::new(11);
     machines.found(0..11, 42);

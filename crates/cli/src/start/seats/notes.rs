@@ -42,6 +42,9 @@ pub fn noted(
     if let [only] = Vec::from_iter(roll.voters())[..] {
         ledger.past.first.get_or_insert(only.endpoint());
     }
+    ledger
+        .past
+        .note_removals(roll.ledger.seats.keys().copied(), &Vec::from_iter(ledger.seats.keys().copied()));
     ledger.past.cluster_id = roll.cluster_id;
     ledger.past.has_grown |= roll.voters().count() > 2;
     ledger
