@@ -1,6 +1,6 @@
 # Bug 94: a short pause during a failover ends updates as `Paused`
 
-This is open. The check of the promises found it.
+This [follows from promise 4](bug-197-paused-with-no-stop.md), and is no longer counted as a bug. The check of the promises found it.
 
 **How it showed.** The machines of the sequencer and of etcd's leader lost power, and a loader was stopped once for 0.4 s. In three failovers of eight, its updates ended as `Paused`. The guide used to say that such a pause costs only time (D29).
 

@@ -1,4 +1,6 @@
-# Open: an update can end as paused after a long partition
+# An update could end as paused after a long partition
+
+This was fixed as [bug 197](bug-197-paused-with-no-stop.md). What follows is from before that.
 
 Seeds 5029002022 and 5029002054 found it, among 48,150 at 461683e6. Both pass at a7a3bf1d, where the runs may take other courses.
 
