@@ -212,6 +212,7 @@ struct Host {
 impl Host {
     fn serve(mut self) -> anyhow::Result<()> {
         let (origin, mut outbox) = (Instant::now(), Outbox::default());
+        self.node.set_live_clock(move || origin.elapsed());
         let (mut denials, mut trailing_log) = (Denials::default(), TrailingLog::default());
         loop {
             let has_more_rpcs = self.take_rpcs();

@@ -42,6 +42,10 @@ pub struct Lateness {
 impl Lateness {
     /// Takes the sequencer's words, as found by a round that `started` then.
     pub fn assure(&mut self, started: Time, closed: CutNumber, word: u64) -> Assurance {
+        if control::readable_until(word) == Some(control::PASSED) {
+            self.learn(control::PASSED);
+            return Assurance { closed, until: Time::ZERO };
+        }
         self.published = self.published.max(control::readable_until(word));
         let until = match (control::readable_until(word), self.comparison) {
             // Whoever updates next has yet to join, but may have stopped already.
@@ -65,6 +69,11 @@ impl Lateness {
 
     /// Takes a moment that the sequencer has published, without its state. Whatever is fetched from now on is no older.
     pub fn learn(&mut self, moment: Time) {
+        if moment == control::PASSED {
+            // So have all earlier ones, whatever this client's clock says.
+            (self.published, self.until) = (None, Time::ZERO);
+            return;
+        }
         self.published = self.published.max(Some(moment));
         self.until = self.until.max(self.comparison.map_or(Time::ZERO, |it| it.earliest(moment)));
     }
@@ -74,9 +83,9 @@ impl Lateness {
         *self = Lateness::default();
     }
 
-    /// No sequencer vouches for so long, unless this client's clock has stood still since the two were compared.
+    /// Has the clocks compared again, if this client's has stood still.
     pub fn forget_if_outrun(&mut self, now: Time) {
-        if self.comparison.is_some() && self.until > now + ASSURANCE_MAX + GAP_MIN {
+        if self.comparison.is_some() && is_too_far_ahead(self.until, now) {
             self.restart();
         }
     }
@@ -109,4 +118,9 @@ impl Lateness {
         let comparison = *self.comparison.insert(better_one.unwrap_or(Comparison { asked, shown }));
         self.until = self.until.max(self.published.map_or(Time::ZERO, |moment| comparison.earliest(moment)));
     }
+}
+
+/// No sequencer vouches for so long, unless this client's clock has stood still since the two were compared.
+pub fn is_too_far_ahead(until: Time, now: Time) -> bool {
+    until > now + ASSURANCE_MAX + GAP_MIN
 }

@@ -152,6 +152,7 @@ impl Vouchers {
 pub struct Shared {
     pub me: Member,
     pub now: Time,
+    pub live_clock: Option<super::live_clock::LiveClock>,
     pub wake: Time,
     pub random: fastrand::Rng,
     pub serials: tags::Serials,

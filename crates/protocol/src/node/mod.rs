@@ -16,6 +16,7 @@ mod context;
 mod delays;
 mod detector;
 mod ending;
+mod live_clock;
 mod reconfig;
 mod recovery;
 mod replica;
@@ -75,6 +76,7 @@ impl Node {
         Node {
             shared: Shared {
                 now: Time::ZERO,
+                live_clock: None,
                 wake: Time::MAX,
                 random: fastrand::Rng::with_seed(me.id.0),
                 serials: tags::Serials::default(),

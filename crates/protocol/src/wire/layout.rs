@@ -121,6 +121,14 @@ pub mod control {
         (word > 0).then(|| Time::from_millis(word))
     }
 
+    /// The moment that is published once the true one has passed. A reader needs no clock to understand that.
+    pub const PASSED: Time = Time::from_millis(1);
+
+    /// The word that says so `now`.
+    pub fn readable_until_word(moment: Option<Time>, now: Time) -> u64 {
+        moment.map_or(0, |moment| if moment <= now { PASSED } else { moment }.as_millis() as u64)
+    }
+
     /// The earliest state that can still be read through a ring.
     pub fn horizon(ring: Ring) -> u64 {
         if ring == Ring::Lasting { LASTING_HORIZON } else { HORIZONS + 8 * ring as u64 }

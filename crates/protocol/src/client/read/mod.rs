@@ -38,8 +38,9 @@ use farline_verbs::{Fault, Outbox};
 use outages::Outages;
 use pace::Pace;
 use policy::{
-    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LONG_READ_WORDS, LONG_TRIP,
-    ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, STALLED_TRIP, pause_after,
+    ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONG_READ_WORDS,
+    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, STALLED_TRIP,
+    pause_after,
 };
 use replicas::Replicas;
 use request::Read;
@@ -52,19 +53,21 @@ use vigil::Vigil;
 #[derive(Debug)]
 struct Pinning {
     reads: Vec<Read>,
-    /// Whether they are here only because of the map (C9). Otherwise it is one long read.
+    /// Whether they are here only because of the map (C9). Otherwise they would outlast any other state.
     is_shared: bool,
     rpc: Option<u32>,
     next_try: Time,
 }
 
 impl Pinning {
-    fn of(read: Read) -> Pinning {
-        Pinning { reads: vec![read], is_shared: false, rpc: None, next_try: Time::ZERO }
+    fn of(reads: Vec<Read>) -> Pinning {
+        Pinning { reads, is_shared: false, rpc: None, next_try: Time::ZERO }
     }
 
     fn pin(&self) -> Pin {
-        if self.is_shared { Pin::ALL } else { self.reads[0].pin() }
+        let mut tables = self.reads.iter().flat_map(|read| &read.places).map(|place| place.table);
+        let only = tables.next().filter(|&first| !self.is_shared && tables.all(|table| table == first));
+        only.map_or(Pin::ALL, Pin::Table)
     }
 }
 
@@ -93,6 +96,7 @@ pub struct Reader {
     has_undated: bool,
     /// No read's deadline is earlier, so until then a long queue need not be looked through.
     first_deadline: Time,
+    links_wanted_until: Time,
 }
 
 impl Reader {
@@ -116,6 +120,7 @@ impl Reader {
                 .is_some_and(|pin| places.iter().all(|it| pin.covers(it.table))),
             asked: None,
             began: None,
+            overtaken: 0,
         };
         self.has_undated |= read.chosen;
         self.first_deadline = self.first_deadline.min(deadline);
@@ -123,7 +128,7 @@ impl Reader {
             && places.len() > SHORT_READ_RECORDS
             && places.iter().map(|place| place.slot_words()).sum::<usize>() > LONG_READ_WORDS
         {
-            self.pinning.push(Pinning::of(read));
+            self.pinning.push(Pinning::of(vec![read]));
         } else {
             self.waiting.push_back(read);
         }
@@ -361,6 +366,7 @@ impl Reader {
         let kind @ (at, _, selection) = self.waiting[0].kind();
         let buffer = Buffer { selection: selection.cloned(), ..shared.spare_buffers.take() };
         round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
+        round.wants_links = shared.now < self.links_wanted_until;
         self.added.forget();
         let fits = |read: &&Read| {
             read.kind() == kind && round.add(read, view.map(), &self.replicas, &mut self.added)
@@ -372,6 +378,10 @@ impl Reader {
     }
 
     fn finish(&mut self, shared: &mut Shared, view: &View, mut round: Round, end: Progress) {
+        let has_gone_far_back = round.has_gone_far_back();
+        if has_gone_far_back && round.state.at.is_none() {
+            self.links_wanted_until = shared.now + LINKS_WANTED_FOR;
+        }
         match end {
             Progress::Complete(snapshot) => {
                 self.closed = self.closed.max(snapshot.cut);
@@ -382,16 +392,21 @@ impl Reader {
                 }
             }
             Progress::TooOld => {
-                for (read, _) in round.contents.reads.drain(..) {
+                let mut starved = Vec::new();
+                for (mut read, _) in round.contents.reads.drain(..) {
+                    read.overtaken = read.overtaken.saturating_add(1);
                     shared.trouble = "the records changed faster than they could be read".into();
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
-                        self.pinning.push(Pinning::of(read));
+                        self.pinning.push(Pinning::of(vec![read]));
+                    } else if has_gone_far_back || read.overtaken >= SHORT_READ_TRIES {
+                        starved.push(read);
                     } else {
                         self.vigil.keep_overtaken(shared.now, read, round.state.cut);
                     }
                 }
+                self.pinning.extend((!starved.is_empty()).then(|| Pinning::of(starved)));
             }
             Progress::UnderWay => unreachable!("a round is finished only when it is over"),
             Progress::Broken(member) => {

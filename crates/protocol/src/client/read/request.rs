@@ -6,7 +6,6 @@ use crate::client::operation::Token;
 use crate::client::selection::Selection;
 use crate::map::Map;
 use crate::model::ids::MemberIndex;
-use crate::model::metadata::Pin;
 use crate::model::table::Place;
 use crate::wire::snapshot::Snapshot;
 use smallvec::SmallVec;
@@ -28,6 +27,8 @@ pub struct Read {
     pub asked: Option<Time>,
     /// When its first round started, if it has been put off since (R13).
     pub began: Option<Time>,
+    /// How often its state has grown too old before it had its records.
+    pub overtaken: u8,
 }
 
 impl Read {
@@ -47,14 +48,5 @@ impl Read {
         };
         (self.at.is_none() && map.witnesses().contains(&member))
             || self.places.iter().any(|it| source(it) == member)
-    }
-
-    pub fn pin(&self) -> Pin {
-        match self.places.split_first() {
-            Some((first, rest)) if rest.iter().all(|place| place.table == first.table) => {
-                Pin::Table(first.table)
-            }
-            _ => Pin::ALL,
-        }
     }
 }

@@ -5,12 +5,13 @@
 use super::policy::WAIT_FOR_CLOCK_MAX;
 use crate::Time;
 use crate::client::closed_bound::ClosedBound;
-use crate::client::lateness::{Assurance, Lateness};
+use crate::client::lateness::{Assurance, Lateness, is_too_far_ahead};
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::Pin;
 use crate::model::slot::Ring;
 use crate::model::table::Place;
+use crate::wire::layout::control;
 use crate::wire::snapshot::Snapshot;
 
 #[derive(Debug, Default)]
@@ -63,6 +64,7 @@ impl State {
     /// Takes the first words of a member's control region, in the trip that finds the state.
     pub fn note_progress(
         &mut self,
+        now: Time,
         lateness: &mut Lateness,
         member: MemberIndex,
         [applied, closed, readable_until]: [u64; 3],
@@ -72,6 +74,12 @@ impl State {
         if is_sequencer {
             self.bound.note_closed(CutNumber(closed));
             self.assurances[1] = lateness.assure(self.started, CutNumber(closed), readable_until);
+            // A pause that was hidden from this client's clock leaves it an assurance which has long run out.
+            if control::readable_until(readable_until) == Some(control::PASSED)
+                || is_too_far_ahead(self.assurances[1].until, now)
+            {
+                self.assurances[0].until = Time::ZERO;
+            }
         }
         self.cut = self.bound.get();
         if is_sequencer {

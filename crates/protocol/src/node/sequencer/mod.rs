@@ -177,7 +177,7 @@ impl Sequencer {
             self.open = self.open_next(shared, role);
         }
         let readable_until = self.sessions.readable_until(shared.now);
-        self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
+        self.publish(control::READABLE_UNTIL, control::readable_until_word(readable_until, shared.now));
         self.spreading.drive(shared, role, applier, outbox);
         if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())
             && self.is_before_first_cut(role)

@@ -164,3 +164,24 @@ fn a_dead_writers_addition_does_not_land_on_a_counter_that_was_reset_2_s_later()
     story.rig.release();
     assert_eq!((story.outcome(), story.read(DONE), story.read(TOTAL)), (Outcome::Committed, 1, 100));
 }
+
+#[test]
+fn nor_does_it_if_the_sequencers_thread_has_stood_still_between_its_clock_and_the_ready_lines() {
+    let mut story = Story::new();
+    let began_ms = story.rig.now_ms;
+    (1..=3).for_each(|node| story.rig.host(node).is_stuck = true);
+    story.begin(&[(TOTAL, Action::Counter(Change::AddInteger), 5)]);
+    story.writer_dies_at(super::writers::is_ready_line, PROMISED_MS);
+    story.begin(&[(TOTAL, Action::Counter(Change::Set), 100)]);
+    story.rig.run(20);
+
+    // It goes on with the turn that it had begun.
+    let rig = &mut story.rig;
+    let woke_ms = std::mem::replace(&mut rig.now_ms, began_ms);
+    rig.client_turn_ms = u64::MAX;
+    rig.host(1).node.set_live_clock(move || Time::from_millis(woke_ms));
+    (1..=3).for_each(|node| rig.host(node).is_stuck = false);
+    rig.run(1);
+    (rig.now_ms, rig.client_turn_ms) = (woke_ms, 1);
+    assert_eq!((story.outcome(), story.read(TOTAL)), (Outcome::Committed, 100));
+}

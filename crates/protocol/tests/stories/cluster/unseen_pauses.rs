@@ -1,6 +1,6 @@
 //! A hypervisor stops the client's machine, and its clock too.
 
-use super::unseen_updates::stores_an_update;
+use super::unseen_updates::{assert_waits_for_the_update, hold_the_cut_up, stores_an_update, writer_dies};
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Done, Token};
@@ -182,6 +182,17 @@ fn a_reader_compares_the_clocks_again_after_a_hidden_pause() {
     rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(0)], None);
     rig.run(1000);
     assert!(!rig.client.has_done(), "the read has not waited for the update");
+}
+
+/// By its own clock, the sequencer's last word still holds.
+#[test]
+fn a_reader_whose_hidden_pause_ends_while_a_cut_is_held_up_waits_for_that_cut() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    writer_dies(&mut rig, table, hold_the_cut_up);
+    rig.assert_reads(table, 1);
+    hide_a_pause(&mut rig, 2000);
+    assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store.clear());
 }
 
 /// By then the clocks might have drifted apart by more than this pause lasts.

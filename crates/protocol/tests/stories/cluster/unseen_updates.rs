@@ -17,7 +17,7 @@ pub fn hold_the_cut_up(rig: &mut Rig) {
 }
 
 /// Ends the client just as its update gets into a cut, and starts another. No map can change.
-fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
+pub fn writer_dies(rig: &mut Rig, table: Shape, strike: impl FnOnce(&mut Rig)) {
     rig.add(table);
     rig.cut_off_from_store = (1..=5).collect();
     rig.begin_adding(table, 0..4);
@@ -38,7 +38,7 @@ fn begin_reading(rig: &mut Rig, table: Shape) {
 }
 
 /// The read begins after the 2 s, and the fault lasts for a while yet.
-fn assert_waits_for_the_update(rig: &mut Rig, table: Shape, mend: impl FnOnce(&mut Rig)) {
+pub fn assert_waits_for_the_update(rig: &mut Rig, table: Shape, mend: impl FnOnce(&mut Rig)) {
     begin_reading(rig, table);
     rig.run(1500);
     mend(rig);

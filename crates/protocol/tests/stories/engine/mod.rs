@@ -3,6 +3,7 @@
 mod crowds;
 mod deadlines;
 mod early_reads;
+mod far_reads;
 mod load;
 mod reads;
 mod rpcs;
@@ -168,6 +169,12 @@ impl Client {
                 session_outcome: self.session_outcome.clone(),
                 clock_ms: self.now.as_millis() as u64,
             },
+            Request::Command(Command::Pin(pin)) => Response::Pinned(Snapshot {
+                cluster: CLUSTER,
+                epoch: self.map.epoch,
+                cut: CutNumber(1 << 40),
+                pinned: Some(pin),
+            }),
             Request::ClockOf(_) => Response::clock(self.now),
             _ => Response::Described(description),
         }

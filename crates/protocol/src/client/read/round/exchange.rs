@@ -49,7 +49,7 @@ impl Round {
             Fetch::First if self.state.at.is_some() => Means::Follow,
             // The way back to the latest state is nearly always short enough for one request, which needs no link to start from.
             Fetch::First if !is_whole || part.items.len() >= GATHERED_RECORDS_MIN => {
-                Means::Gather(Extras::None)
+                Means::Gather(if self.wants_links { Extras::Links } else { Extras::None })
             }
             Fetch::First => Means::Read,
         }
@@ -115,7 +115,7 @@ impl Round {
         let (member, mut applied) = (self.trip.member(index), CutNumber::END);
         if self.asks_how_far(fetch) {
             if self.finds_state(fetch) {
-                self.state.note_progress(lateness, member, [words[0], words[1], words[2]]);
+                self.state.note_progress(shared.now, lateness, member, [words[0], words[1], words[2]]);
             }
             if self.laggards.most > 0 && Rule::D2.holds() {
                 applied = CutNumber(words[0]);

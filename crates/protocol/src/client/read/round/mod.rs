@@ -52,6 +52,8 @@ pub struct Round {
     pub contents: Contents,
     pub state: State,
     pub trip: Trip,
+    /// Whether its first trip fetches the links, so that the way back can start from the version that it saw.
+    pub wants_links: bool,
     patience: Patience,
     /// Whether a response has come since it last advanced.
     has_news: bool,
@@ -87,6 +89,10 @@ impl Round {
         self.delivered_at = None;
         self.unsettled.clear();
         self.without_versions.clear();
+    }
+
+    pub fn has_gone_far_back(&self) -> bool {
+        self.patience.trips >= UNTIMED_TRIPS
     }
 
     pub fn stage(&self) -> Stage {

@@ -147,7 +147,7 @@ impl Sessions {
         if is_arbiter_free {
             draft.arbiter.note_progress(draft.cut.number, draft.cut.settled);
         }
-        let silent = self.take_ready_lines(shared.now, &mut shared.totals, draft);
+        let silent = self.take_ready_lines(shared, draft);
         // B5: the combiner has a turn at the bounded counters when every writer has had one.
         if is_arbiter_free && self.room.rulings.has_gone_round() {
             draft.combiner.offer_turn(shared.now);

@@ -2,15 +2,16 @@
 
 use super::Sessions;
 use super::petitions::Taken;
-use crate::Time;
-use crate::model::activity::{Statistics, Totals};
+use crate::model::activity::Statistics;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event, Metadata};
 use crate::model::stages::StageTimes;
 use crate::node::arbiter::{Arbiter, Obstacle};
+use crate::node::context::Shared;
+use crate::node::live_clock::LiveClock;
 use crate::node::sequencer::draft::Draft;
-use crate::timing::{PATIENCE, READY_AGE_MAX};
+use crate::timing::{ASSURANCE_MAX, PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
@@ -42,12 +43,10 @@ impl Sessions {
     }
 
     /// Includes every batch that is ready, and returns the writers that have been silent for too long.
-    pub(super) fn take_ready_lines(
-        &mut self,
-        now: Time,
-        totals: &mut Totals,
-        draft: &mut Draft,
-    ) -> Vec<WriterId> {
+    pub(super) fn take_ready_lines(&mut self, shared: &mut Shared, draft: &mut Draft) -> Vec<WriterId> {
+        let (now, totals) = (shared.now, &mut shared.totals);
+        // R13: a line that is read later may bring an update that began over 2 s after another's writer had stopped.
+        let has_stood_still = || LiveClock::read(shared.live_clock.as_ref(), now) >= now + ASSURANCE_MAX;
         let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
         self.room.begin_cut(self.writers.len());
         // R13: no lock keeps a change of a counter from overtaking the combiner's.
@@ -89,7 +88,7 @@ impl Sessions {
                 &draft.metadata.sessions[&writer_id].1,
             );
             watched.is_put_off = ready > session_outcome.last_batch.0
-                && (would_overtake || !self.room.take(writer_id, ready_bytes));
+                && (would_overtake || has_stood_still() || !self.room.take(writer_id, ready_bytes));
             let most = if self.is_throttled || watched.is_put_off { 0 } else { BATCHES_IN_FLIGHT as u64 };
             let (last_batch, has_taken_more) =
                 (session_outcome.last_batch, outcomes_taken > session_outcome.outcomes_taken);
