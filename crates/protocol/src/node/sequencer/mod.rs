@@ -178,7 +178,7 @@ impl Sequencer {
         }
         let readable_until =
             self.sessions.readable_until(shared.now).into_iter().chain(shared.leased_until).min();
-        self.publish(control::READABLE_UNTIL, readable_until.map_or(0, |moment| moment.as_millis() as u64));
+        self.publish(control::READABLE_UNTIL, control::readable_until_word(readable_until, shared.now));
         self.spreading.drive(shared, role, applier, outbox);
         if let Some((open, cut)) = self.open.as_ref().zip(self.spreading.being_applied())
             && self.is_before_first_cut(role)
