@@ -14,4 +14,6 @@ A model that tested 1839ed06 found it.
 
 **Cost.** The operator must name the checkpoint in those cases.
 
-**What is left.** A cluster that has no checkpoint at all cannot tell a reused disk from one that it is meant to be restored from. `status` still gives the latest name on any disk as the last checkpoint, and says that it has not been restored.
+**What is left.** A cluster that has no checkpoint at all cannot tell a reused disk from one that it is meant to be restored from.
+
+**The status** gave the latest name on any disk as the last checkpoint. It now prefers one that is the cluster's own, which `the_status_gives_the_clusters_own_checkpoint_as_the_last` shows.

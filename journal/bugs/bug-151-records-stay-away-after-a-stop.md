@@ -2,32 +2,48 @@
 
 Models that tested 1839ed06 found six ways. The fix of [bug 145](bug-145-another-clusters-checkpoint.md) mends one.
 
-**The bug is still open.** The attempt below mends four more. It is at commit c9ab56fb, which the history keeps though
-the store does not have it. A large checkpoint takes minutes to check, so nearly every machine would come to check it at
-once. The machine that restores needs a claim that it renews, and not a head start.
-
 ## How it showed, and why
 
 - Only the machine with the highest address restored. If its supervisor had outlived the stop, because it was frozen or had
   started a crashed node again, it no longer looked, and nobody restored.
 - That machine made three attempts in a row, and gave up for good. They could all come before the machine whose disk or
   memory was needed.
+- A restore that lost a machine while it loaded had made tables, so the cluster no longer counted as untouched.
+- Meanwhile the cluster said that there was no such table, and `status` did not say what it waited for.
 
-## The attempt
+## The fix
 
-Every machine has a turn, 10 s after the one with the next higher address. The wait only saves work, since the sequencer
-lets one of several restores through. The three attempts now count under one map, so any change of members brings more.
-If the highest address does not look, the records come 10 s late. A checkpoint that takes over 10 s to check is checked by
-a further machine every 10 s, which slows that restore. That cost was not measured.
+**The sequencer decides whether a table is missing.** When `open_table` does not find one, it asks again with
+`Command::DescribeWhole`, which is refused while a restore is unfinished or awaited. The client then waits until its timeout.
 
-`crates/cli/tests/start/resuming.rs` has a test of the first cause, which fails on 1839ed06. Its other test was meant for
-the second, but passes there too, probably since the late machine has the highest address and restores by itself. So only
-the testers' scripts show that part. All four no longer show the bug.
+**Any supervisor restores, one at a time** (`admin/resumer.rs`). It holds a claim in the configuration store, and renews that
+every 2 s. The others take over once they have seen no change for 10 s by their own clocks. A failure is recorded there too, so
+that `status` can give it, and so that all machines share one back-off. A new map ends the back-off.
 
-## What is left
+**A restore's number shows whether anybody asked for it.** So the unfinished tables of an unasked one leave the cluster
+untouched, whereas an operator's restore that was cut short weeks later never brings the stop's checkpoint back. The sequencer
+lets an operator's restore displace an unasked one, and refuses an unasked one once the wait has been given up.
 
-A restore that loses a machine while it loads is not tried again. Until the records are back the cluster says that there
-is no such table, and `status` does not say what it waits for. A supervisor can still outlive a stop.
+**A supervisor whose node has crashed looks out for a stop** for a minute, and ends with it. One that is frozen through the
+stop still outlives it. Its node then helps to found the next cluster, which does no harm.
 
-A larger design was begun and not finished: a claim in etcd that the restoring machine renews, a mark in the names of a
-resumption's tables, and an order with which `open_table` waits for the restore. It was never run.
+A stop of a cluster whose records have yet to come back passes them on to the next.
+
+## What was tried or considered
+
+- Commit c9ab56fb gave every machine a turn, 10 s after the next higher address. A large checkpoint takes minutes to check, so
+  nearly all would have checked it at once.
+- To answer `NotNow` would have needed no loop in the client. But a client takes that for a sign that the map is changing.
+- A supervisor could end whenever it finds its cluster stopped. One that has slept would learn that only at the next start, after
+  it had told the user that it runs.
+
+## Tests
+
+`crates/cli/tests/start/resuming.rs` has four, and `crates/cli/tests/checkpoints/awaiting.rs` one for nodes that are started by hand.
+The first form of the test of a crash during a stop killed the node once, and passed without the fix, since the new node was in
+time to be told. It now kills the node until the stop is over.
+
+## Cost
+
+A table that is missing costs a second order. A program that asks for one while nobody restores waits for its timeout. The
+claim is one write to etcd every 2 s of a restore. The wire has changed, and `farline_admin::resume` has become `Resumer`.

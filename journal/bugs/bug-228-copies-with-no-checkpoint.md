@@ -12,4 +12,6 @@ A model that tested 1839ed06 found it.
 
 **Cost.** None.
 
-**What is left.** With a new store, one wrong path among right ones is still passed over. The command counts a local cluster's own directories among them.
+**One wrong path among right ones** was still passed over at first. A node now also reports a path that is a checkpoint's folder, or has checkpoints one level further down, and a plain restore refuses that. `nor_is_one_path_among_right_ones_that_is_a_level_off` shows it.
+
+**What is left.** Any other wrong directory looks like the disk of a machine that saved nothing. It is noticed only by the store's record, or by [a folder's sequel](bug-265-new-store-forgets-what-was-saved.md).

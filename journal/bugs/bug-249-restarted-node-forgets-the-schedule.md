@@ -13,5 +13,6 @@ finder's script now sees checkpoints throughout.
 The cost is that the first checkpoint after a restart may come early. It counts from the start of the last one and not from its
 end, by the wall clock, and the node may have missed later ones.
 
-The bug is left where the sequencer's disk has no such checkpoint, as before a cluster's first. That needs the time from the
-other members, and so a change of the wire, which was not tried. The script in `checks/known` now shows that case.
+That left the bug where the sequencer's disk has no such checkpoint, as before a cluster's first. So a node that joins a cluster
+which has served also asks four members how long they have waited, and counts on from the longest. That costs one short
+connection to each. `a_newcomer_counts_on_from_where_the_members_are_though_there_is_no_checkpoint_yet` shows it.
