@@ -740,7 +740,8 @@ def salvage():
         [raises(farline.LostError, client.read, table, [id]) for id in lost]
         lab.start(dead[0]), whole(lab), lab.kill(lab.map().members[0]), whole(lab)
         expect(list(map(int, lab.must("table", "lost", "t").split())) == lost, "a rebuild or a failover has changed which records are lost")
-        expect(lab.run("checkpoint")[0] == 1 and lab.run("export", "t", "all.npy")[0] == 1, "a checkpoint or a plain export was not refused")
+        lab.must("checkpoint"), expect(lab.must("checkpoint", "list").splitlines()[0].endswith(": damaged-in-salvage-t"), "the table was saved as if it were whole")
+        expect(lab.run("export", "t", "all.npy")[0] == 1, "a plain export was not refused")
         lab.must("export", "--surviving", "t", "left.npy"), expect(np.array_equal(np.load("left.npy")[["id", "a"]].tolist(), np.c_[left, left]), "the export is wrong")
     return f"three wrong orders were refused, {len(lost)} records failed as lost, also after a rebuild and a failover, and the others were right"
 

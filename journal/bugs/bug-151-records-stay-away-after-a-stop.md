@@ -13,7 +13,7 @@ Models that tested 1839ed06 found six ways. The fix of [bug 145](bug-145-another
 
 ## The fix
 
-**The sequencer decides whether a table is missing.** When `open_table` does not find one, it asks again with
+**The sequencer decides whether a table is missing.** When `open_table` or a group finds no whole table, it asks again with
 `Command::DescribeWhole`, which is refused while a restore is unfinished or awaited. The client then waits until its timeout.
 
 **Any supervisor restores, one at a time** (`admin/resumer.rs`). It holds a claim in the configuration store, and renews that
@@ -45,5 +45,5 @@ time to be told. It now kills the node until the stop is over.
 
 ## Cost
 
-A table that is missing costs a second order. A program that asks for one while nobody restores waits for its timeout. The
+In an empty cluster, a table that is missing costs a second order. A program that asks for one while nobody restores waits for its timeout. The
 claim is one write to etcd every 2 s of a restore. The wire has changed, and `farline_admin::resume` has become `Resumer`.

@@ -4,7 +4,7 @@ use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Schema, Table, random};
 use farline_protocol::client::{Done, Token};
 use farline_protocol::model::ids::TableId;
-use farline_protocol::model::job::RECORDS_ARE_DUE;
+use farline_protocol::model::job::{RECORDS_ARE_DUE, RestoreCommand};
 use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::{Place, TableSpec};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -43,12 +43,24 @@ impl Client {
     /// Opens the table called `name`. While the cluster's tables are due back from a checkpoint, it waits for them.
     pub fn open_table(&mut self, name: &str) -> Result<Table> {
         let mut client = self.in_one_call();
-        find(client.tables()?, name).or_else(|_| find(client.whole_tables()?, name))
+        let tables = client.tables()?;
+        let is_there = tables.iter().any(|table| table.name() == name);
+        find(if is_there { tables } else { client.once_whole(tables)? }, name)
     }
 
     /// As [`tables`](Self::tables), once none is due back from a checkpoint. Only this shows that a table does not exist.
     #[doc(hidden)]
     pub fn whole_tables(&mut self) -> Result<Vec<Table>> {
+        let mut client = self.in_one_call();
+        let tables = client.tables()?;
+        client.once_whole(tables)
+    }
+
+    /// Only the sequencer can tell an empty cluster from one that awaits a restore.
+    fn once_whole(&mut self, tables: Vec<Table>) -> Result<Vec<Table>> {
+        if tables.iter().any(|table| RestoreCommand::attempt_of(table.name()).is_none()) {
+            return Ok(tables);
+        }
         let (mut client, mut is_due) = (self.in_one_call(), false);
         loop {
             match client.command(Command::DescribeWhole).map_err(Error::harmless) {

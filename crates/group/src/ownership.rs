@@ -26,7 +26,7 @@ pub struct Listing {
 
 impl Listing {
     pub fn take(client: &mut Client, group: &str) -> Result<Listing> {
-        Ok(Listing::among(&client.tables()?, group))
+        Ok(Listing::among(&client.whole_tables()?, group))
     }
 
     pub fn among(all: &[Table], group: &str) -> Listing {
