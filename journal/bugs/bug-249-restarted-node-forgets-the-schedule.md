@@ -16,3 +16,4 @@ end, by the wall clock, and the node may have missed later ones.
 That left the bug where the sequencer's disk has no such checkpoint, as before a cluster's first. So a node that joins a cluster
 which has served also asks four members how long they have waited, and counts on from the longest. That costs one short
 connection to each. `a_newcomer_counts_on_from_where_the_members_are_though_there_is_no_checkpoint_yet` shows it.
+Its first form passed without the fix, since the newcomer was only milliseconds younger than the time that it was compared with.
