@@ -25,7 +25,8 @@ const RETRIES_MAX: u32 = 3;
 const JOINING_PAUSE_MIN: Duration = Duration::from_millis(100);
 
 const UNSEEN_WORK: &str = "a thread that is older than the generation keeps being refused, since its jobs may be those \
-    of an earlier one; have it call the group's `work_for` before each job, or start it anew after each join";
+    of an earlier one; have it call the group's `work_for` before each job, or start it anew after each join, \
+    or give it a client of its own if it does no work for the group";
 
 /// What a member is told when it joins. It holds until the group changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
