@@ -12,7 +12,7 @@ __all__ = [
     "Client", "Fetch", "Field", "Fields",
     "Group", "Kept", "LocalCluster", "Preparation", "Read", "ReadArray", "Receipt",
     "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "__version__",
-    "set_turn_holder", "turn_holder",
+    "are_exact", "set_turn_holder", "turn_holder",
 ]  # fmt: skip
 
 __version__: str
