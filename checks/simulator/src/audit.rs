@@ -113,16 +113,6 @@ impl World {
         stores.any(|it| tables.field(cell).get(&held(&it.region, place).1) & bit != 0)
     }
 
-    /// Whether a node that runs has an addition in its table or an image, or has yet to apply it from its inboxes.
-    pub fn is_with_a_survivor(&self, cell: Cell, bit: u64) -> bool {
-        let tables = &self.workload.tables;
-        let place = tables.place(tables.record_of(cell));
-        self.hosts.values().any(|Host { id, node, .. }| {
-            let mut records = image(node, place).into_iter().chain(node.posted_changes(place));
-            self.has_in_table(*id, cell, bit) || records.any(|it| tables.field(cell).get(&it) & bit != 0)
-        })
-    }
-
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed. Each has
     /// its records whole: edits in a log count only as a sign that a replica applied them before it moved away.
     /// One that lags has the record, and the edits in its inboxes.

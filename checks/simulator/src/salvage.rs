@@ -2,13 +2,11 @@
 //! than the promises allow.
 
 use super::Violation;
-use super::audit::held;
 use super::host::Host;
 use super::network::paths::machine_of;
-use super::stage::ProcessId;
 use super::tables::Record;
 use super::world::World;
-use farline_history::{Cell, Operation, Reply};
+use farline_history::{Operation, Reply};
 use farline_protocol::Time;
 use farline_protocol::map::{COPIES, Cause, Map};
 use farline_protocol::model::ids::MemberIndex;
@@ -25,14 +23,6 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const TRIES_MAX: usize = 5;
 /// `farline salvage` repeats its order this often.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
-
-/// An entry that waits in a node's inboxes.
-struct Posted {
-    node: ProcessId,
-    place: Place,
-    /// What it would make of a record of zeros.
-    bits: Vec<u64>,
-}
 
 impl World {
     /// A map with no under-replicated shard promises to survive any two crashes that it does not know of.
@@ -52,7 +42,6 @@ impl World {
         self.repair_store()?;
         self.require("settling", |world| world.outlook().is_settled || !world.outlook().can_update)?;
         let mut next_look = self.stage.now + INTERVAL;
-        let mut in_doubt = Vec::new();
         for _ in 0..TRIES_MAX {
             // The members may notice only now that the store has forgotten a proposal.
             self.repair_store()?;
@@ -63,15 +52,7 @@ impl World {
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {
                 let rescued = self.rescued();
-                // A change that its member has applied since was in a cut that it knew of.
-                in_doubt.retain(|posted| !self.has_applied(posted));
-                self.watch.doubted.extend(in_doubt.iter().map(|posted| posted.place));
-                self.audit_losses(|place, _, _| {
-                    map.losses_but(&rescued).is_lost(place) && !self.watch.doubted.contains(&place)
-                })?;
-                self.stage
-                    .diary
-                    .add("operator: has given up doubted records", rescued.all_doubted().count() as u64);
+                self.audit_losses(|place| map.losses_but(&rescued).is_lost(place))?;
                 return Ok(true);
             }
             if self.watch.crashed_since_whole.len() < COPIES {
@@ -87,14 +68,10 @@ impl World {
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
             let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
                 // A salvage would give up every record, and every writer's session.
-                return self.audit_losses(|_, _, _| true).map(|()| false);
+                return self.audit_losses(|_| true).map(|()| false);
             };
-            if self.may_all_have_lagged(&map) {
-                // D7: they cannot tell whether the batches that wait in their inboxes were acknowledged.
-                self.remember_stores();
-                self.stage.diary.count("operator: has only members left that may have lagged");
-                self.audit_losses(|_, cell, bit| !self.is_with_a_survivor(cell, bit))?;
-                in_doubt.extend(self.posted_to_active_members(&map));
+            if map.witnesses().iter().all(|&member| self.is_dead(&map, member)) {
+                self.stage.diary.count("operator: has no witness left");
             }
             let dead = map.indexes().filter(|&member| self.is_dead(&map, member));
             let given_up = Some(dead.map(|member| map.members[member.index()].id).collect());
@@ -105,32 +82,6 @@ impl World {
         }
         let crashed = &self.watch.crashed_since_whole;
         Err(format!("the cluster is stuck for good, and {crashed:?} have crashed since no shard was short"))
-    }
-
-    /// Whether every witness is dead, and a cut may have closed without any of the active members that are left.
-    fn may_all_have_lagged(&self, map: &Map) -> bool {
-        let left = map.active().filter(|&member| !self.is_dead(map, member)).count();
-        map.witnesses().iter().all(|&member| self.is_dead(map, member))
-            && (1..=map.lagging_max()).contains(&left)
-    }
-
-    fn posted_to_active_members(&self, map: &Map) -> Vec<Posted> {
-        let (tables, mut posted) = (&self.workload.tables, Vec::new());
-        let is_active = |host: &&Host| map.index_of(host.member.id).is_some_and(|it| map.is_active(it));
-        for host in self.hosts.values().filter(is_active) {
-            for place in tables.records().map(|record| tables.place(record)) {
-                let changes = host.node.posted_changes(place).into_iter();
-                posted.extend(changes.map(|bits| Posted { node: host.id, place, bits }));
-            }
-        }
-        posted
-    }
-
-    /// A change that sets no bit leaves no sign.
-    fn has_applied(&self, Posted { node, place, bits }: &Posted) -> bool {
-        let record = self.table_region(*node, place.table()).map(|region| held(&region, *place).1);
-        bits.iter().any(|&word| word != 0)
-            && record.is_some_and(|record| record.iter().zip(bits).all(|(word, bits)| word & bits == *bits))
     }
 
     /// A node drops an order that comes while it reads the configuration store. So this repeats the order, as the
@@ -166,7 +117,7 @@ impl World {
     /// A record of an acknowledged update may be lost only if, after the update was sent, three machines crashed that
     /// held its shard from then on. A complete replica that trailed or had just been copied counts only if it had
     /// replayed that very update, and so had taken the spare's place.
-    fn audit_losses(&self, is_lost: impl Fn(Place, Cell, u64) -> bool) -> Result<(), Violation> {
+    fn audit_losses(&self, is_lost: impl Fn(Place) -> bool) -> Result<(), Violation> {
         for Operation { request, started, ending, .. } in self.history.operations() {
             let (farline_history::Request::Update { additions, .. }, Some((_, Reply::Committed))) =
                 (request, ending)
@@ -175,7 +126,7 @@ impl World {
             };
             for &(cell, bit) in additions {
                 let place = self.workload.tables.place(self.workload.tables.record_of(cell));
-                if !is_lost(place, cell, bit) {
+                if !is_lost(place) {
                     continue;
                 }
                 let first = self.maps.partition_point(|(opened, _)| opened <= started).saturating_sub(1);

@@ -349,7 +349,7 @@ fn members_that_may_have_lagged_still_have_every_update_when_all_the_others_have
     let summary = require_all_pass([7_301_196, 9_007_302_313, 10_007_302_097].into_iter());
     require_all_happened(
         &summary,
-        ["operator: has only members left that may have lagged", "operator: has given up doubted records"],
+        ["operator: has no witness left"],
     );
 }
 
@@ -526,7 +526,7 @@ fn a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for() {
         script.seed = seed as u64;
         run(&script, Detail::Quiet)
     });
-    require_all_happened(&summary, ["operator: has given up doubted records"]);
+    require_all_happened(&summary, ["operator: has no witness left"]);
 }
 
 #[test]
