@@ -115,7 +115,6 @@ impl World {
 
     /// An update that has just been acknowledged is in memory on three machines, or was until they failed. Each has
     /// its records whole: edits in a log count only as a sign that a replica applied them before it moved away.
-    /// One that lags has the record, and the edits in its inboxes.
     pub fn audit_copies(&mut self, update: OperationId) -> Result<(), Violation> {
         self.remember_stores();
         let Operation { request: Request::Update { additions, .. }, started, .. } =
@@ -152,8 +151,6 @@ impl World {
             let elsewhere = hosts.filter(|host| {
                 image(&host.node, place).is_some_and(|record| has_it(&record))
                     || (has_it(&logged(&host.node, place)) && has_served(host))
-                    || (host.node.posted_changes(place).iter().any(|record| has_it(record))
-                        && (has_served(host) || host.node.image(place).is_some()))
             });
             let machine = |node: ProcessId| self.stage[node].machine;
             let given_up = self.given_up.iter().filter(|it| it.place == place && has_it(&it.record));

@@ -47,8 +47,6 @@ pub struct Watch {
     pub crashed: BTreeSet<Machine>,
     /// The machines that have crashed since the last map with no under-replicated shard, or without its knowing.
     pub crashed_since_whole: BTreeSet<Machine>,
-    /// D7: the records that a salvage had to doubt. They stay lost, however often the cluster is mended.
-    pub doubted: Vec<Place>,
     /// A shard that the last update to be acknowledged has changed, by preference one with few serving replicas.
     pub last_changed: Option<ShardId>,
     /// How many updates have been acknowledged that changed a shard with a spare.

@@ -209,7 +209,7 @@ impl Worker {
         self.open.values().filter(|open| open.deadline.is_some() || !self.is_forgotten(open))
     }
 
-    /// D7: after a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.
+    /// After a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.
     fn is_forgotten(&self, open: &Open) -> bool {
         self.saw_a_leap.is_some_and(|seen| open.sent <= seen)
     }

@@ -347,10 +347,7 @@ fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held()
 #[test]
 fn members_that_may_have_lagged_still_have_every_update_when_all_the_others_have_crashed() {
     let summary = require_all_pass([7_301_196, 9_007_302_313, 10_007_302_097].into_iter());
-    require_all_happened(
-        &summary,
-        ["operator: has no witness left"],
-    );
+    require_all_happened(&summary, ["operator: has no witness left"]);
 }
 
 /// Now and then a seed still waits for over 5 s, which is a known bug. So this test's 80 new seeds are drawn

@@ -34,9 +34,6 @@ pub struct Shortfall {
     pub missing_may_serve: bool,
     /// Whether all that are left trail. Unless the map made no cuts, they cannot tell which updates they have missed.
     pub only_trailing_are_left: bool,
-    /// Whether the last updates may have been acknowledged without any that are left. The records that those may have
-    /// changed are then lost too, in any shard.
-    pub last_updates_are_in_doubt: bool,
 }
 
 /// A shard with no complete replica within reach.
@@ -129,7 +126,6 @@ impl Survey {
     fn is_within(&self, first: &Survey) -> bool {
         BTreeSet::from_iter(&self.missing) == BTreeSet::from_iter(&first.missing)
             && self.stranded.iter().all(|shard| first.stranded.contains(shard))
-            && self.shortfall().last_updates_are_in_doubt <= first.shortfall().last_updates_are_in_doubt
     }
 
     /// Orders the salvage until a map opens, and returns that.
@@ -171,7 +167,6 @@ impl Survey {
             missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member))
                 || !map.unsealed.is_empty(),
             only_trailing_are_left: !map.active().any(is_left),
-            last_updates_are_in_doubt: map.makes_cuts() && !map.has_every_cut(is_left),
         }
     }
 }
@@ -236,9 +231,7 @@ pub fn salvage_into(
     let survivors = Vec::from_iter(survivors.map(|member| member.address));
     let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let folder = std::path::absolute(directory)?.join(format!("farline-salvage-{}", since_1970.as_millis()));
-    let is_any_at_stake = survey.shortfall().last_updates_are_in_doubt;
-    let at_stake = if is_any_at_stake { survey.map.shard_ids().collect() } else { survey.stranded.clone() };
-    let files = Files::write(&mut client, &survivors, &at_stake, folder)?;
+    let files = Files::write(&mut client, &survivors, &survey.stranded, folder)?;
     match give_up(&mut client, survey, given_up, fate) {
         Ok(()) => Ok(files.trimmed(Client::connect(cluster).ok().as_ref().map(Rpc::description))),
         Err(error) if error.may_have_happened() => Err(error),

@@ -123,11 +123,6 @@ fn print_shortfall(shortfall: &Shortfall) {
             println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
         }
     }
-    if shortfall.last_updates_are_in_doubt && !is_total {
-        println!(
-            "In the other shards, the records that were being updated as the nodes failed would be lost."
-        );
-    }
     if !shards.is_empty() {
         println!(
             "What the other nodes still have of those records would first be written to files, as perhaps old."

@@ -217,7 +217,6 @@ fn layouts() -> Vec<String> {
         shape.lasting_link(640).0,
         control::ready(writer_id),
         control::acknowledgement(writer_id),
-        control::settled(writer_id),
         control::stages(writer_id),
         control::evicted(Incarnation(20_000)),
         crate::model::limits::BATCHES_IN_FLIGHT as u64,

@@ -48,20 +48,6 @@ pub enum Rule {
     C9,
     /// No map follows one that the configuration store has gone back to, or been given back, unless that is the last.
     C10,
-    /// Only a cut with nothing but updates closes before it has settled.
-    D1,
-    /// A replica's answer is used only if that has applied the state which is read.
-    D2,
-    /// A condition is refused without its lock only on a replica that has applied every closed cut.
-    D4,
-    /// A place in an inbox is used again only when its batch has settled.
-    D5,
-    /// An epoch ends with every cut that has yet to settle.
-    D6,
-    /// A salvage with no witness trusts the last cut only if it hears more members than may lag.
-    D7,
-    /// The log, and the combiner's freed locks, are let go of only when their cuts have settled.
-    D8,
     /// An update commits only on the copies that came behind its winning CASes.
     L1,
     /// Each wave of CASes has a lock word of its own.
@@ -118,8 +104,8 @@ mod sabotage {
         use Rule::*;
         let Ok(names) = std::env::var("FARLINE_WITHOUT") else { return 0 };
         let rules = [
-            R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, D1, D2,
-            D4, D5, D6, D7, D8, L1, L2, L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
+            R1, R2, R3, R4, R5, R6, R8, R10, R12, R13, R14, C1, C2, C3, C4, C5, C6, C7, C8, C9, C10, L1, L2,
+            L3, L4, L5, B1, B2, B3, B4, B5, B6, B7, G1, G2, G3, G4,
         ];
         let find = |name| rules.into_iter().find(|rule| format!("{rule:?}") == name);
         // To take nothing out would let a run seem to show that the rule is not needed.

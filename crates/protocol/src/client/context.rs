@@ -46,8 +46,8 @@ pub struct View {
     pub local_node: Option<Peer>,
     pub local_member: Option<MemberIndex>,
     pub is_large: bool,
-    /// How many members may lag.
-    pub lagging_max: usize,
+    /// See [`Map::laggards_max`].
+    pub laggards_max: usize,
     pub takes_updates: bool,
     pub has_closed_shards: bool,
     /// Whether any table has lost records.

@@ -2,7 +2,6 @@
 
 use super::loss::Loss;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
-use farline_verbs::rules::Rule;
 use farline_verbs::sizes::{SMALL_MAX, crowd};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -11,9 +10,9 @@ use std::net::SocketAddr;
 
 /// How many machines hold each record.
 pub const COPIES: usize = 3;
-/// Of the active members besides the witnesses, one in so many may lag, once all are on so many machines.
+/// A read may pass over one in so many of the active members besides the witnesses, once all are on so many machines.
 const MEMBERS_PER_LAGGARD: usize = 3;
-const LAGGING_FROM_MACHINES: usize = 5;
+const LAGGARDS_FROM_MACHINES: usize = 5;
 
 /// One life of one node, as it describes itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,7 +145,7 @@ impl Placement {
         as_old.next().filter(|_| as_old.next().is_none()).map(|(&member, _)| member)
     }
 
-    /// The replicas that apply every cut before it settles, the primary first.
+    /// The replicas that apply every cut before it closes, the primary first.
     #[inline]
     pub fn serving(&self) -> &[MemberIndex] {
         &self.holders[..self.since.len()]
@@ -237,11 +236,11 @@ impl Map {
         self.witnesses().len() == COPIES && self.unsealed.is_empty()
     }
 
-    /// R5: how many of the active members may have yet to apply a cut when it closes. With fewer than five machines
-    /// nearly every update needs them all, so nothing would be gained.
-    pub fn lagging_max(&self) -> usize {
-        let may_lag = self.makes_cuts() && self.machines_of(self.active()) >= LAGGING_FROM_MACHINES;
-        if may_lag { ((self.active().count() - COPIES) / MEMBERS_PER_LAGGARD).max(1) } else { 0 }
+    /// How many late members a read may pass over, for other replicas of their records. With fewer than five machines
+    /// it waits for nearly all of them anyway, so only the primaries are read.
+    pub fn laggards_max(&self) -> usize {
+        let may_pass = self.makes_cuts() && self.machines_of(self.active()) >= LAGGARDS_FROM_MACHINES;
+        if may_pass { ((self.active().count() - COPIES) / MEMBERS_PER_LAGGARD).max(1) } else { 0 }
     }
 
     /// Whether so many machines are active that the sequencer's is short of messages, and is spared all that it can be.
@@ -252,14 +251,6 @@ impl Map {
     /// The [`crowd`] of its members.
     pub fn crowd(&self) -> usize {
         crowd(self.members.len())
-    }
-
-    /// D7: whether one of the members that are left is sure to have every cut that has closed. With no witness among
-    /// them, it takes more active ones than may lag.
-    pub fn has_every_cut(&self, is_left: impl Fn(MemberIndex) -> bool) -> bool {
-        let may_lag = if Rule::D7.holds() { self.lagging_max() } else { 0 };
-        self.witnesses().iter().copied().any(&is_left)
-            || self.active().filter(|&it| is_left(it)).count() > may_lag
     }
 
     /// C9: whether a read of the latest state counts only if the configuration store still has this map. That is so

@@ -2,7 +2,7 @@
 
 use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
-use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
+use crate::model::ids::{Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Saved};
 use serde::{Deserialize, Serialize};
@@ -11,9 +11,7 @@ use std::sync::Arc;
 
 /// The events of a last cut are left out if they take more than this, since etcd limits a value to 1.5 MiB.
 const EVENT_BYTES_MAX: usize = 256 << 10;
-/// The most entries that all the endings have, besides the last cut of each.
-const TAILS_ENTRIES_MAX: usize = 16 << 10;
-/// Once they have about so many in all, a cut names no more writers than this.
+/// Once the endings have about so many entries in all, a cut names no more writers than this.
 const ENDINGS_ENTRIES_MAX: usize = 64 << 10;
 const WRITERS_PER_CUT_MIN: usize = 2048;
 
@@ -35,35 +33,34 @@ pub enum StandIn {
     Empty,
 }
 
-/// How an epoch ended (C2, D6). A member that was away has the last cuts' batches in its inboxes, and learns
+/// How an epoch ended (C2). A member that was away has the last cut's batches in its inboxes, and learns
 /// here whether they happened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ending {
     /// The epoch.
     pub epoch: Epoch,
-    /// Its last cut, unless it made none, after those that had yet to settle when that was made.
+    /// Its last cut, unless it made none.
     #[serde(with = "compact")]
-    pub tail: Vec<Cut>,
-    /// Those of them whose events are left out. A member that comes back is given the metadata that they add up to.
-    pub abridged: Vec<CutNumber>,
+    pub last: Option<Cut>,
+    /// Whether its events are left out. A member that comes back is given the metadata that they add up to.
+    pub is_abridged: bool,
     /// The shards that were salvaged.
     pub stand_ins: Vec<(ShardId, StandIn)>,
-    /// D7: whether more cuts may have closed. The count then leaps, and the records that those may have changed are lost.
-    pub leaps: bool,
 }
 
 impl Ending {
     /// If the `next` map has fewer than three machines, they may all crash. A member that trails then has
     /// nobody to get the metadata from, so only in that case are the events kept.
-    pub(crate) fn new(epoch: Epoch, mut tail: Vec<Cut>, next: &Map) -> Ending {
-        let mut abridged = Vec::new();
-        for cut in tail.iter_mut().filter(|cut| !cut.events.is_empty()) {
-            if next.makes_cuts() || !cut.fits_in_store() {
-                abridged.push(cut.number);
-                cut.events.clear();
-            }
-        }
-        Ending { epoch, tail, abridged, stand_ins: Vec::new(), leaps: false }
+    pub(crate) fn new(epoch: Epoch, mut last: Option<Cut>, next: &Map) -> Ending {
+        let abridged =
+            last.as_mut().filter(|cut| !cut.events.is_empty() && (next.makes_cuts() || !cut.fits_in_store()));
+        let is_abridged = abridged.map(|cut| cut.events.clear()).is_some();
+        Ending { epoch, last, is_abridged, stand_ins: Vec::new() }
+    }
+
+    /// Its last cut, if that changed no record.
+    pub(crate) fn empty_cut(&self) -> Option<&Cut> {
+        self.last.as_ref().filter(|cut| cut.advances.is_empty())
     }
 }
 
@@ -92,16 +89,9 @@ impl Opened {
         Opened { map: Arc::new(map), endings, lineage: self.lineage.and(&self.map) }
     }
 
-    /// D1: how many entries the cuts may have that have closed in this epoch, and have yet to settle. Half of what is
-    /// left, so that there is some room however many endings are kept.
-    pub(crate) fn room_for_a_tail(&self) -> usize {
-        let kept = self.endings.iter().flat_map(|ending| ending.tail.iter().rev().skip(1));
-        TAILS_ENTRIES_MAX.saturating_sub(kept.map(Cut::entries).sum()) / 2
-    }
-
     /// How many writers one cut of this epoch may name, since any may be its last.
     pub(crate) fn room_for_a_cut(&self) -> usize {
-        let kept = self.endings.iter().flat_map(|ending| &ending.tail);
+        let kept = self.endings.iter().flat_map(|ending| &ending.last);
         ENDINGS_ENTRIES_MAX.saturating_sub(kept.map(Cut::entries).sum()).max(WRITERS_PER_CUT_MIN)
     }
 
@@ -236,16 +226,16 @@ mod compact {
     use base64::prelude::BASE64_STANDARD;
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-    pub fn serialize<S: Serializer>(cuts: &[Cut], serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer>(cut: &Option<Cut>, serializer: S) -> Result<S::Ok, S::Error> {
         if !serializer.is_human_readable() {
-            return cuts.serialize(serializer);
+            return cut.serialize(serializer);
         }
-        BASE64_STANDARD.encode(postcard::to_stdvec(cuts).map_err(ser::Error::custom)?).serialize(serializer)
+        BASE64_STANDARD.encode(postcard::to_stdvec(cut).map_err(ser::Error::custom)?).serialize(serializer)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cut>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Cut>, D::Error> {
         if !deserializer.is_human_readable() {
-            return Vec::deserialize(deserializer);
+            return Option::deserialize(deserializer);
         }
         let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(de::Error::custom)?;
         postcard::from_bytes(&bytes).map_err(de::Error::custom)

@@ -23,9 +23,9 @@ pub struct Difference {
     shards: Vec<(ShardId, Placement)>,
     /// The rest of the map, encoded.
     rest: Vec<u8>,
-    /// How the last epoch ended, without its tail.
+    /// How the last epoch ended, without its last cut.
     ending: Ending,
-    tail: Vec<CutNumber>,
+    last: Option<CutNumber>,
     /// Of the result.
     digest: u64,
 }
@@ -96,14 +96,14 @@ impl Difference {
             primaries,
             shards,
             rest: postcard::to_stdvec(&rest).ok()?,
-            ending: Ending { tail: Vec::new(), ..ending.clone() },
-            tail: ending.tail.iter().map(|cut| cut.number).collect(),
+            ending: Ending { last: None, ..ending.clone() },
+            last: ending.last.as_ref().map(|cut| cut.number),
             digest: digest(new),
         })
     }
 
-    /// What has followed `base`, if that and the cuts that are `held` are what this was made from.
-    pub(crate) fn applied_to<'a>(self, base: &Opened, held: impl Iterator<Item = &'a Cut>) -> Option<Opened> {
+    /// What has followed `base`, if that and the cut that is `held` are what this was made from.
+    pub(crate) fn applied_to(self, base: &Opened, held: Option<&Cut>) -> Option<Opened> {
         let (old, mut map) =
             (&base.map, Map::deserialize(&mut postcard::Deserializer::from_bytes(&self.rest)).ok()?);
         for members in self.members {
@@ -129,9 +129,9 @@ impl Difference {
             *map.shards.get_mut(shard.index())? = placement;
         }
         let mut ending = self.ending;
-        for cut in held.filter(|cut| self.tail.contains(&cut.number)) {
-            let events = if ending.abridged.contains(&cut.number) { Vec::new() } else { cut.events.clone() };
-            ending.tail.push(Cut { events, ..cut.clone() });
+        if let Some(cut) = held.filter(|cut| self.last == Some(cut.number)) {
+            let events = if ending.is_abridged { Vec::new() } else { cut.events.clone() };
+            ending.last = Some(Cut { events, ..cut.clone() });
         }
         // A map is checked as it is decoded.
         let opened = base.followed_by(postcard::from_bytes(&postcard::to_stdvec(&map).ok()?).ok()?, ending);

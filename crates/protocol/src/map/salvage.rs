@@ -9,7 +9,7 @@ use crate::model::metadata::Metadata;
 use crate::model::rescued::{Rescued, SlotId};
 use crate::model::table::{Place, Shape};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// What is left of a stranded shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,8 +26,7 @@ pub struct Remains {
     pub logged_after: CutNumber,
 }
 
-/// Which records are lost: the tails that a map lists, but for those that the metadata of its epoch names as rescued,
-/// and those that it names as doubted.
+/// Which records are lost: the tails that a map lists, but for those that the metadata of its epoch names as rescued.
 #[derive(Clone, Copy, Debug)]
 pub struct Losses<'a> {
     tails: &'a [Loss],
@@ -38,9 +37,7 @@ impl<'a> Losses<'a> {
     /// Whether a record has been given up.
     #[inline]
     pub fn is_lost(&self, Place { shard, table, offset, .. }: Place) -> bool {
-        self.rescued.doubts((table, offset))
-            || (self.is_in_a_tail(Position { shard, table, offset })
-                && !self.rescued.contains((table, offset)))
+        self.is_in_a_tail(Position { shard, table, offset }) && !self.rescued.contains((table, offset))
     }
 
     fn is_in_a_tail(&self, at: Position) -> bool {
@@ -49,7 +46,7 @@ impl<'a> Losses<'a> {
 
     /// Whether a table has lost any record.
     pub fn affect(&self, shape: Shape) -> bool {
-        !self.lost_tails(shape).is_empty() || self.rescued.doubted_in(shape.table).next().is_some()
+        !self.lost_tails(shape).is_empty()
     }
 
     /// The offset of the first record that a loss has cost a table.
@@ -86,25 +83,18 @@ impl<'a> Losses<'a> {
             let rescued = self.rescued_from(shape, shard, first).count() as u64;
             (shape.rows() - shape.row_from(shard, first)).saturating_sub(rescued + u64::from(ends_empty))
         };
-        self.lost_tails(shape).into_iter().map(in_shard).sum::<u64>()
-            + self.rescued.doubted_in(shape.table).count() as u64
+        self.lost_tails(shape).into_iter().map(in_shard).sum()
     }
 
     /// The ids of a table's lost records, in rising order.
     pub fn lost_ids(&self, shape: Shape) -> impl Iterator<Item = u64> + use<> {
         let (tails, rescued) = (self.lost_tails(shape), self.rescued.clone());
         let rows = if self.affect(shape) { shape.rows() } else { 0 };
-        let mut doubted = BTreeMap::<u64, Vec<u64>>::new();
-        for offset in rescued.doubted_in(shape.table) {
-            let (_, id) = shape.occupant(offset);
-            doubted.entry(id >> shape.shard_bits).or_default().push(id);
-        }
         (0..rows).flat_map(move |row| {
             let slots = tails.iter().map(|(&shard, &first)| (shape.offset_of(shard, row), first));
             let lost =
                 slots.filter(|&(offset, first)| offset >= first && !rescued.contains((shape.table, offset)));
             let mut ids: Vec<_> = lost.map(|(offset, _)| shape.occupant(offset).1).collect();
-            ids.extend(doubted.remove(&row).unwrap_or_default());
             ids.retain(|&id| id < shape.record_count);
             ids.sort_unstable();
             ids
@@ -133,31 +123,26 @@ impl Map {
     }
 
     /// The records that count as rescued in this map, to which the losses of the `remains` have been added. Of those it
-    /// is these `slots` and no others, even if they once were. A loss that they make up for is forgotten. The `doubted`
-    /// ones are lost in any case, and are named unless they are in a tail.
+    /// is these `slots` and no others, even if they once were. A loss that they make up for is forgotten.
     pub(crate) fn name_rescued(
         &mut self,
         remains: &[Remains],
         mut slots: Vec<SlotId>,
-        mut doubted: BTreeSet<SlotId>,
         metadata: &Metadata,
         epoch: Epoch,
     ) -> Rescued {
         let is_lost_now = |at: Position| remains.iter().any(|it| it.loss.covers(at));
         let stays = |&slot: &SlotId| position_of(slot, metadata).is_some_and(|at| !is_lost_now(at));
         slots.extend(metadata.rescued.all().filter(stays));
-        doubted.extend(metadata.rescued.all_doubted());
-        slots.retain(|slot| !doubted.contains(slot));
         // They come in long rising runs, which this sort only has to merge.
         slots.sort();
         slots.dedup();
-        let all = Rescued::new(self.cluster, epoch, &slots, &[]);
+        let all = Rescued::new(self.cluster, epoch, &slots);
         self.forget_idle_losses(metadata, &all);
         let losses = self.losses_but(&all);
         let is_in_a_tail = |slot| position_of(slot, metadata).map(|at| losses.is_in_a_tail(at));
         slots.retain(|&slot| is_in_a_tail(slot) == Some(true));
-        doubted.retain(|&slot| is_in_a_tail(slot) == Some(false));
-        Rescued::new(self.cluster, epoch, &slots, &Vec::from_iter(doubted))
+        Rescued::new(self.cluster, epoch, &slots)
     }
 }
 
@@ -253,7 +238,7 @@ mod tests {
 
         let mut random = fastrand::Rng::with_seed(1);
         let slots = Vec::from_iter((0..8_000_000).map(|run| (table, 64 * (200 * run + random.u64(..200)))));
-        let rescued = map.name_rescued(&[], slots.clone(), BTreeSet::new(), &metadata, Epoch(2));
+        let rescued = map.name_rescued(&[], slots.clone(), &metadata, Epoch(2));
         assert_eq!(map.losses_but(&rescued).lost_count(shape), record_count - slots.len() as u64);
         assert!(rescued.all().eq(slots));
     }

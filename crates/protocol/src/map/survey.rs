@@ -76,7 +76,7 @@ pub struct Inventory {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floors {
     /// For the shards that are not listed.
-    pub settled: CutNumber,
+    pub closed: CutNumber,
     /// By rising shard.
     pub shards: Vec<(ShardId, CutNumber)>,
     /// By rising shard: up to which later cut it is needed only by members that are being replaced.
@@ -87,12 +87,12 @@ impl Floors {
     /// The floor of one shard.
     pub fn of(&self, shard: ShardId) -> CutNumber {
         let listed = self.shards.binary_search_by_key(&shard, |&(shard, _)| shard);
-        listed.map_or(self.settled, |index| self.shards[index].1)
+        listed.map_or(self.closed, |index| self.shards[index].1)
     }
 
     /// No shard needs its log up to here.
     pub fn lowest(&self) -> CutNumber {
-        self.shards.iter().map(|&(_, floor)| floor).fold(self.settled, Ord::min)
+        self.shards.iter().map(|&(_, floor)| floor).fold(self.closed, Ord::min)
     }
 }
 
@@ -210,16 +210,16 @@ impl<'a> Survey<'a> {
     }
 
     /// C5: the log is needed until three complete replicas have applied it, and every other replica too. One that is
-    /// on its way out stops counting once three that stay are complete. `settled` must be a cut of this epoch, so
+    /// on its way out stops counting once three that stay are complete. `closed` must be a cut of this epoch, so
     /// that all serving replicas have applied it.
-    pub fn floors(&self, settled: CutNumber) -> Floors {
+    pub fn floors(&self, closed: CutNumber) -> Floors {
         let map = self.map;
         let floor = |shard| {
             let placement = map.placement(shard);
             // How far a replica is, and whether it is complete.
             let state = |member| match self.copy(member, shard) {
-                _ if placement.serving().contains(&member) || !Rule::C5.holds() => (settled, true),
-                Some(copy) => (copy.applied.min(settled), copy.base == Base::Complete),
+                _ if placement.serving().contains(&member) || !Rule::C5.holds() => (closed, true),
+                Some(copy) => (copy.applied.min(closed), copy.base == Base::Complete),
                 None => (CutNumber(0), false),
             };
             let are_enough = |replicas: &Vec<_>| {
@@ -233,22 +233,22 @@ impl<'a> Survey<'a> {
         let followed = map.shard_ids().filter(|&shard| map.placement(shard).is_logged());
         let shards: Vec<_> = followed.map(floor).collect();
         let condensable =
-            shards.iter().map(|&(shard, floor)| (shard, floor, self.edits_floor(shard, settled)));
+            shards.iter().map(|&(shard, floor)| (shard, floor, self.edits_floor(shard, closed)));
         let condensable = condensable.filter(|(_, floor, higher)| higher > floor);
         Floors {
-            settled,
+            closed,
             condensable: condensable.map(|(shard, _, higher)| (shard, higher)).collect(),
             shards,
         }
     }
 
     /// How far all the followers of a shard have come that are not being replaced. A copy moves along with the cuts.
-    fn edits_floor(&self, shard: ShardId, settled: CutNumber) -> CutNumber {
+    fn edits_floor(&self, shard: ShardId, closed: CutNumber) -> CutNumber {
         let followers = self.map.placement(shard).followers.iter().map(|follower| follower.member);
         // Whatever else a member trails for, its shards are being copied elsewhere.
         let awaited = followers.filter(|&it| self.map.cause(it).is_none_or(|cause| cause == Cause::Late));
         awaited
             .map(|it| self.copy(it, shard).map_or(CutNumber(0), |copy| copy.applied))
-            .fold(settled, Ord::min)
+            .fold(closed, Ord::min)
     }
 }

@@ -134,8 +134,6 @@ pub struct Advance {
 pub struct Cut {
     /// One more than the cut before.
     pub number: CutNumber,
-    /// The last cut that every active member had applied when this one was made.
-    pub settled: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
     /// B6: on those of the batches that test or fetch bounded counters, in the same order. They are no events, since the
@@ -146,14 +144,7 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// D1: whether it has nothing but batches, the combiner's outcomes, and writers that come and go.
-    pub(crate) fn concerns_only_writers(&self) -> bool {
-        self.events.iter().all(|event| {
-            matches!(event, Event::Decided(..) | Event::Join(..) | Event::Evict(_) | Event::Forget(_))
-        })
-    }
-
-    /// A measure of the size of such a cut. An entry takes some six bytes.
+    /// A measure of the size of a cut. An entry takes some six bytes.
     pub(crate) fn entries(&self) -> usize {
         let outcomes =
             |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
@@ -247,18 +238,14 @@ impl Metadata {
         }
     }
 
-    /// D7: passes over any number of unknown cuts that concern only writers. Nobody can say any more what became of a writer's.
-    pub(crate) fn leap(&mut self) {
-        self.cut.0 += CUTS_LEAPT;
-        self.sessions.clear();
-        self.departed = Departed::default();
-    }
-
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
     /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
     pub(crate) fn after_unknown_cuts(&self, known: CutNumber, shard_bits: u8) -> Option<Metadata> {
         let mut metadata = Metadata {
-            cut: known,
+            cut: CutNumber(known.0 + CUTS_LEAPT),
+            // Nobody can say any more what became of a writer's updates.
+            sessions: BTreeMap::new(),
+            departed: Departed::default(),
             table_changes: self.table_changes + CUTS_LEAPT,
             next_table: TableId(self.next_table.0.checked_add(1 << 26)?),
             next_incarnation: Incarnation(self.next_incarnation.0 + (1 << 33)),
@@ -266,7 +253,6 @@ impl Metadata {
             stop: None,
             ..self.clone()
         };
-        metadata.leap();
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
             let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: 0 };

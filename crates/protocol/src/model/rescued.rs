@@ -1,5 +1,4 @@
-//! The records that a salvage has rescued from the tails that it gave up, since some spare had them whole (C8). With them
-//! go the *doubted* ones, which it gave up one by one, since a cut that no survivor knows of may have changed them (D7).
+//! The records that a salvage has rescued from the tails that it gave up, since some spare had them whole (C8).
 //!
 //! Every active member and every client has their names, so that each can tell by itself whether a record is lost. There
 //! may be any number of them. So the metadata and the descriptions only say which *edition* they mean, and whoever lacks
@@ -37,7 +36,6 @@ pub struct Edition {
 /// The names of some records of one table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    is_doubted: bool,
     first: SlotId,
     /// Every distance is a multiple of this.
     stride_bytes: u64,
@@ -46,11 +44,11 @@ pub struct Page {
 }
 
 impl Page {
-    fn new(is_doubted: bool, slots: &[SlotId]) -> Page {
+    fn new(slots: &[SlotId]) -> Page {
         let distances = || slots.windows(2).map(|pair| pair[1].1 - pair[0].1);
         let stride_bytes = distances().reduce(common_divisor).unwrap_or(LINE_BYTES);
         let distances = pack(distances().map(|distance| distance / stride_bytes));
-        Page { is_doubted, first: slots[0], stride_bytes, distances }
+        Page { first: slots[0], stride_bytes, distances }
     }
 
     fn slots(&self) -> impl Iterator<Item = SlotId> {
@@ -66,21 +64,17 @@ impl Page {
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rescued {
     edition: Edition,
-    /// In rising order, the rescued before the doubted.
+    /// In rising order.
     #[serde(skip)]
     pages: Arc<Vec<Page>>,
 }
 
 impl Rescued {
-    /// The edition of a salvage in `epoch`. Both lists must be rising.
-    pub(crate) fn new(cluster: u64, epoch: Epoch, rescued: &[SlotId], doubted: &[SlotId]) -> Rescued {
-        let mut pages = Vec::new();
-        for (is_doubted, slots) in [(false, rescued), (true, doubted)] {
-            assert!(slots.is_sorted_by(|one, next| one < next), "the names of records rise");
-            let of_tables = slots.chunk_by(|one, other| one.0 == other.0);
-            pages
-                .extend(of_tables.flat_map(|it| it.chunks(PAGE_RECORDS)).map(|it| Page::new(is_doubted, it)));
-        }
+    /// The edition of a salvage in `epoch`. The `slots` must be rising.
+    pub(crate) fn new(cluster: u64, epoch: Epoch, slots: &[SlotId]) -> Rescued {
+        assert!(slots.is_sorted_by(|one, next| one < next), "the names of records rise");
+        let of_tables = slots.chunk_by(|one, other| one.0 == other.0);
+        let pages = Vec::from_iter(of_tables.flat_map(|it| it.chunks(PAGE_RECORDS)).map(Page::new));
         Rescued { edition: Edition { cluster, epoch, pages: pages.len() as u64 }, pages: pages.into() }
     }
 
@@ -118,8 +112,7 @@ impl Rescued {
     /// Adds such pages if they are the next, and returns whether they were.
     pub(crate) fn gather(&mut self, first: u64, pages: Vec<Page>) -> bool {
         let all = self.pages.last().into_iter().chain(&pages);
-        let names = all.flat_map(|page| page.slots().map(|slot| (page.is_doubted, slot)));
-        let is_rising = names.is_sorted_by(|one, next| one < next);
+        let is_rising = all.flat_map(Page::slots).is_sorted_by(|one, next| one < next);
         let fits = first == self.pages_held()
             && (1..=self.edition.pages - first).contains(&(pages.len() as u64))
             && pages.iter().all(|page| page.stride_bytes > 0)
@@ -132,48 +125,31 @@ impl Rescued {
 
     /// All the rescued ones, in rising order. Some may be of tables that have been dropped.
     pub fn all(&self) -> impl Iterator<Item = SlotId> {
-        self.from(false, (TableId(0), 0))
-    }
-
-    /// The same for the doubted ones.
-    pub fn all_doubted(&self) -> impl Iterator<Item = SlotId> {
-        self.from(true, (TableId(0), 0))
+        self.from((TableId(0), 0))
     }
 
     /// Whether this one was rescued.
     pub fn contains(&self, slot: SlotId) -> bool {
-        self.from(false, slot).next() == Some(slot)
-    }
-
-    pub(crate) fn doubts(&self, slot: SlotId) -> bool {
-        self.from(true, slot).next() == Some(slot)
-    }
-
-    /// The offsets of a table's doubted records.
-    pub(crate) fn doubted_in(&self, table: TableId) -> impl Iterator<Item = u64> {
-        self.from(true, (table, 0)).map_while(move |slot| (slot.0 == table).then_some(slot.1))
+        self.from(slot).next() == Some(slot)
     }
 
     /// The rescued ones in one part of a table.
     pub(crate) fn within(&self, table: TableId, offsets: Range<u64>) -> impl Iterator<Item = SlotId> {
-        self.from(false, (table, offsets.start)).take_while(move |&slot| slot < (table, offsets.end))
+        self.from((table, offsets.start)).take_while(move |&slot| slot < (table, offsets.end))
     }
 
     /// Lets them go if none is in one of these tables.
     pub(crate) fn forget_unless_in(&mut self, mut tables: impl Iterator<Item = TableId>) {
-        let has_some =
-            |it| self.within(it, 0..u64::MAX).next().is_some() || self.doubted_in(it).next().is_some();
+        let has_some = |it| self.within(it, 0..u64::MAX).next().is_some();
         if !self.pages.is_empty() && !tables.any(has_some) {
             *self = Rescued::default();
         }
     }
 
-    fn from(&self, is_doubted: bool, start: SlotId) -> impl Iterator<Item = SlotId> {
+    fn from(&self, start: SlotId) -> impl Iterator<Item = SlotId> {
         assert!(self.is_complete(), "nobody looks for a rescued record before all the names have come");
-        let (rescued, doubted) = self.pages.split_at(self.pages.partition_point(|page| !page.is_doubted));
-        let pages = if is_doubted { doubted } else { rescued };
-        let page = pages.partition_point(|page| page.first <= start).saturating_sub(1);
-        pages[page..].iter().flat_map(Page::slots).skip_while(move |&slot| slot < start)
+        let page = self.pages.partition_point(|page| page.first <= start).saturating_sub(1);
+        self.pages[page..].iter().flat_map(Page::slots).skip_while(move |&slot| slot < start)
     }
 }
 
@@ -237,9 +213,8 @@ mod tests {
             let rows = 1 << if count > 200 { 20 } else { random.u8(..36) };
             let mut slot = |_| (TableId(random.u32(20..23)), 192 * random.u64(..rows));
             let slots: BTreeSet<_> = (0..count).map(&mut slot).collect();
-            let doubted: BTreeSet<_> = (0..count / 3).map(&mut slot).collect();
-            let [one, other] = [&slots, &doubted].map(|it| Vec::from_iter(it.iter().copied()));
-            let sent = Rescued::new(1, Epoch(2), &one, &other);
+            let rising = Vec::from_iter(slots.iter().copied());
+            let sent = Rescued::new(1, Epoch(2), &rising);
             let mut taken: Rescued = decode(&encode(&sent)).unwrap();
             while !taken.is_complete() {
                 let first = taken.pages_held();
@@ -247,19 +222,15 @@ mod tests {
                 assert!(taken.gather(first, pages.clone()) && !taken.gather(first, pages));
             }
             assert!(taken.all().eq(slots.iter().copied()));
-            assert!(taken.all_doubted().eq(doubted.iter().copied()));
-            for slot in
-                (0..500).map(slot).chain([one, other].into_iter().flat_map(|it| it.into_iter().take(600)))
-            {
+            for slot in (0..500).map(slot).chain(rising.into_iter().take(600)) {
                 assert_eq!(taken.contains(slot), slots.contains(&slot));
-                assert_eq!(taken.doubts(slot), doubted.contains(&slot));
             }
         }
     }
 
     #[test]
     fn pages_that_do_not_rise_are_refused() {
-        let page = |offset| Page::new(false, &[(TableId(20), offset), (TableId(20), offset + 128)]);
+        let page = |offset| Page::new(&[(TableId(20), offset), (TableId(20), offset + 128)]);
         let mut taken = Rescued::awaiting(Edition { pages: 2, ..Edition::default() });
         assert!(!taken.gather(0, vec![page(0), page(256), page(512)]));
         assert!(!taken.gather(0, vec![Page { stride_bytes: 0, ..page(0) }]));
@@ -272,7 +243,7 @@ mod tests {
         for percent in [1, 30, 50, 70, 100] {
             let rows = (0..2_000_000).filter(|_| random.u8(..100) < percent);
             let rescued =
-                Rescued::new(1, Epoch(2), &Vec::from_iter(rows.map(|row| (TableId(20), 128 * row))), &[]);
+                Rescued::new(1, Epoch(2), &Vec::from_iter(rows.map(|row| (TableId(20), 128 * row))));
             assert!(8 * encode(&*rescued.pages).len() <= 384 << 10);
         }
     }

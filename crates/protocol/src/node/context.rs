@@ -238,8 +238,6 @@ pub struct Role {
     pub is_active: bool,
     pub takes_updates: bool,
     pub is_large: bool,
-    /// How many members may lag.
-    pub lagging_max: usize,
     /// Of how many shards it has a replica.
     pub shard_count: u64,
     /// The shards that it logs.
@@ -252,11 +250,11 @@ pub struct Role {
 
 impl Role {
     pub fn new(map: Arc<Map>, me: MemberIndex, outbox: &mut Outbox) -> Role {
-        let lagging_max = map.lagging_max();
+        let is_any_replica_read = map.laggards_max() > 0;
         let duty = |placement: &Placement| Duty {
             serves: placement.serving().contains(&me),
             leads: placement.holders[0] == me,
-            is_read: placement.holders[0] == me || (lagging_max > 0 && placement.serving().contains(&me)),
+            is_read: placement.holders[0] == me || (is_any_replica_read && placement.serving().contains(&me)),
             logs: placement.holders.contains(&me) && placement.is_logged(),
         };
         let duties: Vec<_> = map.shards.iter().map(duty).collect();
@@ -265,7 +263,6 @@ impl Role {
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
             is_large: map.is_large(),
-            lagging_max,
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
             spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),

@@ -201,11 +201,6 @@ impl Node {
         self.replica.replay_logged(place, slot);
     }
 
-    /// For those who audit it: what each entry for `place` that waits in its inboxes would make of a record of zeros.
-    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
-        self.replica.posted_changes(place)
-    }
-
     /// For those who audit it: its image of the slot at `place`, if it has one.
     pub fn image(&self, place: Place) -> Option<Vec<u64>> {
         self.replica.image(place)
@@ -372,7 +367,6 @@ impl Node {
             Request::AddressSpace(bytes) => replica.try_address_space(shared, bytes),
             Request::FetchImages(question) => return Ok(replica.fetch_images(shared.now, rpc, question)),
             Request::ListImages { epoch, from, since } => replica.list_images(epoch, from, since),
-            Request::ListDoubted { epoch, after } => replica.list_doubted(epoch, after),
             Request::TakeImages { epoch, images } => replica.take_images(epoch, images),
             Request::TakeRescued { epoch, edition, first, pages } => {
                 replica.take_rescued(epoch, edition, first, pages)
@@ -413,7 +407,7 @@ impl Node {
                 replica.seal(shared, cluster, base, epoch)?;
                 Response::Sealed(Box::new(replica.report(self.reconfig.status(shared, replica), known)))
             }
-            Request::Settle { epoch, cuts, metadata } => replica.settle(epoch, cuts, metadata.map(|it| *it)),
+            Request::Settle { epoch, cut, metadata } => replica.settle(epoch, cut, metadata.map(|it| *it)),
             Request::Open(opened) => {
                 self.reconfig.announced(shared, replica, outbox, opened)?;
                 Response::Done
@@ -421,7 +415,7 @@ impl Node {
             // If it is of no use, the next probe shows that this node needs the whole.
             Request::OpenNext(difference) => {
                 let base = replica.opened.as_ref().filter(|base| base.map.epoch < difference.epoch);
-                if let Some(opened) = base.and_then(|base| difference.applied_to(base, replica.tail())) {
+                if let Some(opened) = base.and_then(|base| difference.applied_to(base, replica.held_cut())) {
                     self.reconfig.announced(shared, replica, outbox, Arc::new(opened))?;
                 }
                 Response::Done

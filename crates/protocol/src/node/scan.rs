@@ -235,8 +235,7 @@ impl Scan {
         let Some(stamp) = slot::stamp(slot).filter(|&stamp| stamp <= self.state.cut.0) else { return };
         let (shard, id) = shape.occupant(offset);
         let is_in_a_tail = self.lost[table].get(&shard).is_some_and(|&first| offset >= first);
-        let name = (shape.table, offset);
-        if (is_in_a_tail && !self.rescued.contains(name)) || self.rescued.doubts(name) {
+        if is_in_a_tail && !self.rescued.contains((shape.table, offset)) {
             return;
         }
         let Some(shard) = self.shards.binary_search(&shard).ok().filter(|_| id < shape.record_count) else {

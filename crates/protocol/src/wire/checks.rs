@@ -3,7 +3,6 @@
 //! They come from sockets and from the configuration store, and the code that uses them indexes and counts freely.
 //! All but a cut and the endings are checked as they are decoded, so that a malformed one never exists.
 
-use crate::HashMap;
 use crate::map::{COPIES, Configuration, Map, Opened, Placement};
 use crate::model::ids::MemberIndex;
 use crate::model::ids::{CutNumber, Epoch, Incarnation, TableId, WriterId};
@@ -14,7 +13,7 @@ use crate::model::table::{Shape, TABLE_BYTES_MAX, TableEntry};
 use crate::wire::log::LogResponse;
 use crate::wire::message::ClientMetadata;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// A parcel has twelve bits for a shard.
@@ -62,7 +61,7 @@ impl Configuration {
 impl Opened {
     /// Whether every epoch before its map ended before that began.
     pub(crate) fn is_sound(&self) -> bool {
-        self.endings.iter().flat_map(|ending| &ending.tail).all(|cut| cut.number <= self.map.began)
+        self.endings.iter().flat_map(|ending| &ending.last).all(|cut| cut.number <= self.map.began)
     }
 }
 
@@ -156,31 +155,12 @@ impl Metadata {
 
     /// Whether a sequencer with this metadata could have made `cut` next.
     pub(crate) fn can_take(&self, cut: &Cut, map: &Map) -> bool {
-        self.can_take_after(&VecDeque::new(), cut, map)
-    }
-
-    /// The same, if it had made the `earlier` cuts first. By D1 those change no table.
-    pub(crate) fn can_take_after(&self, earlier: &VecDeque<Cut>, cut: &Cut, map: &Map) -> bool {
-        let advanced = earlier.iter().flat_map(|cut| &cut.advances).map(|it| (it.writer_id, it.batch));
-        let advanced: HashMap<_, _> = advanced.collect();
         // What the events before have changed.
         let (mut holder, mut exists) = (BTreeMap::<WriterId, bool>::new(), BTreeMap::<TableId, bool>::new());
         let (mut next_incarnation, mut next_table) = (self.next_incarnation, self.next_table);
-        for event in earlier.iter().flat_map(|cut| &cut.events) {
-            if let Event::Join(writer_id, _) | Event::Evict(writer_id) = *event {
-                holder.insert(writer_id, matches!(event, Event::Join(..)));
-            }
-            if let Event::Join(_, writer) = event {
-                next_incarnation = writer.next();
-            }
-        }
-        // A writer is told that it has joined only when that has settled.
         let advances_are_sound = cut.advances.iter().all(|advance| {
-            let applied = self.sessions.get(&advance.writer_id).map(|(_, outcome)| &outcome.last_batch);
-            let last = advanced.get(&advance.writer_id).or(applied).map(|batch| batch.0);
-            !holder.contains_key(&advance.writer_id)
-                && last
-                    .is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
+            let last = self.sessions.get(&advance.writer_id).map(|(_, outcome)| outcome.last_batch.0);
+            last.is_some_and(|last| (last..=last + BATCHES_IN_FLIGHT as u64).contains(&advance.batch.0))
         });
         let mut reassign = |writer_id: WriterId, is_taken: bool| {
             let was_taken =
@@ -222,9 +202,6 @@ impl Metadata {
             | Event::Stop(_)
             | Event::Ordered(_) => true,
         };
-        cut.number.0 == self.cut.0 + 1 + earlier.len() as u64
-            && earlier.iter().all(Cut::concerns_only_writers)
-            && advances_are_sound
-            && cut.events.iter().all(can_happen)
+        cut.number == self.cut.next() && advances_are_sound && cut.events.iter().all(can_happen)
     }
 }

@@ -138,15 +138,10 @@ pub mod control {
         STAGES + LINE_BYTES * u64::from(writer_id.0)
     }
 
-    /// For a writer: its last batch in a cut that this node knows to have closed, on the sequencer
-    /// the outcomes issued to it, and then its [`settled`] word.
+    /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer
+    /// the outcomes issued to it.
     pub fn acknowledgement(writer_id: WriterId) -> u64 {
         ACKNOWLEDGEMENTS + LINE_BYTES * u64::from(writer_id.0)
-    }
-
-    /// For a writer: its last batch in a cut that this node knows to have settled.
-    pub fn settled(writer_id: WriterId) -> u64 {
-        acknowledgement(writer_id) + 16
     }
 
     /// On the sequencer: this incarnation, once its locks are stale (R8), until a later one takes the word.

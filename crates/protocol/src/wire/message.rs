@@ -7,7 +7,7 @@ use crate::model::ids::{
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::{Edition, Page, Rescued, SlotId};
+use crate::model::rescued::{Edition, Page, Rescued};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
@@ -87,8 +87,8 @@ pub enum Request {
     Settle {
         /// The epoch that has been proposed.
         epoch: Epoch,
-        /// For an active member: the cuts of the old epoch that it lacks.
-        cuts: Vec<Cut>,
+        /// For an active member: the last cut of the old epoch, if it lacks that.
+        cut: Option<Cut>,
         /// For any other node: the metadata after the last cut.
         metadata: Option<Box<Metadata>>,
     },
@@ -113,13 +113,6 @@ pub enum Request {
         from: Position,
         /// Those from before this cut are of no use.
         since: CutNumber,
-    },
-    /// From the coordinator of a salvage: some of the records that a cut after the member's tail could change (D7).
-    ListDoubted {
-        /// The epoch that has been proposed.
-        epoch: Epoch,
-        /// The last that it has named.
-        after: Option<SlotId>,
     },
     /// From the coordinator of a salvage to a stand-in: keep these, in order to serve them if the epoch opens.
     TakeImages {
@@ -354,8 +347,6 @@ pub enum Response {
     Images(Vec<Image>),
     /// All the batches for which a spare has the images, and will keep them.
     Imaged(Vec<Batches>),
-    /// Some doubted records, in order. None means that there are no more.
-    Doubted(Vec<SlotId>),
     /// The sequencer's clock, in milliseconds and rounded up.
     Clock(u64),
     /// The most that the clocks of these nodes can show, in milliseconds.
@@ -528,8 +519,8 @@ pub struct Sealed {
     pub status: Status,
     /// The last cut of that epoch that it has stored or applied.
     pub last: Option<CutNumber>,
-    /// Those that it holds, and that the coordinator does not know.
-    pub cuts: Vec<Cut>,
+    /// That cut, unless the coordinator knows it.
+    pub cut: Option<Cut>,
 }
 
 /// Why a command was turned down.

@@ -94,11 +94,7 @@ impl Newcomer {
         let mut metadata = Metadata::new(CLUSTER);
         metadata.record(&Event::Create(table()));
         metadata.cut = BEGAN;
-        self.rpc(&message::encode(&Request::Settle {
-            epoch,
-            cuts: Vec::new(),
-            metadata: Some(metadata.into()),
-        }));
+        self.rpc(&message::encode(&Request::Settle { epoch, cut: None, metadata: Some(metadata.into()) }));
     }
 
     fn open(&mut self, map: &Arc<Map>) {
@@ -228,7 +224,7 @@ fn a_node_applies_only_the_next_cut_of_the_epoch_that_it_serves() {
     else {
         panic!("a sealed node took a cut");
     };
-    assert_eq!([&first.cuts, &again.cuts], [&[cut(next)]; 2]);
+    assert_eq!([&first.cut, &again.cut], [&Some(cut(next)); 2]);
 }
 
 #[test]
@@ -241,7 +237,7 @@ fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the
         number = number.next();
         let advance = batch.map(|batch| Advance { writer_id, batch: BatchNumber(batch), outcomes_taken: 0 });
         newcomer.offer_cut(
-            Cut { number, advances: Vec::from_iter(advance), rulings: Vec::new(), events, settled: BEGAN },
+            Cut { number, advances: Vec::from_iter(advance), rulings: Vec::new(), events },
             new.epoch,
             CLUSTER,
         );

@@ -51,8 +51,7 @@ fn every_writer_id_can_learn_its_outcomes_even_from_a_newcomer() {
         metadata.record(&Event::Decided(writer_id, writer, late));
     }
     come_and_go(&mut metadata, 40_000);
-    let settle =
-        Request::Settle { epoch: Epoch(2), cuts: Vec::new(), metadata: Some(metadata.clone().into()) };
+    let settle = Request::Settle { epoch: Epoch(2), cut: None, metadata: Some(metadata.clone().into()) };
     let words = message::encode(&settle);
     assert!(words.len() <= farline_verbs::BODY_WORDS_MAX, "no link would carry {} words", words.len());
     let Ok(Request::Settle { metadata: Some(received), .. }) = message::decode(&words) else { panic!() };

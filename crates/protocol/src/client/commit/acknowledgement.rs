@@ -107,8 +107,7 @@ impl Acknowledgements {
 
     pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
         match (part, words) {
-            (POLL, [closed, outcomes_issued, settled, outcomes @ ..]) => {
-                self.occupancy.settle(BatchNumber(*settled));
+            (POLL, [closed, outcomes_issued, outcomes @ ..]) => {
                 outcomes
                     .iter()
                     .for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
@@ -118,8 +117,7 @@ impl Acknowledgements {
                 self.polling = false;
                 self.plan_poll(shared.now);
             }
-            (POLL_LOCAL, &[closed, settled]) => {
-                self.occupancy.settle(BatchNumber(settled));
+            (POLL_LOCAL, &[closed]) => {
                 self.local_firsts += u64::from(closed > self.closed.0);
                 self.learn(shared.now, BatchNumber(closed), self.outcomes_issued);
                 self.polling_locally = false;
@@ -273,7 +271,7 @@ impl Acknowledgements {
         self.polling = true;
         let mut request =
             outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
-        request.read(CONTROL, 3, [control::acknowledgement(writer_id)]);
+        request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);
@@ -295,8 +293,7 @@ impl Acknowledgements {
             self.polling_locally = true;
             self.polled_locally = shared.now;
             let tag = tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL_LOCAL);
-            let words = [control::acknowledgement(writer_id), control::settled(writer_id)];
-            outbox.request(local_node, key, tag).read(CONTROL, 1, words);
+            outbox.request(local_node, key, tag).read(CONTROL, 1, [control::acknowledgement(writer_id)]);
         }
     }
 }

@@ -22,7 +22,6 @@ impl Writer {
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
             batch.report(shared, &mut self.queues);
-            self.unsettled.push_back((batch.number, batch.load_bytes));
             self.spare_batches.push(batch);
         }
         let mut vouched = None;
@@ -30,8 +29,6 @@ impl Writer {
             vouched = vouched.max(batch.take_vouched());
             vouched.inspect(|&closed| batch.report_refusals(shared, &mut self.queues, closed));
         }
-        let settled = self.acknowledgements.occupancy.settled();
-        while self.unsettled.pop_front_if(|(batch, _)| *batch <= settled).is_some() {}
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {
             self.window.note_queue(shared.now, sent, self.under_way_bytes());
         }

@@ -25,18 +25,19 @@ impl Writer {
         self.locking.load_bytes + self.batches.iter().map(|batch| batch.load_bytes).sum::<usize>()
     }
 
-    /// D5: a batch keeps its part of the window until it has settled.
     fn is_window_open(&self) -> bool {
-        let unsettled_bytes: usize = self.unsettled.iter().map(|(_, bytes)| bytes).sum();
-        self.under_way_bytes() + unsettled_bytes < self.window.bytes()
+        self.under_way_bytes() < self.window.bytes()
     }
 
-    /// And its place in the inboxes. The metadata has room for only so much of its rulings.
+    /// A batch needs a place in the inboxes, and the metadata has room for only so much of its rulings.
     fn has_place_for_a_batch(&self) -> bool {
         let ruling_bytes: usize = self.batches.iter().map(|batch| batch.petitioning.ruling_bytes()).sum();
         self.batches.len() < BATCHES_IN_FLIGHT
             && ruling_bytes + RULING_BYTES_MAX <= UNTAKEN_RULING_BYTES_MAX
-            && self.acknowledgements.occupancy.has_place_for(self.last_batch.next())
+            && self
+                .acknowledgements
+                .occupancy
+                .has_place_for(self.last_batch.next(), self.acknowledgements.closed)
     }
 
     /// No lock is taken while there is no room for a batch that would free it.

@@ -13,7 +13,6 @@ mod closing;
 mod copies;
 mod deadlines;
 mod decision;
-mod floors;
 mod flow;
 mod forming;
 mod hidden;
@@ -100,8 +99,6 @@ pub struct Writer {
     spare_list: Vec<Boxed>,
     /// Oldest first. With no session, these wait to learn what became of them.
     batches: VecDeque<Batch>,
-    /// The loads of the batches that have closed, and that it does not know to have settled. They still take memory on nodes.
-    unsettled: VecDeque<(BatchNumber, usize)>,
     spare_batches: Vec<Batch>,
     /// From a batch's post to its report.
     usual_commit: Usual,
@@ -184,9 +181,7 @@ impl Writer {
         let mut batches = self.batches.iter_mut().filter(|batch| batch.serial == serial);
         match (result, kind) {
             (result, Kind::Evicted) => self.stale.on_response(serial, result.unwrap_or_default()),
-            (Ok(words), Kind::Lock(_) | Kind::Closed) => {
-                *news += waves.on_response(holds, serial, kind, words)
-            }
+            (Ok(words), Kind::Lock(index)) => *news += waves.on_response(holds, serial, index, words),
             (Ok(words), Kind::Post(member)) => batches.for_each(|batch| batch.on_response(member, words)),
             (Ok(words), Kind::Ruling) => {
                 if !batches.all(|batch| batch.petitioning.on_response(words)) {
@@ -271,9 +266,7 @@ impl Writer {
     fn repeat_broken(&mut self, sender: &mut Sender) {
         for (serial, kind) in self.repeats.due.drain(..) {
             match kind {
-                Kind::Lock(_) | Kind::Closed => {
-                    self.locking.waves.repeat(sender, &self.locking.holds, serial, kind)
-                }
+                Kind::Lock(index) => self.locking.waves.repeat(sender, &self.locking.holds, serial, index),
                 Kind::Post(member) => {
                     let batches = self.batches.iter().filter(|batch| batch.serial == serial);
                     batches.for_each(|batch| batch.request(sender, member));

@@ -16,8 +16,6 @@ const INDEX_BITS: u32 = PART_BITS - 3;
 pub enum Kind {
     /// Takes the locks in this part of a wave.
     Lock(usize),
-    /// Asks the sequencer, for a wave, which cut has closed.
-    Closed,
     /// Writes a batch to this member's inbox.
     Post(MemberIndex),
     /// Frees locks.
@@ -35,9 +33,8 @@ impl Kind {
             Kind::Lock(index) => (0, index),
             Kind::Post(member) => (1, member.index()),
             Kind::Release => (2, 0),
-            Kind::Closed => (3, 0),
-            Kind::Ruling => (4, 0),
-            Kind::Evicted => (5, 0),
+            Kind::Ruling => (3, 0),
+            Kind::Evicted => (4, 0),
         };
         assert!(index < 1 << INDEX_BITS, "a wave has more requests than its tags can number");
         kind << INDEX_BITS | index
@@ -51,8 +48,7 @@ impl Kind {
             0 => Kind::Lock(index),
             1 => Kind::Post(MemberIndex(index as u16)),
             2 => Kind::Release,
-            3 => Kind::Closed,
-            4 => Kind::Ruling,
+            3 => Kind::Ruling,
             _ => Kind::Evicted,
         }
     }

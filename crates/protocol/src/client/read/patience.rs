@@ -18,15 +18,13 @@ impl Patience {
         Patience { trips: 0, timed_from: now, slow_trips: 0 }
     }
 
-    /// Notes that so many `trips` have ended `now`, and that the next does not leave before `resumes_at`.
-    pub fn note_trips(&mut self, trips: u32, now: Time, resumes_at: Time) {
+    /// Notes that so many `trips` have ended `now`.
+    pub fn note_trips(&mut self, trips: u32, now: Time) {
         self.trips += trips;
         if self.trips <= UNTIMED_TRIPS {
             self.slow_trips += u32::from(now > self.timed_from + SLOW_TRIP);
             self.timed_from = now;
         }
-        // To wait for a replica is no step along a version chain.
-        self.timed_from = self.timed_from.max(resumes_at);
     }
 
     pub fn has_run_out(&self, now: Time, is_overdue: impl FnOnce() -> bool) -> bool {

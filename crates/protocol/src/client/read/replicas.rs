@@ -91,7 +91,7 @@ impl Replicas {
             overdue.into_iter().for_each(|(_, sent)| self.note(member, now - sent));
             self.has_news = true;
         }
-        if view.lagging_max == 0 || !(self.has_news || now >= self.next_choice) {
+        if view.laggards_max == 0 || !(self.has_news || now >= self.next_choice) {
             return;
         }
         self.has_news = false;

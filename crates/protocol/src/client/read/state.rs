@@ -1,10 +1,10 @@
 //! The state that a round reads, and for which reads it will do.
 //!
-//! R6: unless it was given, it is a closed cut, and no older than the last that had closed when the round began (`closed_bound`).
+//! R6: unless it was given, it is a closed cut, and no older than the last that had closed when the round began.
+//! By R5 every active member has applied that one, so the lowest `applied` or `closed` in the responses will do.
 
 use super::policy::WAIT_FOR_CLOCK_MAX;
 use crate::Time;
-use crate::client::closed_bound::ClosedBound;
 use crate::client::lateness::{Assurance, Lateness};
 use crate::map::Map;
 use crate::model::ids::{CutNumber, MemberIndex};
@@ -23,7 +23,6 @@ pub struct State {
     pub cut: CutNumber,
     /// The state is known to be no earlier than this.
     pub floor: CutNumber,
-    bound: ClosedBound,
     sequencer: MemberIndex,
     /// R13: what was known when the round began, and what the sequencer has said since.
     assurances: [Assurance; 2],
@@ -33,13 +32,12 @@ pub struct State {
 
 impl State {
     /// No state that it can find is earlier than the one that is `known`.
-    pub fn new(now: Time, map: &Map, lagging_max: usize, at: Option<Snapshot>, known: Assurance) -> State {
+    pub fn new(now: Time, map: &Map, at: Option<Snapshot>, known: Assurance) -> State {
         State {
             started: now,
             at,
             cut: at.map_or(CutNumber::END, |at| at.cut),
             floor: at.map_or(known.closed, |at| at.cut),
-            bound: ClosedBound::new(lagging_max),
             sequencer: map.sequencer(),
             assurances: [known; 2],
             unread_word: None,
@@ -67,13 +65,12 @@ impl State {
         member: MemberIndex,
         [applied, closed, readable_until]: [u64; 3],
     ) {
-        self.bound.note_applied(member, CutNumber(applied));
+        self.cut = self.cut.min(CutNumber(applied));
         let is_sequencer = member == self.sequencer;
         if is_sequencer {
-            self.bound.note_closed(CutNumber(closed));
+            self.cut = self.cut.min(CutNumber(closed));
             self.assurances[1] = lateness.assure(self.started, CutNumber(closed), readable_until);
         }
-        self.cut = self.bound.get();
         if is_sequencer {
             let needs_comparison = !lateness.has_comparison() && self.assured_until() <= self.started;
             self.unread_word = needs_comparison.then_some(readable_until);

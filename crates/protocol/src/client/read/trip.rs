@@ -12,7 +12,7 @@ use farline_verbs::Tag;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fetch {
     First,
-    /// Slots whose replica lagged or was late, from another.
+    /// Slots whose replica was late, from another.
     Elsewhere,
     /// Slots that arrived torn, or too new and without their links.
     Again,

@@ -13,14 +13,12 @@ pub struct Unsettled {
     /// Where the record goes in the buffer.
     pub start: u32,
     pub seen: Seen,
-    /// D2: what that replica had applied. Nothing is made of what was seen until the state is known to be no later.
-    pub applied: CutNumber,
 }
 
 /// What came of a record when it was last fetched.
 #[derive(Clone, Copy, Debug)]
 pub enum Seen {
-    /// Its replica lagged, or was late.
+    /// Its replica was late.
     Nothing,
     Torn,
     Version {
@@ -33,7 +31,6 @@ impl Unsettled {
     /// What it needs, if the round's state is at most `state`.
     pub fn need(&self, state: CutNumber) -> Option<Fetch> {
         match self.seen {
-            _ if self.applied < state => None,
             Seen::Nothing => Some(Fetch::Elsewhere),
             Seen::Torn => Some(Fetch::Again),
             Seen::Version { stamp, .. } if stamp <= state.0 || !Rule::R6.holds() => None,

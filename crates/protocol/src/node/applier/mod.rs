@@ -3,36 +3,29 @@
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
 //! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
 //! `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the log
-//! into the followers. `tail` holds the cuts that have yet to settle.
+//! into the followers. `latest` holds the latest cut.
 
 mod history;
 mod lane;
+mod latest;
 mod plan;
 mod replay;
-mod tail;
 
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, CutNumber, ShardId, WriterId};
+use crate::model::ids::{BatchNumber, CutNumber, ShardId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
-use crate::model::rescued::SlotId;
-use crate::model::session_outcome::SessionOutcome;
-use crate::model::slot;
-use crate::model::table::Place;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::Tables;
-use crate::wire::edits;
-use crate::wire::inbox::{Entry, Group, Posted, Session};
+use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, control};
 use crate::wire::log::Chunk;
-use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
+use latest::Latest;
 use plan::{Batch, CutWork, Plan};
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use tail::Tail;
 
 /// A smaller cut is over before another thread has woken.
 const SHARED_FROM_BYTES: usize = 16 << 10;
@@ -60,11 +53,10 @@ pub struct Applier {
     lanes: Vec<Lane>,
     thread_pool: Option<Arc<dyn ThreadPool>>,
     step_records: usize,
-    pub tail: Tail,
+    pub latest: Latest,
     preparation: Preparation,
     /// Those of its batches that concern this node.
     batches: Vec<Batch>,
-    has_lost_a_batch: bool,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
 }
@@ -100,10 +92,9 @@ impl Applier {
             control,
             inboxes,
             memory: memory.clone(),
-            tail: Tail::default(),
+            latest: Latest::default(),
             preparation: Preparation::Unplanned,
             batches: Vec::new(),
-            has_lost_a_batch: false,
             grants_keys: false,
         })
     }
@@ -111,64 +102,53 @@ impl Applier {
     /// Keeps a cut of this epoch without applying it, and returns whether it has that cut now. Garbage is
     /// passed over, since a cut that ended one node would end them all.
     pub fn store(&mut self, role: &Role, cut: Cut) -> bool {
-        if cut.number <= self.tail.unapplied.back().map_or(self.metadata.cut, |latest| latest.number) {
+        if cut.number <= self.latest.cut().map_or(self.metadata.cut, |latest| latest.number) {
             return true;
         }
-        if !self.tail.can_take(&cut, &self.metadata, &role.map) {
+        if !(cut.number > role.map.began && self.metadata.can_take(&cut, &role.map)) {
             return false;
         }
         // R5: a cut is made only when the last has closed, so its coming is news of that for the writers beside this node.
-        let tells = role.me != role.map.sequencer();
-        self.tail
-            .latest()
-            .filter(|_| tells)
-            .into_iter()
-            .for_each(|last| self.tell(last, control::acknowledgement));
-        while let Some(settled) = self.tail.take_settled(&cut) {
-            if tells && settled.number <= cut.settled {
-                self.tell(&settled, control::settled);
-            }
+        if let Some(closed) = self.latest.applied.take().filter(|_| role.me != role.map.sequencer()) {
+            self.acknowledge(&closed);
         }
         for ruling in &cut.rulings {
             if let Some(&(writer, _)) = self.metadata.sessions.get(&ruling.writer_id) {
                 Posted::leave_ruling(&self.inboxes, writer, ruling);
             }
         }
-        if self.tail.unapplied.is_empty() {
-            self.preparation = Preparation::JustStored;
-        }
-        self.tail.unapplied.push_back(cut);
+        self.preparation = Preparation::JustStored;
+        self.latest.unapplied = Some(cut);
         true
     }
 
-    /// Writes each writer's last batch in `cut` to its `word`.
-    fn tell(&self, cut: &Cut, word: fn(WriterId) -> u64) {
+    /// Tells each writer of its last batch in a cut that has been applied here, and has closed.
+    fn acknowledge(&self, cut: &Cut) {
         for &Advance { writer_id, batch, .. } in &cut.advances {
             if let Some((_, session_outcome)) = self.metadata.sessions.get(&writer_id) {
-                // A cut that has been applied may have given the writer id to another.
-                let is_applied = cut.number <= self.metadata.cut;
-                let batch = if is_applied { batch.min(session_outcome.last_batch) } else { batch };
-                self.control.store(word(writer_id), batch.0);
+                // The cut may have given the writer id to another.
+                self.control
+                    .store(control::acknowledgement(writer_id), batch.min(session_outcome.last_batch).0);
             }
         }
     }
 
-    /// Lets [`step`](Self::step) apply the stored cuts up to this one.
+    /// Lets [`step`](Self::step) apply this cut, if it has been stored.
     pub fn commit(&mut self, number: CutNumber) {
-        self.tail.commit(number);
+        self.latest.commit(number);
     }
 
     /// Plans the stored cut while the witnesses' responses are on their way. That changes no replica, so C2 allows it.
     pub fn plan_ahead(&mut self, shared: &mut Shared, role: &Role) {
         let is_applying = self.is_applying();
-        let Some(cut) = self.tail.unapplied.pop_front_if(|_| !is_applying) else { return };
+        let Some(cut) = self.latest.unapplied.take_if(|_| !is_applying) else { return };
         match self.preparation {
             // What this node has to say about the cut goes out first.
             Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
             Preparation::Unplanned => self.step_lanes(role, &cut, 0),
             Preparation::Planned => {}
         }
-        self.tail.unapplied.push_front(cut);
+        self.latest.unapplied = Some(cut);
     }
 
     fn find_batches(&mut self, cut: &Cut) {
@@ -176,87 +156,28 @@ impl Applier {
         let mut rulings = cut.rulings.iter().peekable();
         for (writer, batch) in batches(&self.metadata, &cut.advances) {
             let ruling = rulings.next_if(|it| (it.writer_id, it.batch) == (writer.writer_id, batch));
-            match Posted::find(&self.inboxes, writer, batch) {
-                Some(posted) => {
-                    let refusals = ruling.map(|it| it.refusals.clone()).unwrap_or_default();
-                    self.batches.push(Batch { writer: writer.incarnation, posted, refusals });
-                }
-                None => self.has_lost_a_batch |= Posted::is_overwritten(&self.inboxes, writer, batch),
+            if let Some(posted) = Posted::find(&self.inboxes, writer, batch) {
+                let refusals = ruling.map(|it| it.refusals.clone()).unwrap_or_default();
+                self.batches.push(Batch { writer: writer.incarnation, posted, refusals });
             }
         }
         self.lanes.iter_mut().for_each(|lane| lane.done = None);
     }
 
-    /// Shows `visit` each entry with edits that this node has of the batches up to these.
-    fn for_each_change(&self, advances: &[Advance], visit: impl FnMut(&[u8], &Group, Entry)) {
-        self.for_each_change_of(batches(&self.metadata, advances), visit);
-    }
-
-    fn for_each_change_of(
-        &self,
-        batches: impl Iterator<Item = (Session, BatchNumber)>,
-        mut visit: impl FnMut(&[u8], &Group, Entry),
-    ) {
-        let found = batches.filter_map(|(writer, batch)| Posted::find(&self.inboxes, writer, batch));
-        found.for_each(|posted| posted.for_each_change(&self.inboxes, &mut visit));
-    }
-
-    /// Takes each writer as far as it can have posted (D5).
-    fn furthest_advances(&self) -> Vec<Advance> {
-        let as_far_as_may_be = |(&writer_id, (_, outcome)): (_, &(_, SessionOutcome))| Advance {
-            writer_id,
-            batch: BatchNumber(outcome.last_batch.0 + layout::PLACES as u64),
-            outcomes_taken: 0,
-        };
-        self.metadata.sessions.iter().map(as_far_as_may_be).collect()
-    }
-
-    /// The records that are changed by the batches in its inboxes that none of its cuts has.
-    pub fn changed_after_tail(&self) -> Vec<SlotId> {
-        let advances = self.tail.unapplied.iter().flat_map(|cut| &cut.advances);
-        let reached = BTreeMap::from_iter(advances.map(|it| (it.writer_id, it.batch)));
-        let (furthest, mut slots) = (self.furthest_advances(), Vec::new());
-        let later = batches(&self.metadata, &furthest)
-            .filter(|(writer, batch)| Some(batch) > reached.get(&writer.writer_id));
-        self.for_each_change_of(later, |_, group, entry| slots.push((group.table, entry.offset)));
-        slots
-    }
-
-    /// What each entry for `place` that waits in its inboxes would make of a record of zeros.
-    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
-        let mut records = Vec::new();
-        self.for_each_change(&self.furthest_advances(), |bytes, group, entry| {
-            if (group.table, entry.offset) == (place.table, place.offset) {
-                let (mut record, mut slot) = (vec![0; place.record_words()], vec![0; place.slot_words()]);
-                edits::apply(group.pattern(bytes).edits(record.len()), bytes, entry.operands, &mut slot);
-                slot::unpack(&slot, &mut record);
-                records.push(record);
-            }
-        });
-        records
-    }
-
     pub fn is_applying(&self) -> bool {
-        self.tail.has_committed_cut()
+        self.latest.is_to_be_applied()
     }
 
     /// Applies some more of the next committed cut, and returns whether that finished it. Going in steps keeps the
     /// node responding while a large cut is under way.
     pub fn step(&mut self, shared: &mut Shared, role: &Role) -> io::Result<bool> {
         let is_applying = self.is_applying();
-        let Some(cut) = self.tail.unapplied.pop_front_if(|_| is_applying) else { return Ok(false) };
+        let Some(cut) = self.latest.unapplied.take_if(|_| is_applying) else { return Ok(false) };
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         self.step_lanes(role, &cut, self.step_records);
-        // Where nobody may lag, it is a writer's garbage, which would end every holder.
-        if self.has_lost_a_batch && role.lagging_max > 0 && Rule::D5.holds() {
-            return Err(io::Error::other(format!(
-                "a batch of cut {} was overwritten in its inbox",
-                cut.number
-            )));
-        }
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
         if !self.lanes.iter().all(Lane::is_finished) {
-            self.tail.unapplied.push_front(cut);
+            self.latest.unapplied = Some(cut);
             shared.wake = shared.now;
             return Ok(false);
         }
@@ -264,7 +185,7 @@ impl Applier {
             shared.totals.slots_applied += plan.records().len() as u64;
             shared.hottest.note(shared.now, plan.sample(role));
         }
-        // No writer uses one of these places again before this cut has settled.
+        // No writer uses one of these places again before this cut has closed.
         let writers = self.metadata.sessions.len();
         self.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
         self.metadata.take_batches(&cut);
@@ -283,11 +204,8 @@ impl Applier {
         }
         self.start_scans(shared, role, &cut);
         self.control.store(control::APPLIED, cut.number.0);
-        self.tail.applied.push_back(cut);
+        self.latest.applied = Some(cut);
         self.preparation = Preparation::Unplanned;
-        if self.is_applying() {
-            shared.wake = shared.now;
-        }
         Ok(true)
     }
 
@@ -371,17 +289,16 @@ impl Applier {
         }
     }
 
-    /// Forgets an epoch whose last cut has been applied. The stored cuts beyond that one are lost.
+    /// Forgets an epoch whose last cut has been applied. A stored cut beyond that one is lost.
     pub fn end_epoch(&mut self) {
         assert!(!self.is_applying(), "a cut that is being applied is finished before its epoch ends");
         self.inboxes.discard(0..self.inboxes.bytes());
-        self.has_lost_a_batch = false;
-        for lost in std::mem::take(&mut self.tail).unapplied {
+        if let Some(lost) = std::mem::take(&mut self.latest).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");
         }
     }
 
-    /// C7 and D3: only a replica that is read fills the recent ring, so one that comes to be read has no earlier state.
+    /// C7: only a replica that is read fills the recent ring, so one that comes to be read has no earlier state.
     pub fn forget_recent_versions(&mut self, up_to: CutNumber) {
         self.lanes.iter_mut().for_each(|lane| lane.history.forget_recent(up_to));
     }

@@ -43,7 +43,7 @@ enum State {
         since: Option<Duration>,
     },
     Held,
-    /// A batch will free it, and it must not be taken for held until that batch's cut has settled.
+    /// A batch will free it, and it must not be taken for held until that batch's cut has closed.
     Leaving,
     /// This place in the list is free.
     Vacant,

@@ -22,7 +22,6 @@ use crate::wire::occupancy::Occupancy;
 use crate::wire::tags::{self, Label};
 use backlog::{Backlog, Decided, Making};
 use farline_verbs::Outbox;
-use farline_verbs::rules::Rule;
 use holdings::Holdings;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -189,20 +188,8 @@ impl Combiner {
             "a cut has a batch that is still being posted"
         );
         self.closed_batch = last_batch;
-        if !Rule::D8.holds() {
-            self.holdings.forget_freed(last_batch);
-        }
-        self.look_at_locks();
-    }
-
-    /// D8: until then, a primary that lags would show it its own word in a lock that it has freed, and a stale slot.
-    pub fn cut_settled(&mut self, last_batch: BatchNumber) {
-        self.occupancy.settle(last_batch);
         self.holdings.forget_freed(last_batch);
-    }
-
-    /// A cut may have handed it some.
-    pub fn look_at_locks(&mut self) {
+        // The cut may have handed it some locks.
         self.holdings.poll_now();
     }
 
@@ -223,7 +210,7 @@ impl Combiner {
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64
-            && self.occupancy.has_place_for(self.last_batch.next())
+            && self.occupancy.has_place_for(self.last_batch.next(), self.closed_batch)
             && shared.now < self.decides_until
             && (self.is_behind || shared.is_due(self.next_batch))
         {

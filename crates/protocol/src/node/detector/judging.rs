@@ -127,9 +127,9 @@ impl FailureDetector {
         self.nodes.iter().any(Observed::is_starved) && machines(well.map(|(it, _)| &it.member)) >= COPIES - 1
     }
 
-    /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `settled`.
+    /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
     /// One that has paused starts afresh when it wakes.
-    pub fn judge_paces(&mut self, shared: &Shared, settled: Option<CutNumber>) {
+    pub fn judge_paces(&mut self, shared: &Shared, closed: Option<CutNumber>) {
         let is_overloaded = shared.strain.are_cuts_slow(shared.now);
         let is_sequencer = self.map.index_of(shared.me.id) == Some(self.map.sequencer());
         for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
@@ -138,11 +138,11 @@ impl FailureDetector {
             let copies = observed.status.iter().flat_map(|status| &status.inventory.copies);
             let applied = copies.filter(|copy| copy.base == Base::Complete).map(|copy| copy.applied).min();
             let lateness = observed.response_time.saturating_sub(2 * self.usual);
-            match (applied.filter(|_| is_timed), settled) {
+            match (applied.filter(|_| is_timed), closed) {
                 (None, _) => observed.pace = Pace::default(),
-                (Some(applied), Some(settled)) => observed
+                (Some(applied), Some(closed)) => observed
                     .pace
-                    .note(shared.clock.now, Sighting { applied, settled, lateness, is_overloaded }),
+                    .note(shared.clock.now, Sighting { applied, closed, lateness, is_overloaded }),
                 // The map is changing, and the next is drawn by what has been found so far.
                 (Some(_), None) => {}
             }

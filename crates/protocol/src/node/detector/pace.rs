@@ -14,7 +14,7 @@ pub struct Sighting {
     /// The last cut that all its replicas have.
     pub applied: CutNumber,
     /// The last cut that it could have.
-    pub settled: CutNumber,
+    pub closed: CutNumber,
     /// How much longer than is usual it takes to respond.
     pub lateness: Duration,
     /// Whether the cuts are slow, so that all machines have too much to do.
@@ -40,8 +40,8 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn note(&mut self, now: Time, Sighting { applied, settled, lateness, is_overloaded }: Sighting) {
-        let new = Trial { began: now, goal: settled, lateness, sightings: 0, under_overload: 0 };
+    pub fn note(&mut self, now: Time, Sighting { applied, closed, lateness, is_overloaded }: Sighting) {
+        let new = Trial { began: now, goal: closed, lateness, sightings: 0, under_overload: 0 };
         let trial = self.trial.get_or_insert(new);
         trial.lateness = trial.lateness.min(lateness);
         trial.sightings += 1;

@@ -38,11 +38,10 @@ pub enum Stage {
 /// How the old epoch ends.
 #[derive(Debug)]
 struct Last {
-    tail: Vec<Cut>,
+    /// Its last, unless it made none.
+    cut: Option<Cut>,
     /// As it is after that.
     metadata: Metadata,
-    /// See [`Ending::leaps`].
-    leaps: bool,
 }
 
 #[derive(Debug)]
@@ -69,7 +68,7 @@ impl Proposal {
         !self.given_up.is_empty()
     }
 
-    /// Whether a member of the last map is known to hold the very cuts with which its epoch ends.
+    /// Whether a member of the last map is known to hold the very cut with which its epoch ends.
     pub fn has_tail(&self, node: NodeId) -> bool {
         let Some((Participant { sealed: Some(report), is_settled, .. }, last)) =
             self.participants.get(&node).zip(self.last.as_ref())
@@ -77,7 +76,7 @@ impl Proposal {
             return false;
         };
         let was_active = self.base.map.index_of(node).is_some_and(|it| self.base.map.is_active(it));
-        let end = last.tail.last().map(|cut| cut.number);
+        let end = last.cut.as_ref().map(|cut| cut.number);
         report.last == end || (report.last < end && *is_settled && was_active && report.status.has_metadata)
     }
 
@@ -163,7 +162,7 @@ impl Proposal {
     fn offer_stored_cut(&self, replica: &Replica, outbox: &mut Outbox, member: &Member) {
         let applied = replica.metadata().map(|metadata| metadata.cut);
         if let Some(cut) =
-            replica.tail().last().filter(|cut| Some(cut.number) > applied && self.base.map.is_large())
+            replica.held_cut().filter(|cut| Some(cut.number) > applied && self.base.map.is_large())
         {
             let request = Request::Store(CutMessage::new(&self.base.map, cut.clone()));
             let peer = outbox.peer(member.address);
@@ -197,7 +196,7 @@ impl Pass<'_> {
 
     fn request_to_seal(&self, node: usize) -> (usize, Request) {
         let (cluster, base, epoch) = (self.base.map.cluster, self.base.map.epoch, self.epoch);
-        let known = self.replica.tail().last().map_or(self.base.map.began, |cut| cut.number);
+        let known = self.replica.held_cut().map_or(self.base.map.began, |cut| cut.number);
         // The witnesses have every cut that anybody has applied (C2). So the others first say only how far they are.
         let is_brief = self.base.map.is_large()
             && !self.is_sealed(node)
@@ -247,7 +246,7 @@ impl Pass<'_> {
         are_all_sealed && ahead.is_none()
     }
 
-    /// The chosen member that has come furthest, if it has yet to send the cuts which nobody else has.
+    /// The chosen member that has come furthest, if it has yet to send the cut which nobody else has.
     fn member_ahead(&self) -> Option<usize> {
         let lasts =
             self.chosen().filter_map(|node| Some((self.participants[node].sealed.as_ref()?.last?, node)));
@@ -258,17 +257,19 @@ impl Pass<'_> {
     }
 
     fn cuts_in_hand(&self) -> impl Iterator<Item = &Cut> {
-        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cuts);
-        self.replica.tail().chain(reported)
+        let reported = self.participants.iter().flat_map(|it| &it.sealed).flat_map(|sealed| &sealed.cut);
+        self.replica.held_cut().into_iter().chain(reported)
     }
 
     fn request_to_take(&self, metadata: &Metadata) -> Request {
-        Request::Settle { epoch: self.epoch, cuts: Vec::new(), metadata: Some(metadata.clone().into()) }
+        Request::Settle { epoch: self.epoch, cut: None, metadata: Some(metadata.clone().into()) }
     }
 
+    /// By C2 a cut that anybody has applied is stored on every witness. By R5 one that has closed is on every active member.
     fn last_reported(&self) -> Option<Last> {
-        let tail = find_tail(self.base.map.began, self.cuts_in_hand());
-        self.replica.metadata_after(&tail).map(|metadata| Last { tail, metadata, leaps: false })
+        let cut =
+            self.cuts_in_hand().filter(|cut| cut.number > self.base.map.began).max_by_key(|cut| cut.number);
+        self.replica.metadata_after(cut).map(|metadata| Last { cut: cut.cloned(), metadata })
     }
 
     fn find_last(&self) -> Option<Last> {
@@ -276,32 +277,27 @@ impl Pass<'_> {
             // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
             let map = &self.base.map;
             let metadata = self.replica.metadata()?.after_unknown_cuts(map.began, map.shard_bits())?;
-            return Some(Last { tail: Vec::new(), metadata, leaps: false });
+            return Some(Last { cut: None, metadata });
         }
-        let mut last = Last { leaps: self.view.may_have_missed_cuts(&self.chosen), ..self.last_reported()? };
-        if last.leaps {
-            last.metadata.leap();
-        }
-        Some(last)
+        self.last_reported()
     }
 
-    /// The second phase. Returns whether all who are chosen have the tail, or else the metadata after it.
-    fn settle(&self, Last { tail, metadata, .. }: &Last, requests: &mut Requests) -> bool {
+    /// The second phase. Returns whether all who are chosen have the last cut, or else the metadata after it.
+    fn settle(&self, Last { cut, metadata }: &Last, requests: &mut Requests) -> bool {
         let (epoch, knows_tables) = (self.epoch, self.view.knows_tables(&self.chosen));
         let mut are_all_settled = true;
         for node in self.chosen() {
             let participant = self.participants[node];
             let report = participant.sealed.as_ref().expect("all that are chosen have been sealed");
             let has_metadata = self.view.is_active(node) && report.status.has_metadata && knows_tables;
-            if participant.is_settled || (has_metadata && report.last >= tail.last().map(|cut| cut.number)) {
+            if participant.is_settled || (has_metadata && report.last >= cut.as_ref().map(|cut| cut.number)) {
                 continue;
             }
             are_all_settled = false;
             if !has_metadata && !participant.can_settle(&metadata.rescued) {
                 requests.extend(participant.tell(epoch, &metadata.rescued).map(|it| (node, it)));
             } else if participant.serial.is_none() && has_metadata {
-                let cuts = tail.iter().filter(|cut| Some(cut.number) > report.last).cloned().collect();
-                requests.push((node, Request::Settle { epoch, cuts, metadata: None }));
+                requests.push((node, Request::Settle { epoch, cut: cut.clone(), metadata: None }));
             } else if participant.serial.is_none() {
                 requests.push((node, self.request_to_take(metadata)));
             }
@@ -319,12 +315,12 @@ impl Pass<'_> {
         requests: &mut Requests,
     ) -> ControlFlow<Stage, Stage> {
         let (view, metadata) = (&self.view, &last.metadata);
-        let is_last_empty = !last.leaps && last.tail.last().is_some_and(|cut| cut.advances.is_empty());
+        let is_last_empty = last.cut.as_ref().is_some_and(|cut| cut.advances.is_empty());
         let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&self.chosen) };
         let newcomers = self.chosen().filter(|&node| node >= survey.map.members.len());
         let newcomers = Vec::from_iter(newcomers.map(|node| &view.detector.nodes[node].member));
         let (mut salvaged, remains) = survey.salvage(metadata, &newcomers);
-        if remains.is_empty() && !last.leaps {
+        if remains.is_empty() {
             // Some nodes may have been told of rescued records, which mean nothing without their losses.
             if rescue.is_some() {
                 return Break(Stage::Failed);
@@ -332,7 +328,7 @@ impl Pass<'_> {
             salvaged.forget_idle_losses(metadata, &metadata.rescued);
         } else {
             assert!(!view.given_up.is_empty(), "C4: only an operator gives records up");
-            let rescue = rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey, last.leaps));
+            let rescue = rescue.get_or_insert_with(|| Rescue::new(remains.clone(), &survey));
             if rescue.remains != remains {
                 return Break(Stage::Failed);
             }
@@ -356,7 +352,7 @@ impl Pass<'_> {
         &self,
         survey: Survey,
         (salvaged, remains): (Map, &[Remains]),
-        Last { tail, metadata, leaps }: &Last,
+        Last { cut, metadata }: &Last,
     ) -> Opened {
         let Pass { view, chosen, .. } = self;
         let is_left = |member: &MemberIndex| chosen[member.index()];
@@ -407,16 +403,7 @@ impl Pass<'_> {
                 .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
         }
         let map = succession.draw();
-        let ending =
-            Ending { stand_ins, leaps: *leaps, ..Ending::new(self.base.map.epoch, tail.clone(), &map) };
+        let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), &map) };
         self.base.followed_by(map, ending)
     }
-}
-
-/// D6: the last of the `cuts` after `began`, and those before it that had yet to settle when it was made. By C2 a cut that
-/// anybody has applied is stored on every witness, and one of those has reported.
-fn find_tail<'a>(began: CutNumber, cuts: impl Iterator<Item = &'a Cut>) -> Vec<Cut> {
-    let cuts: BTreeMap<_, _> = cuts.map(|cut| (cut.number, cut)).collect();
-    let settled = cuts.last_key_value().map_or(began, |(_, last)| last.settled.max(began));
-    cuts.into_values().filter(|cut| cut.number > settled).cloned().collect()
 }

@@ -3,8 +3,6 @@
 //! Before it draws the map, it asks all who have logged a stranded shard for their images of it, and hands those that the
 //! stand-in lacks to that. The proposal then tells every node which records those are. So the map opens only when the
 //! stand-in has them, and nobody can begin its epoch without their names.
-//!
-//! If cuts may have closed that no survivor has, it also asks each active member which records those can have changed (D7).
 
 use super::footprint::Footprint;
 use crate::Time;
@@ -19,7 +17,6 @@ use crate::wire::log::Image;
 use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::Outbox;
-use std::collections::BTreeSet;
 
 /// One member's images of one shard.
 #[derive(Debug)]
@@ -40,9 +37,6 @@ pub struct Rescue {
     carried: Vec<Image>,
     /// What the stand-ins have taken.
     taken: Vec<SlotId>,
-    /// The members that have yet to say which records they doubt, each with the last that it has named. The last is under way.
-    doubters: Vec<(MemberIndex, Option<SlotId>)>,
-    doubted: BTreeSet<SlotId>,
     footprint: Footprint,
     /// Why it cannot go on, if a stand-in has no room for what is to be carried to it.
     pub shortage: Option<String>,
@@ -54,7 +48,7 @@ pub struct Rescue {
 }
 
 impl Rescue {
-    pub fn new(remains: Vec<Remains>, survey: &Survey, leaps: bool) -> Rescue {
+    pub fn new(remains: Vec<Remains>, survey: &Survey) -> Rescue {
         let errands = remains.iter().flat_map(|&remains| {
             survey.members_with_log(remains.loss.from.shard).map(move |keeper| Errand {
                 remains,
@@ -62,10 +56,7 @@ impl Rescue {
                 from: remains.loss.from,
             })
         });
-        let doubters = survey.map.active().filter(|it| leaps && survey.inventories[it.index()].is_some());
         Rescue {
-            doubters: doubters.map(|member| (member, None)).collect(),
-            doubted: BTreeSet::new(),
             errands: errands.collect(),
             remains,
             carried: Vec::new(),
@@ -100,15 +91,12 @@ impl Rescue {
         if self.serial.is_some() || !shared.is_due(self.next_try) {
             return None;
         }
-        let (address, request) = match (self.doubters.last(), self.errands.last()) {
-            (Some(&(member, after)), _) => {
-                (map.members[member.index()].address, Request::ListDoubted { epoch, after })
-            }
-            (None, Some(&Errand { remains, keeper, from })) if self.carried.is_empty() => {
+        let (address, request) = match self.errands.last() {
+            Some(&Errand { remains, keeper, from }) if self.carried.is_empty() => {
                 let request = Request::ListImages { epoch, from, since: remains.logged_after };
                 (map.members[keeper.index()].address, request)
             }
-            (None, Some(Errand { remains, .. })) => {
+            Some(Errand { remains, .. }) => {
                 let (member, maps) = (remains.member, (map, &*salvaged));
                 self.shortage = self.footprint.shortage(member, &self.remains, maps, metadata.shard_bytes());
                 if self.shortage.is_some() {
@@ -117,12 +105,11 @@ impl Rescue {
                 let request = Request::TakeImages { epoch, images: self.carried.clone() };
                 (salvaged.members[remains.member.index()].address, request)
             }
-            (None, None) => {
+            None => {
                 let (losses, rescued) = self.outcome.get_or_insert_with(|| {
                     let rescued = salvaged.name_rescued(
                         &self.remains,
                         std::mem::take(&mut self.taken),
-                        std::mem::take(&mut self.doubted),
                         metadata,
                         epoch,
                     );
@@ -140,12 +127,6 @@ impl Rescue {
     }
 
     fn take(&mut self, map: &Map, metadata: &Metadata, response: Response) {
-        if let (Some((_, after)), Response::Doubted(slots)) = (self.doubters.last_mut(), &response) {
-            *after = slots.last().copied();
-            self.doubters.pop_if(|(_, after)| after.is_none());
-            self.doubted.extend(slots);
-            self.next_try = Time::ZERO;
-        }
         let Some(Errand { remains, from, .. }) = self.errands.last_mut() else { return };
         match response {
             Response::Images(mut images) if self.carried.is_empty() => {

@@ -142,18 +142,7 @@ impl<'a> View<'a> {
         if self.knows_tables(chosen) { survey } else { Survey { last: CutNumber::END, ..survey } }
     }
 
-    /// D7: whether cuts may have closed without any of the `chosen` members. None has while one of their serving replicas is
-    /// catching up, since the first of an epoch waits for all.
-    pub fn may_have_missed_cuts(&self, chosen: &[bool]) -> bool {
-        let (map, survey) = (self.map(), self.survey(chosen));
-        let is_catching_up = |member: MemberIndex| {
-            let mut copies = survey.inventories[member.index()].into_iter().flat_map(|it| &it.copies);
-            copies.any(|copy| map.placement(copy.shard).serving().contains(&member))
-        };
-        map.makes_cuts() && !map.has_every_cut(|it| chosen[it.index()]) && !map.active().any(is_catching_up)
-    }
-
-    /// Whether the `chosen` members know which tables there are. By D1 one that lags does.
+    /// Whether the `chosen` members know which tables there are.
     pub fn knows_tables(&self, chosen: &[bool]) -> bool {
         let (map, is_chosen) = (self.map(), |member: &MemberIndex| chosen[member.index()]);
         let has_metadata =

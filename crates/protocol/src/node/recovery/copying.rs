@@ -14,7 +14,6 @@ use super::pace::Pace;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
-use crate::model::limits::LAGGING_CUTS_MAX;
 use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::Place;
@@ -136,11 +135,10 @@ impl Copier {
         (tables, in_place): (&Tables, &InPlace),
         outbox: &mut Outbox,
     ) {
-        // A source may be ahead of this node, and a salvage could still lose those cuts. A lost record may bear any stamp.
-        let ahead = metadata.cut.0 + 1
-            ..=metadata.cut.0 + 1 + if role.lagging_max > 0 { LAGGING_CUTS_MAX as u64 } else { 0 };
+        // A source may be a cut ahead of this node, and a salvage could still lose that. A lost record may bear any stamp.
+        let ahead = metadata.cut.next().0;
         let is_ahead =
-            |words: &Vec<u64>| words.iter().skip(1).step_by(LINE_WORDS).any(|stamp| ahead.contains(stamp));
+            |words: &Vec<u64>| words.iter().skip(1).step_by(LINE_WORDS).any(|&stamp| stamp == ahead);
         if self.response.iter().flatten().any(is_ahead) {
             return;
         }

@@ -1,7 +1,7 @@
 //! Gets a spare the images that it lacks of the records which some batch will change (C8).
 //!
 //! No cut takes that batch meanwhile. No cut that has yet to settle changes such a record, or the spare would have
-//! an image of it (D8). So its slot stands still, even on a replica that lags.
+//! an image of it. So its slot stands still.
 //! Updates wait for this, and so a second source is asked as soon as the first is slow.
 
 use super::images::Images;

@@ -154,7 +154,7 @@ impl Foresight {
                         Session { writer_id, incarnation },
                         writer.next_batch(),
                     );
-                    // The sequencer reads ready lines between cuts, and then every member knows of every record (D1).
+                    // The sequencer reads ready lines between cuts, and then every member knows of every record (R5).
                     let (seen, _) = posted.map(|it| look_at(role, applier, it)).unwrap_or_default();
                     self.bytes += take_on(now, role, writer, seen, images, &mut self.fetcher);
                 }
@@ -190,7 +190,7 @@ impl Foresight {
     fn answer(&mut self, shared: &mut Shared) {
         let Foresight { writers, fetcher, questions, .. } = self;
         questions.retain_mut(|(rpc, ImageQuestion { ready, .. })| {
-            // A writer is told that it has joined only when that has settled (D8), so one that is not here has been evicted.
+            // A writer is told that it has joined only when that has closed, so one that is not here has been evicted.
             ready.retain(|batches| {
                 let writer =
                     writers.get_mut(&batches.writer_id).filter(|it| it.incarnation == batches.incarnation);

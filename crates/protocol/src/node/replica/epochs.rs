@@ -28,42 +28,27 @@ impl Membership {
         Ok(())
     }
 
-    /// Applies and logs the tail of its epoch from its inboxes (C5), and returns the last cut that it has had.
+    /// Applies and logs the last cut of its epoch from its inboxes (C5), and returns the last cut that it has had.
     fn end_epoch(&mut self, shared: &mut Shared, ending: Option<&Ending>) -> io::Result<CutNumber> {
         let mut without_events = None;
-        for (ending, cut) in ending
-            .filter(|_| self.role.is_active)
-            .into_iter()
-            .flat_map(|it| it.tail.iter().map(move |cut| (it, cut)))
-        {
-            if self.applier.tail.latest().is_none_or(|had| had.number < cut.number)
+        if let Some(Ending { last: Some(cut), is_abridged, .. }) = ending.filter(|_| self.role.is_active) {
+            if self.applier.latest.cut().is_none_or(|had| had.number < cut.number)
                 && cut.number > self.applier.metadata.cut
             {
                 tracing::info!(cut = %cut.number, "applying the last cut of an epoch that ended without this node");
                 let previewed = self.previewed.take_if(|previewed| previewed.number == cut.number);
-                // Its events follow from those of the cuts before it.
-                let previewed = previewed.filter(|_| without_events.is_none());
-                if ending.abridged.contains(&cut.number) && previewed.is_none() {
-                    without_events.get_or_insert_with(|| self.applier.metadata.clone());
+                if *is_abridged && previewed.is_none() {
+                    without_events = Some(self.applier.metadata.clone());
                 }
-                self.applier.store(
-                    &self.role,
-                    previewed.unwrap_or_else(|| Cut {
-                        events: if without_events.is_some() { Vec::new() } else { cut.events.clone() },
-                        ..cut.clone()
-                    }),
-                );
+                self.applier.store(&self.role, previewed.unwrap_or_else(|| cut.clone()));
             }
             self.applier.commit(cut.number);
             self.finish_cuts(shared)?;
         }
         self.applier.end_epoch();
         self.images.release_all();
-        if self.role.is_active && ending.is_some_and(|ending| ending.leaps) {
-            self.leap();
-        }
         let applied = self.applier.metadata.cut;
-        // It would be wrong to pass that off as the metadata after the tail.
+        // It would be wrong to pass that off as the metadata after the last cut.
         if let Some(before) = without_events {
             self.applier.metadata = before;
         }
@@ -90,7 +75,6 @@ impl Replica {
             }
         }
         membership.applier.grants_keys = false;
-        membership.applier.tail.stop_after_this_cut();
         membership.finish_cuts(shared)?;
         membership.images.date_reserved(membership.role.map.began, membership.applier.metadata.cut);
         Ok(())
@@ -108,12 +92,16 @@ impl Replica {
 
     /// Its response to a seal, for a coordinator that has the cuts up to the one that is `known`.
     pub fn report(&self, status: Status, known: CutNumber) -> Sealed {
-        let cuts = self.tail().filter(|cut| cut.number > known).cloned().collect();
-        Sealed { status, last: self.tail().last().map(|cut| cut.number), cuts }
+        let held = self.held_cut();
+        Sealed {
+            status,
+            last: held.map(|cut| cut.number),
+            cut: held.filter(|cut| cut.number > known).cloned(),
+        }
     }
 
-    /// Takes what it lacks in order to be active in `epoch`: some `cuts` of the old one, or else the `metadata`.
-    pub fn settle(&mut self, epoch: Epoch, cuts: Vec<Cut>, metadata: Option<Metadata>) -> Response {
+    /// Takes what it lacks in order to be active in `epoch`: the last `cut` of the old one, or else the `metadata`.
+    pub fn settle(&mut self, epoch: Epoch, cut: Option<Cut>, metadata: Option<Metadata>) -> Response {
         if !self.is_sealed_for(epoch) {
             return not_now("a later step has come first");
         }
@@ -125,8 +113,7 @@ impl Replica {
             return Response::Done;
         }
         let active = self.membership.as_mut().filter(|membership| membership.role.is_active);
-        let store = |it: &mut Membership| cuts.into_iter().map(|cut| it.applier.store(&it.role, cut)).min();
-        match active.and_then(store) {
+        match active.zip(cut).map(|(it, cut)| it.applier.store(&it.role, cut)) {
             Some(true) => Response::Done,
             _ => not_now("that cut does not follow from what the node has applied"),
         }
@@ -198,10 +185,11 @@ impl Replica {
         for ending in missed {
             self.begin_metadata(&mut applier.metadata, ending.epoch);
             // No writer could join without this node, so that cut has only events.
-            for cut in ending.tail.iter().filter(|cut| cut.advances.is_empty()) {
-                if !ending.abridged.contains(&cut.number) && applier.metadata.can_take(cut, &role.map) {
-                    applier.metadata.take(cut);
-                }
+            if let Some(cut) = ending.empty_cut()
+                && !ending.is_abridged
+                && applier.metadata.can_take(cut, &role.map)
+            {
+                applier.metadata.take(cut);
             }
         }
         self.begin_metadata(&mut applier.metadata, role.map.epoch);
@@ -209,8 +197,7 @@ impl Replica {
             // No cut can pin this state, and nothing changes it in this epoch.
             applier.metadata.pin_all();
         }
-        let empty = endings.iter().flat_map(|ending| &ending.tail).filter(|cut| cut.advances.is_empty());
-        empty.for_each(|cut| log.note_empty(cut.number));
+        endings.iter().filter_map(Ending::empty_cut).for_each(|cut| log.note_empty(cut.number));
         log.begin(&role);
         applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
         let was_read = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).is_read);
@@ -233,17 +220,9 @@ impl Replica {
         handed.into_iter().for_each(|(_, handed)| recovery.install(&role, &applier.tables, handed));
         images.in_place.begin(role.map.began, &recovery.shards_for_images(&role));
         shared.time_cuts_under(&role.map);
-        let settled = role.map.began;
-        self.membership = Some(Membership {
-            role,
-            applier,
-            log,
-            images,
-            recovery,
-            serving: None,
-            settled,
-            previewed: None,
-        });
+        let closed = role.map.began;
+        self.membership =
+            Some(Membership { role, applier, log, images, recovery, serving: None, closed, previewed: None });
         Ok(())
     }
 

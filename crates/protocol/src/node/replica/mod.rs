@@ -5,7 +5,6 @@
 //! a member admits no key. So nothing of an earlier epoch touches its memory, and no client hears from it.
 
 mod budget;
-mod doubts;
 mod epochs;
 mod remnants;
 mod spare;
@@ -59,8 +58,8 @@ struct Membership {
     images: Images,
     recovery: Recovery,
     serving: Option<Serving>,
-    /// The last cut that the sequencer's probes have shown to be settled, or else the last before this epoch.
-    settled: CutNumber,
+    /// The last cut that the sequencer's probes have shown to have closed, or else the last before this epoch.
+    closed: CutNumber,
     /// The last cut of this epoch that was too large for the configuration store.
     previewed: Option<Cut>,
 }
@@ -114,7 +113,7 @@ impl Membership {
 
     /// The last cut that every active member is known to have, so that not even a salvage can lose it.
     fn last_safe_cut(&self) -> CutNumber {
-        self.settled.max(self.applier.tail.latest().map_or(self.settled, |cut| cut.settled))
+        self.closed.max(self.applier.latest.cut().map_or(self.closed, |cut| CutNumber(cut.number.0 - 1)))
     }
 }
 
@@ -160,7 +159,7 @@ impl Replica {
     /// The last cut that it has made, stored or applied.
     pub fn latest_cut(&self) -> Option<CutNumber> {
         let applier = &self.membership.as_ref()?.applier;
-        Some(applier.tail.latest().map_or(applier.metadata.cut, |cut| cut.number))
+        Some(applier.latest.cut().map_or(applier.metadata.cut, |cut| cut.number))
     }
 
     pub fn sequencer(&mut self) -> Option<&mut Sequencer> {
@@ -307,7 +306,7 @@ impl Replica {
         let (tables, mut room_bytes) = (&applier.tables, LOG_RESPONSE_BYTES);
         let is_news = request.table_changes.is_some_and(|known| known < tables.changes);
         if is_news && applier.tables_changed_in > safe {
-            return not_now("the tables have changed in a cut that has yet to settle");
+            return not_now("the tables have changed in a cut that has yet to close");
         }
         let piece = |cursor: log::Cursor, room_bytes: &mut u64| {
             let exists = cursor.shard.index() < role.map.shards.len();
@@ -325,9 +324,9 @@ impl Replica {
     /// what it has, and must keep it.
     pub fn trim(&mut self, floors: &Floors) {
         if !self.is_sealed()
-            && let Some(Membership { role, log, images, settled, .. }) = &mut self.membership
+            && let Some(Membership { role, log, images, closed, .. }) = &mut self.membership
         {
-            *settled = floors.settled.max(*settled);
+            *closed = floors.closed.max(*closed);
             log.trim(role, floors);
             images.trim(floors);
             if log.bytes + images.bytes() >= self.settings.log_bytes / 2 {
@@ -346,10 +345,6 @@ impl Replica {
                 }
             }
         }
-    }
-
-    pub fn posted_changes(&self, place: Place) -> Vec<Vec<u64>> {
-        self.membership.iter().flat_map(|membership| membership.applier.posted_changes(place)).collect()
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, words: Option<&[u64]>) {
@@ -386,8 +381,8 @@ impl Replica {
             }
             applier.plan_ahead(shared, role);
         }
-        // The tables must stand still while a cut is half applied, and a cut should not wait for this. But a member
-        // that lags may never be without one.
+        // The tables must stand still while a cut is half applied, and a cut should not wait for this. But a slow
+        // member may never be without one.
         if has_finished_a_cut || !applier.is_applying() {
             recovery.drive(shared, role, is_sealed, applier, &images.in_place, outbox)?;
             applier.tables.discard_some(shared, |shard| !images.in_place.terms(shard).is_empty());
@@ -424,22 +419,20 @@ impl Replica {
         Ok(())
     }
 
-    /// The cuts of its epoch that it holds, if it is active.
-    pub fn tail(&self) -> impl Iterator<Item = &Cut> {
-        self.membership.iter().filter(|it| it.role.is_active).flat_map(|it| it.applier.tail.cuts())
+    /// The latest cut of its epoch that it holds, if it is active.
+    pub fn held_cut(&self) -> Option<&Cut> {
+        self.membership.as_ref().filter(|it| it.role.is_active)?.applier.latest.cut()
     }
 
-    /// The metadata as it will be after the epoch's `tail`, if this node has all the cuts before that.
-    pub fn metadata_after(&self, tail: &[Cut]) -> Option<Metadata> {
+    /// The metadata as it will be after the epoch's `last` cut, if this node has all the cuts before that.
+    pub fn metadata_after(&self, last: Option<&Cut>) -> Option<Metadata> {
         let Membership { role, applier, .. } = self.membership.as_ref()?;
         let mut metadata = applier.metadata.clone();
-        for cut in tail {
-            if metadata.can_take(cut, &role.map) {
-                metadata.take(cut);
-            }
+        if let Some(cut) = last.filter(|cut| metadata.can_take(cut, &role.map)) {
+            metadata.take(cut);
         }
         // That packs the sessions' outcomes, so that it fits in a message.
         metadata.evict_all();
-        (metadata.cut == tail.last().map_or(role.map.began, |cut| cut.number)).then_some(metadata)
+        (metadata.cut == last.map_or(role.map.began, |cut| cut.number)).then_some(metadata)
     }
 }

@@ -1,14 +1,11 @@
 //! Tells the writers what a closed cut has of theirs, in memory that they READ: their last batch, and the combiner's outcomes.
-//! When the cut has settled it tells them that too, since they may then use its batches' places again (D5).
 
 use super::sessions::Sessions;
-use crate::model::ids::{BatchNumber, WriterId};
+use crate::model::ids::WriterId;
 use crate::model::metadata::{Cut, Event, Metadata};
 use crate::node::applier::Applier;
-use crate::wire::inbox::Session;
 use crate::wire::layout::{self, OUTCOMES, OUTCOMES_BYTES, control};
 use farline_verbs::{Memory, Region};
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -16,15 +13,13 @@ use std::sync::Arc;
 pub struct Acknowledgements {
     control: Arc<Region>,
     outcomes: Arc<Region>,
-    /// For each cut that has closed and has yet to settle, what its writers have been told.
-    unsettled: VecDeque<Vec<(Session, BatchNumber)>>,
 }
 
 impl Acknowledgements {
     pub fn new(applier: &Applier, memory: &Memory) -> io::Result<Acknowledgements> {
         let outcomes = Arc::new(Region::sparse(OUTCOMES_BYTES)?);
         memory.register(OUTCOMES, Arc::clone(&outcomes));
-        Ok(Acknowledgements { control: Arc::clone(&applier.control), outcomes, unsettled: VecDeque::new() })
+        Ok(Acknowledgements { control: Arc::clone(&applier.control), outcomes })
     }
 
     /// `metadata` is that after the `cut`.
@@ -48,24 +43,12 @@ impl Acknowledgements {
                 _ => {}
             }
         }
-        let mut told = Vec::with_capacity(concerned.len());
         // The writer id's last holder can no longer read these: its key is revoked here by now.
         for writer_id in concerned {
             let Some(watched) = sessions.get_mut(writer_id) else { continue };
             let last_batch = metadata.sessions[&writer_id].1.last_batch;
             let words = control::acknowledgement_words(last_batch, watched.outcomes_issued);
             self.control.write_words(control::acknowledgement(writer_id), &words);
-            told.push((Session { writer_id, incarnation: watched.incarnation }, last_batch));
-        }
-        self.unsettled.push_back(told);
-    }
-
-    /// The oldest of those cuts has settled.
-    pub fn settle(&mut self, sessions: &mut Sessions) {
-        for (Session { writer_id, incarnation }, batch) in self.unsettled.pop_front().into_iter().flatten() {
-            if sessions.get_mut(writer_id).is_some_and(|watched| watched.incarnation == incarnation) {
-                self.control.store(control::settled(writer_id), batch.0);
-            }
         }
     }
 }

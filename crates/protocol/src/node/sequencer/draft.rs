@@ -1,7 +1,6 @@
 //! A cut while it is being put together, with the metadata and the combiner that change as it grows.
 
 use crate::model::bounded::Ruling;
-use crate::model::ids::CutNumber;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::node::arbiter::Arbiter;
 use crate::node::combiner::Combiner;
@@ -24,12 +23,11 @@ impl<'a> Draft<'a> {
         metadata: &'a mut Metadata,
         combiner: &'a mut Combiner,
         arbiter: &'a mut Arbiter,
-        settled: CutNumber,
         is_first: bool,
     ) -> Draft<'a> {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { metadata.cut.next() } else { metadata.cut };
-        Draft { cut: Cut { number, settled, ..Cut::default() }, metadata, combiner, arbiter, is_first }
+        Draft { cut: Cut { number, ..Cut::default() }, metadata, combiner, arbiter, is_first }
     }
 
     pub fn advance(&mut self, advance: Advance) {

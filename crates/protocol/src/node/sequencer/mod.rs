@@ -1,6 +1,6 @@
 //! The sequencer makes cuts out of the writers' ready lines, one at a time. Only a crowd of writers waits for a timer (`policy`).
 //!
-//! This file drafts a cut, opens, closes and settles it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
+//! This file drafts a cut, opens and closes it. `sessions` watches the writers and takes their batches, once `imaging` allows that.
 //! `commands` carries out clients' orders, `spreading` has the members store and apply a cut, and `acknowledgements` tells the writers.
 
 mod acknowledgements;
@@ -30,12 +30,10 @@ use crate::wire::tags::Label;
 use acknowledgements::Acknowledgements;
 use commands::{Commands, Owed};
 use draft::Draft;
-use farline_verbs::rules::Rule;
 use farline_verbs::{Memory, Outbox, Region};
 use policy::least_cut_interval;
 use sessions::Sessions;
 use spreading::Spreading;
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -58,10 +56,8 @@ pub struct Sequencer {
     acknowledgements: Acknowledgements,
     spreading: Spreading,
     open: Option<OpenCut>,
-    /// R8: what writers that asked to join are to be told when these cuts have settled.
-    unsettled_joins: VecDeque<(CutNumber, RpcId, Response)>,
-    /// The last cut that has settled, if that is of this epoch.
-    settled: Option<CutNumber>,
+    /// The last cut that has closed, if that is of this epoch.
+    closed: Option<CutNumber>,
     /// No cut is drafted before this.
     next_draft: Time,
 }
@@ -86,10 +82,9 @@ impl Sequencer {
             sessions: Sessions::new(shared.now, role, opened, applier),
             commands: Commands::new(role, applier),
             acknowledgements,
-            spreading: Spreading::new(role, opened),
+            spreading: Spreading::new(role),
             open: None,
-            unsettled_joins: VecDeque::new(),
-            settled: None,
+            closed: None,
             next_draft: Time::ZERO,
         })
     }
@@ -113,11 +108,9 @@ impl Sequencer {
         self.sessions.count() as u64
     }
 
-    /// The last cut that has settled, if that is of this epoch. Every serving replica has applied it.
+    /// The last cut that has closed, if that is of this epoch. Every serving replica has applied it.
     pub fn settled_in_epoch(&self) -> Option<CutNumber> {
-        // D8
-        self.settled
-            .map(|it| if Rule::D8.holds() { it } else { CutNumber(self.control.load(control::CLOSED)) })
+        self.closed
     }
 
     /// Whether the configuration store is known to record that `cluster` is in use.
@@ -145,10 +138,7 @@ impl Sequencer {
     pub fn resign(self, shared: &mut Shared) {
         self.sessions.end();
         let owed = self.open.into_iter().flat_map(|open| open.owed).map(|(rpc, _)| rpc);
-        for rpc in owed
-            .chain(self.unsettled_joins.into_iter().map(|(_, rpc, _)| rpc))
-            .chain(self.commands.into_callers())
-        {
+        for rpc in owed.chain(self.commands.into_callers()) {
             shared.respond(rpc, &Response::NotNow("the map is changing".into()));
         }
     }
@@ -169,9 +159,7 @@ impl Sequencer {
         if !applier.is_applying() {
             shared.cut_delays.gauges[role.me.index()].respond(shared.clock.now);
         }
-        self.settle(shared, role);
         self.close(shared, role, applier);
-        self.settle(shared, role);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         if self.open.is_none() && shared.is_due(self.next_draft) {
             self.open = self.open_next(shared, role);
@@ -196,7 +184,7 @@ impl Sequencer {
         {
             shared.wake = shared.now;
         }
-        self.arbiter.drive(shared, role, outbox, self.settled);
+        self.arbiter.drive(shared, role, outbox, self.closed);
         self.combiner.pursue_images(|me, ready| self.sessions.imaging.pursue(me, ready));
         self.sessions.imaging.drive(shared, role, outbox);
         if self.open.is_none() && self.combiner.has_ready_batch() {
@@ -213,15 +201,13 @@ impl Sequencer {
 
     /// Whether this epoch makes cuts, and has yet to close one.
     fn is_before_first_cut(&self, role: &Role) -> bool {
-        self.settled.is_none() && role.map.makes_cuts()
+        self.closed.is_none() && role.map.makes_cuts()
     }
 
     /// Drafts the next cut, and opens it if there is any call for one.
     fn open_next(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
         let is_first = self.is_before_first_cut(role);
-        let settled = self.settled.unwrap_or(role.map.began);
-        let mut draft =
-            Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, settled, is_first);
+        let mut draft = Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, is_first);
         self.sessions.take_batches(shared, &mut draft);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
@@ -243,8 +229,8 @@ impl Sequencer {
 
     /// Closes the open cut, if it may. Its updates are then acknowledged, and reads return its state.
     fn close(&mut self, shared: &mut Shared, role: &Role, applier: &Applier) {
-        let is_first = self.settled.is_none();
-        let Some(cut) = self.spreading.close(role, applier, is_first) else { return };
+        let is_first = self.closed.is_none();
+        let Some(cut) = self.spreading.close(applier) else { return };
         let OpenCut { began, made, owed } = self.open.take().expect("only the open cut closes");
         shared.totals.cuts.note(shared.now - made);
         shared.strain.note_cut_closed(shared.now);
@@ -255,29 +241,12 @@ impl Sequencer {
         }
         // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
         self.control.store(control::CLOSED, cut.number.0);
-        self.acknowledgements.issue(cut, &self.metadata, &mut self.sessions);
+        self.acknowledgements.issue(&cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
         self.sessions.cut_closed(shared.now, began);
-        let number = cut.number;
+        self.closed = Some(cut.number).filter(|_| role.map.makes_cuts());
         for (rpc, owed) in owed {
-            match owed.pay(role, &self.metadata) {
-                it @ (Response::Joined { .. } | Response::Stopping(_)) => {
-                    self.unsettled_joins.push_back((number, rpc, it))
-                }
-                response => shared.respond(rpc, &response),
-            }
-        }
-        if !Rule::D8.holds() {
-            self.change_sessions(shared, number);
-        }
-    }
-
-    /// D8: joins and evictions count only when every active member has granted and revoked their keys.
-    fn change_sessions(&mut self, shared: &mut Shared, settled: CutNumber) {
-        self.sessions.let_go(settled);
-        while let Some((_, rpc, mut response)) =
-            self.unsettled_joins.pop_front_if(|(cut, ..)| *cut <= settled)
-        {
+            let mut response = owed.pay(role, &self.metadata);
             if let Response::Joined {
                 writer_id,
                 incarnation,
@@ -292,19 +261,6 @@ impl Sequencer {
                 *clock_ms = shared.now.as_millis() as u64 + 1;
             }
             shared.respond(rpc, &response);
-        }
-    }
-
-    /// Lets go of what the cuts needed that every active member has now applied.
-    fn settle(&mut self, shared: &mut Shared, role: &Role) {
-        while let Some(cut) = self.spreading.take_settled() {
-            self.settled = Some(cut.number).filter(|_| role.map.makes_cuts());
-            self.acknowledgements.settle(&mut self.sessions);
-            self.sessions.cut_settled(shared.now);
-            self.change_sessions(shared, cut.number);
-            let combiners = cut.advances.iter().filter(|advance| advance.writer_id == COMBINER_ID);
-            combiners.for_each(|advance| self.combiner.cut_settled(advance.batch));
-            self.combiner.look_at_locks();
         }
     }
 }

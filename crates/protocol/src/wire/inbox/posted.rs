@@ -73,14 +73,6 @@ impl Posted {
         })
     }
 
-    /// Whether a later batch of the same writer has taken this one's place, which D5 forbids until this one has settled.
-    pub fn is_overwritten(inboxes: &Region, writer: Session, batch: BatchNumber) -> bool {
-        let [incarnation, number, ..] = inboxes.read_line(layout::cell_offset(writer.writer_id, batch));
-        incarnation == writer.incarnation.0
-            && number > batch.0
-            && (number - batch.0).is_multiple_of(PLACES as u64)
-    }
-
     /// Appends the entries to `words`, and returns where they are among its bytes.
     pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
         let start = words.len();

@@ -66,10 +66,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
         };
         let closed = rig.host(1).node.latest_cut().expect("it is a member");
         for node in [1, 2, 4] {
-            rig.ask(
-                Some(node),
-                &probe(Some(Floors { settled: closed, shards: Vec::new(), condensable: Vec::new() })),
-            );
+            rig.ask(Some(node), &probe(Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() })));
         }
         rig.hold(|message| matches!(message.request(), Some(Request::Log(_))));
         rig.run_until(100, |rig| rig.is_holding());

@@ -29,7 +29,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
     let closed = rig.host(1).node.latest_cut().expect("it is a member");
     let (map, floors) = (
         (rig.map().cluster, rig.map().epoch),
-        Some(Floors { settled: closed, shards: Vec::new(), condensable: Vec::new() }),
+        Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() }),
     );
     let probe = Request::Probe(Probe {
         map,

@@ -77,7 +77,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
 
             // The log that node 3 needs is thrown away, so it copies its shards again. No map says so.
             let closed = rig.host(1).node.latest_cut().expect("it is a member");
-            let floors = Some(Floors { settled: closed, shards: Vec::new(), condensable: Vec::new() });
+            let floors = Some(Floors { closed, shards: Vec::new(), condensable: Vec::new() });
             let map = (rig.map().cluster, rig.map().epoch);
             let probe = Request::Probe(Probe {
                 map,

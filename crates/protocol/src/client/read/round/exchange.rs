@@ -32,11 +32,6 @@ impl Round {
         fetch == Fetch::First && self.state.at.is_none()
     }
 
-    fn asks_how_far(&self, fetch: Fetch) -> bool {
-        let is_new_to_replica = matches!(fetch, Fetch::First | Fetch::Elsewhere);
-        self.finds_state(fetch) || (is_new_to_replica && self.laggards.most > 0)
-    }
-
     fn means(&self, fetch: Fetch, part: &Part) -> Means {
         // The first link into the lasting ring is not in the slot, and some replicas' links lead nowhere (C7).
         let has_links = self.state.ring(part.place) != Ring::Lasting && self.without_versions.is_empty();
@@ -69,7 +64,7 @@ impl Round {
         let fetch = self.trip.fetches[index].expect("a request that has been answered is not posted");
         let peer = view.peer(self.trip.member(index));
         let mut request = outbox.request(peer, view.map().reader_key(), self.trip.tag(index));
-        if self.asks_how_far(fetch) {
+        if self.finds_state(fetch) {
             request.read(CONTROL, 3, [control::APPLIED]).fence();
         }
         let Some(part) = self.trip.part(index) else { return };
@@ -112,21 +107,15 @@ impl Round {
         };
         self.trip.note_answer(index);
         self.has_news = true;
-        let (member, mut applied) = (self.trip.member(index), CutNumber::END);
-        if self.asks_how_far(fetch) {
-            if self.finds_state(fetch) {
-                self.state.note_progress(lateness, member, [words[0], words[1], words[2]]);
-            }
-            if self.laggards.most > 0 && Rule::D2.holds() {
-                applied = CutNumber(words[0]);
-                self.laggards.note_answer(index, applied);
-            }
-            if self.laggards.most > 0 && fetch == Fetch::First {
-                self.laggards.untimed.push(member);
-            }
+        let member = self.trip.member(index);
+        if self.finds_state(fetch) {
+            self.state.note_progress(lateness, member, [words[0], words[1], words[2]]);
             words = &words[3..];
         }
-        self.take_slots(shared, (index, fetch), applied, words);
+        if self.laggards.most > 0 && fetch == Fetch::First {
+            self.laggards.untimed.push(member);
+        }
+        self.take_slots(shared, (index, fetch), words);
     }
 
     fn on_fault(&mut self, now: Time, index: usize, fetch: Fetch, fault: &Fault) {
@@ -150,13 +139,7 @@ impl Round {
     }
 
     /// Copies a response's records to the buffer, and notes those that may need another trip.
-    fn take_slots(
-        &mut self,
-        shared: &mut Shared,
-        (index, fetch): (usize, Fetch),
-        applied: CutNumber,
-        words: &[u64],
-    ) {
+    fn take_slots(&mut self, shared: &mut Shared, (index, fetch): (usize, Fetch), words: &[u64]) {
         let Some(part) = self.trip.part(index) else { return };
         let (ring, means) = (self.state.ring(part.place), self.means(fetch, part));
         let excerpt = self.excerpt(means, part.place);
@@ -166,8 +149,7 @@ impl Round {
         let has_links_apart = !is_back && ring == Ring::Lasting;
         if means == Means::Follow {
             let (hops, horizon) = (hops[0], CutNumber(rest[0]));
-            // D2: nothing is made of a laggard's answer.
-            if (is_back || hops > 0) && horizon > self.state.cut && applied >= self.state.cut {
+            if (is_back || hops > 0) && horizon > self.state.cut {
                 self.end = Some(Progress::TooOld);
                 return;
             }
@@ -191,7 +173,7 @@ impl Round {
                     excerpt.links(slot)
                 };
                 let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
-                self.unsettled.push(Unsettled { place, member: part.member, start, seen, applied });
+                self.unsettled.push(Unsettled { place, member: part.member, start, seen });
             }
         }
     }

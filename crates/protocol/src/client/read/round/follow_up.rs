@@ -1,12 +1,10 @@
-//! The requests that follow a round's first: for records whose replica lags or is late, torn slots, and older versions.
+//! The requests that follow a round's first: for records whose replica is late, torn slots, and older versions.
 
 use super::{Progress, Round};
-use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::read::replicas::Replicas;
 use crate::client::read::trip::Fetch;
 use crate::client::read::unsettled::{Seen, Unsettled};
-use crate::model::ids::CutNumber;
 use crate::model::table::Place;
 use crate::wire::fanout::Part;
 
@@ -59,24 +57,12 @@ impl Round {
             member: part.member,
             start,
             seen: Seen::Nothing,
-            applied: CutNumber::END,
         }));
     }
 
-    /// D2. The state must be final.
-    pub(super) fn pass_over_laggards(&mut self, now: Time, replicas: &mut Replicas) {
-        while let Some(request) = self.laggards.take_lagging(self.state.cut) {
-            // It has cost its records a second trip.
-            let took = 2 * (now - self.state.started) / (self.patience.trips + 1);
-            replicas.note(self.trip.member(request), took);
-            self.pass_over(request);
-        }
-        self.unsettled.retain(|record| record.applied >= self.state.cut);
-    }
-
     /// Adds requests for the records that are known to need them.
-    pub(super) fn follow_up(&mut self, now: Time, replicas: &Replicas, view: &View) {
-        let (state, started) = (self.state.cut, self.state.started);
+    pub(super) fn follow_up(&mut self, replicas: &Replicas, view: &View) {
+        let state = self.state.cut;
         for fetch in [Fetch::Elsewhere, Fetch::Again, Fetch::Back] {
             for Unsettled { mut place, mut member, start, seen, .. } in
                 self.unsettled.extract_if(.., |record| record.need(state) == Some(fetch))
@@ -89,7 +75,7 @@ impl Round {
                     (Seen::Nothing, Some(table)) => {
                         // A request has records of many shards, and keeps only their offsets.
                         place.shard = table.shape.occupant(offset).0;
-                        member = self.laggards.next_replica(started..now, view, replicas, place.shard);
+                        member = self.laggards.next_replica(view, replicas, place.shard);
                     }
                     _ => {}
                 }

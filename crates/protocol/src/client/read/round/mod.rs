@@ -78,10 +78,10 @@ impl Round {
         known: Assurance,
         buffer: Buffer,
     ) {
-        // A cut that pins has settled by the time that anybody hears of it (D1).
-        self.laggards.begin(if at.is_some_and(|at| at.pinned.is_some()) { 0 } else { view.lagging_max });
+        // C7: not every replica has the versions of a pinned state.
+        self.laggards.begin(if at.is_some_and(|at| at.pinned.is_some()) { 0 } else { view.laggards_max });
         self.contents.begin(buffer);
-        self.state = State::new(shared.now, view.map(), self.laggards.most, at, known);
+        self.state = State::new(shared.now, view.map(), at, known);
         self.trip.begin(shared);
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
         self.delivered_at = None;
@@ -164,9 +164,6 @@ impl Round {
             if let Some(end) = self.end.take() {
                 return end;
             }
-            if !shared.is_due(self.laggards.resumes_at) {
-                return Progress::UnderWay;
-            }
             self.trip.take_due(shared).for_each(|request| self.request(view, outbox, request));
             if self.state.awaits_comparison(shared.now, lateness) && !self.contents.reads.is_empty() {
                 return Progress::UnderWay;
@@ -220,13 +217,10 @@ impl Round {
 
     /// Follows records up while the trip is under way. R6: the state can only fall, so a version that is too
     /// new already stays so, and a horizon that is at most the present bound has not passed the link followed.
-    fn hurry(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
+    fn hurry(&mut self, shared: &mut Shared, replicas: &Replicas, view: &View) {
         let is_lap_over = self.trip.fetches[..self.lap_end].iter().all(Option::is_none);
-        if is_lap_over || self.laps > 0 {
-            self.pass_over_laggards(shared.now, replicas);
-        }
         let before = self.trip.fetches.len();
-        self.follow_up(shared.now, replicas, view);
+        self.follow_up(replicas, view);
         self.delivered_at = self.delivered_at.map(|unanswered| unanswered + self.trip.fetches.len() - before);
         if is_lap_over {
             self.laps += 1;
@@ -244,14 +238,13 @@ impl Round {
         }
     }
 
-    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &mut Replicas, view: &View) {
+    fn plan_next_trip(&mut self, shared: &mut Shared, replicas: &Replicas, view: &View) {
         assert!(
             self.trip.fetches.iter().all(Option::is_none),
             "a trip is over only when every request has returned"
         );
         let now = shared.now;
         self.state.floor = self.state.cut;
-        self.pass_over_laggards(now, replicas);
         self.put_off_late_reads();
         self.unsettled.retain(|record| record.need(self.state.cut).is_some());
         if self.unsettled.is_empty() || self.contents.reads.is_empty() {
@@ -260,8 +253,8 @@ impl Round {
         }
         self.trip.begin(shared);
         self.delivered_at = None;
-        self.follow_up(now, replicas, view);
-        self.patience.note_trips(std::mem::take(&mut self.laps).max(1), now, self.laggards.resumes_at);
+        self.follow_up(replicas, view);
+        self.patience.note_trips(std::mem::take(&mut self.laps).max(1), now);
         let trips = self.patience.trips;
         let trips_are_long = now >= self.state.started + EARLY_AFTER * trips;
         if trips_are_long && trips <= UNTIMED_TRIPS {
@@ -281,7 +274,7 @@ impl Round {
             return;
         }
         let state = self.state.cut;
-        let requests = self.trip.unanswered_requests().chain(self.laggards.lagging(state));
+        let requests = self.trip.unanswered_requests();
         let unfetched = requests.filter_map(|request| self.trip.part(request)).flat_map(|part| &part.items);
         let unsettled = self.unsettled.iter().filter(|record| record.need(state).is_some());
         let missing = unfetched.copied().chain(unsettled.map(|record| record.start));
