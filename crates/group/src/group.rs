@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use farline::{Client, Error, Result};
+use farline::{Client, Error, Result, Update};
 
 use crate::generation::Generation;
 use crate::heart::{Heart, News};
@@ -13,7 +13,9 @@ use crate::ledger::Ledger;
 use crate::meeting::{Session, call};
 use crate::patience::Patience;
 use crate::plan::Plan;
+use crate::queue::resuming::LateForgets;
 use crate::roster::{Loss, Phase};
+use crate::stages::Committed;
 use crate::tables::Tables;
 use crate::{CHANGED, watch};
 
@@ -21,6 +23,9 @@ use crate::{CHANGED, watch};
 const RETRIES_MAX: u32 = 3;
 /// While a member waits for its thread, it asks the cluster no more often than this.
 const JOINING_PAUSE_MIN: Duration = Duration::from_millis(100);
+
+const UNSEEN_WORK: &str = "a thread that is older than the generation keeps being refused, since its jobs may be those \
+    of an earlier one; have it call the group's `work_for` before each job, or start it anew after each join";
 
 /// What a member is told when it joins. It holds until the group changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +69,10 @@ pub struct Group {
     pub(crate) key_levels: Vec<Ledger>,
     /// How often it has failed by itself in each stage that it has begun with.
     retries: HashMap<u64, u32>,
+    /// In how many generations in a row a thread has been refused, and has lived on.
+    refusals: u32,
     pub(crate) stage: u64,
+    pub(crate) late_forgets: LateForgets,
     hold: Hold,
     has_finished: bool,
 }
@@ -104,7 +112,9 @@ impl Group {
             viewed: None,
             key_levels,
             retries,
+            refusals: 0,
             stage: 0,
+            late_forgets: LateForgets::default(),
             hold: Hold::default(),
             has_finished: false,
         })
@@ -174,6 +184,12 @@ impl Group {
     /// By then, no update of an earlier generation can happen any more, whoever sent it and however it ended.
     /// Other threads that share the client may still have work of an earlier generation, so they stay fenced: see docs/groups.md.
     pub fn join(&mut self, client: &mut Client) -> Result<Option<View>> {
+        let has_refused = self.tried > 0 && self.hold.is_on(client) && client.may_have_refused_timely_work();
+        self.refusals = if has_refused { self.refusals + 1 } else { 0 };
+        if self.refusals > RETRIES_MAX {
+            self.refusals = 0;
+            return Err(self.give_up(Error::Invalid(UNSEEN_WORK.into())));
+        }
         loop {
             self.abandon();
             let Some((generation, rank)) = self.await_generation(client)? else {
@@ -217,13 +233,15 @@ impl Group {
         rank: usize,
     ) -> Result<(u64, Vec<u8>)> {
         self.tried = generation.layout.generation;
-        let are_members_the_same =
-            self.viewed.as_ref().is_some_and(|it| it.layout.members == generation.layout.members);
-        self.hold.take(client, &self.tables, generation, rank, are_members_the_same)?;
+        self.hold.take(client, &self.tables, generation, rank)?;
         let mut session = Session::new(Arc::clone(generation), rank, &self.tables.plan);
-        session.barrier(client, call("join", ()))?;
-        let (stage, state, commits) = self.read_stage(client)?;
-        session.commits = commits;
+        let has_queues = session.recall_queues(client, &self.tables, &self.late_forgets)?;
+        let has_queues = session.meet(client, call("join", ()), has_queues.into(), Update::new())? > 0;
+        let Committed { stage, state, commits, .. } = Committed::read(client, &self.tables.board)?;
+        (session.commits, session.first_state) = (commits, state.clone());
+        if has_queues {
+            session.resume_queues(client, &self.tables, &mut self.late_forgets)?;
+        }
         self.session = Some(session);
         Ok((stage, state))
     }
@@ -265,6 +283,18 @@ impl Group {
         };
         self.hold.loosen();
         Err(end)
+    }
+
+    /// Says that the calling thread's next job belongs to the [`generation`](View::generation) of some view. If this member
+    /// has joined again since, it fails with [`Error::GroupChanged`], and the thread must drop the job.
+    ///
+    /// A thread that shares the client and lives through a join is fenced until it has called this.
+    pub fn work_for(&self, client: &mut Client, generation: u32) -> Result<()> {
+        if generation != self.tried || self.tried == 0 || !self.hold.is_on(client) {
+            return Err(CHANGED);
+        }
+        client.trust_caller();
+        Ok(())
     }
 
     /// Fails if the group is known to have changed. It asks nobody, so long work that makes no update may call it often.
@@ -321,6 +351,7 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
+        self.session.iter_mut().for_each(|session| session.forgetting.check_turns());
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)
@@ -410,9 +441,14 @@ impl Group {
         if let Err(late @ Error::GroupChanged { .. }) = self.check_caller(client) {
             return Err(late);
         }
+        let refusal =
+            self.session.as_mut().and_then(|it| Some((it.forgetting.refusal.take()?, self.tables.clone())));
         let result = self.session(client).and_then(|session| {
             if client.may_have_refused_timely_work() {
                 return Err(CHANGED);
+            }
+            if let Some((reason, tables)) = refusal {
+                return session.refuse(client, &tables, &reason);
             }
             let result = call(session, client)?;
             session.forgetting.drop_due(client).map(|()| result)
