@@ -12,7 +12,6 @@ use super::world::World;
 use farline_history::{History, SETTLED_WITHIN};
 use farline_protocol::Time;
 use farline_protocol::model::ids::{NodeId, ShardId};
-use farline_protocol::model::table::Place;
 use foldhash::HashMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
