@@ -1,4 +1,4 @@
-//! Members keep pausing, too briefly to be set aside, so cuts close without them. Then two are killed.
+//! Members keep pausing, too briefly to be set aside. Then two are killed.
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};

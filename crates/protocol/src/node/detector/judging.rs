@@ -95,7 +95,8 @@ impl FailureDetector {
         }
     }
 
-    /// Where a member's roles can go to others, cuts close without it, and it holds up only the posts. Probes show by how much.
+    /// Where a member's roles can go to others, reads and locks do not wait for it. Probes show by how much it holds up the
+    /// posts. A cut that is not slow is worth no change of map, and a wide spread allows for that much already.
     fn make_allowances(&mut self, shared: &mut Shared) {
         let (map, mut slack) = (&self.map, self.slack_for_copying.clone());
         slack[map.sequencer().index()] += self.sequencer_slack(shared.clock.now);
@@ -105,7 +106,7 @@ impl FailureDetector {
             self.probes.other_waits = (WAITS_PER_MOVE - 1) * (self.usual + self.probes.spread + MARGIN);
             map.active()
                 .filter(|it| !map.witnesses().contains(it))
-                .for_each(|it| slack[it.index()] += SLOW_CUT);
+                .for_each(|it| slack[it.index()] += SLOW_CUT.saturating_sub(2 * shared.cut_delays.spread));
         }
         shared.cut_delays.slack = slack;
     }

@@ -79,7 +79,7 @@ fn a_salvage_rescues_such_an_image_though_the_spare_has_yet_to_apply_that_batch(
     let applies_a_change =
         |it: &Message| matches!(it.request(), Some(Request::Apply(it)) if !it.cut.advances.is_empty());
     rig.hold(move |message| message.to == spare && applies_a_change(message));
-    rig.await_commit();
+    rig.run_until(100, |rig| rig.wire.iter().any(|it| it.to == spare && applies_a_change(it)));
     rig.cut_off_from_store.clear();
     crash_and_salvage(&mut rig, &[1, 2, 3], spare);
     assert_eq!(rig.read_at(table, [3], None), Ok(vec![3]));

@@ -54,6 +54,12 @@ impl Story {
         (0..RECORDS).find(is_elsewhere).expect("it lacks some shard")
     }
 
+    /// The client's requests do not reach the record's primary, while cuts do.
+    fn hold_the_lock_up(&mut self) {
+        let primary = self.others[0];
+        self.rig.hold(move |it| (it.from, it.to) == (rig::CLIENT, primary));
+    }
+
     /// Another client adds one to the record, while the first stands still with nothing on its way.
     fn a_rival_adds_one(&mut self) {
         self.rig.run_until(50, |rig| rig.wire.iter().all(|it| ![it.from, it.to].contains(&rig::CLIENT)));
@@ -71,13 +77,13 @@ impl Story {
 fn an_update_does_not_wait_for_the_lock_of_another() {
     for gap_ms in [0, 1, 20] {
         let mut story = story_of(5, RECORDS);
-        story.rig.freeze(story.others[0]);
+        story.hold_the_lock_up();
         story.begin(ADD, 1);
         story.rig.run(gap_ms);
         story.submit(&[(story.elsewhere(), ADD, 1)]);
         assert_eq!(story.outcome_within(40), Some(Outcome::Committed), "{gap_ms} ms later");
         assert_eq!(story.outcome_within(40), None);
-        story.rig.thaw(story.others[0]);
+        story.rig.release();
         story.rig.await_commit();
     }
 }
@@ -86,14 +92,14 @@ fn an_update_does_not_wait_for_the_lock_of_another() {
 fn an_update_whose_lock_has_gone_with_anothers_batch_takes_it_again() {
     let mut story = story_of(5, RECORDS);
     let shared = story.elsewhere();
-    story.rig.freeze(story.others[0]);
+    story.hold_the_lock_up();
     story.submit(&[(story.id, ADD, 1), (shared, ADD, 1)]);
     story.submit(&[(shared, ADD, 1)]);
     story.rig.await_commit();
     story.id = shared;
     story.begin(ADD, 1);
     story.rig.await_commit();
-    story.rig.thaw(story.others[0]);
+    story.rig.release();
     story.rig.await_commit();
     assert_eq!(story.plain_word(), 3);
 }
@@ -229,10 +235,11 @@ fn a_reserved_lock_that_has_been_taken_over_decides_nothing() {
 fn two_additions_at_a_primary_that_lags_both_count() {
     let mut story = one_lags();
     story.begin(ADD, 1);
-    story.rig.await_commit();
+    story.rig.run(20);
     story.begin(ADD, 1);
     story.rig.run(40);
     story.wake();
+    story.rig.await_commit();
     story.rig.await_commit();
     assert_eq!(story.plain_word(), 2);
 }
@@ -261,12 +268,12 @@ fn an_update_that_has_missed_one_lock_keeps_no_other() {
     let mut story = one_lags();
     let other = story.elsewhere();
     story.begin(ADD, 1);
-    story.rig.await_commit();
+    story.rig.run(20);
     story.submit(&[(story.id, ADD, 1), (other, ADD, 1)]);
     story.rig.run(100);
-    assert!(story.lock_word(other).holder().is_combiner());
+    assert_eq!((story.lock_word(other), story.rig.client.counters().forwarded), (Lock::FREE, 1));
     story.wake();
-    assert_eq!(story.outcome_within(100), Some(Outcome::Committed));
+    assert_eq!([story.outcome_within(100), story.outcome_within(100)], [Some(Outcome::Committed); 2]);
 }
 
 /// The primary has applied a cut that a read would not show yet.

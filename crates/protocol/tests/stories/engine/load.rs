@@ -115,7 +115,7 @@ fn committed(queue_ms: u64, cut_ms: u64) -> usize {
                 Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => {
                     let closed =
                         ready.iter().rfind(|(closes_ms, _)| *closes_ms <= now_ms).map_or(0, |it| it.1);
-                    vec![closed, 0, closed]
+                    vec![closed, 0]
                 }
                 action => vec![0; action.response_words()],
             };

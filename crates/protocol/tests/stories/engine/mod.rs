@@ -220,7 +220,7 @@ fn respond_to_verb(Verb { action, .. }: Verb) -> Vec<u64> {
         Action::CompareAndSwap { offsets, .. } => {
             vec![Lock::combiner(Incarnation::combiner(Epoch(1))).0; offsets.len()]
         }
-        Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => vec![1, 0, 1],
+        Action::Read { offsets, .. } if offsets == [control::acknowledgement(WRITER_ID)] => vec![1, 0],
         _ => vec![0; action.response_words()],
     }
 }
