@@ -275,6 +275,17 @@ fn the_2_s_count_from_a_writers_first_stop_during_other_faults() {
 }
 
 #[test]
+fn the_2_s_count_from_the_briefest_stop_that_a_writer_can_see() {
+    require_runs_pass(0..24, |seed| {
+        let pause = ["35ms", "60ms", "150ms", "240ms"][seed as usize % 4];
+        let mut script: Script =
+            include_str!("brief-stop-in-a-failover.ron").replace("PAUSE", pause).parse().unwrap();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn a_hidden_pause_is_found_across_a_change_of_sequencer() {
     require_runs_pass(0..200, |seed| {
         let mut script: Script = include_str!("hidden-pause-and-failover.ron").parse().unwrap();
@@ -428,7 +439,7 @@ mod without {
     /// C10 is there to keep a second map from opening, and B6 to let a writer learn its outcomes. Without any other rule, that is not enough.
     fn is_harm(rule: Rule, violation: &str) -> bool {
         HARM.iter().any(|harm| violation.contains(harm))
-            || (rule == Rule::C10 && violation.contains("a second map"))
+            || (matches!(rule, Rule::C10 | Rule::C11) && violation.contains("a second map"))
             || (rule == Rule::B6 && violation.contains("Err(Unknown("))
     }
 
@@ -492,6 +503,7 @@ mod without {
         c9_no_cuts_beside_unsealed_witnesses: C9 in |index| super::map_of_two(6 * index),
         c9_reads_ask_the_store: C9 in |index| super::map_of_two(6 * index + 3),
         c10_a_map_that_is_put_back_is_in_doubt: C10 in script(include_str!("store-emptied-beside-a-minority.ron")),
+        c11_a_store_that_has_had_a_break_is_not_believed: C11 in script(include_str!("store-restored-beside-a-minority.ron")),
         b1_only_what_happens_is_counted: B1 in bounded(RACING_SEEDS),
         b2_refused_entries_change_nothing: B2 in bounded(RACING_SEEDS),
         b3_no_decision_on_a_copy_in_doubt: B3 in script(include_str!("trading.ron")),
@@ -539,6 +551,16 @@ fn a_member_that_trails_can_rule_a_pause_out() {
     require_runs_pass(0..48, |seed| {
         let mut script = script.clone();
         script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
+fn a_witness_that_comes_back_can_rule_a_pause_out() {
+    let script: Script = include_str!("paused-after-a-partition.ron").parse().unwrap();
+    require_runs_pass([22, 88, 90, 101, 113].into_iter(), |offset| {
+        let mut script = script.clone();
+        script.seed = 5_029_002_000 + offset;
         run(&script, Detail::Quiet)
     });
 }

@@ -39,9 +39,19 @@ pub struct Listed {
 /// Asks the nodes for their checkpoints, and for those in the directories `from` that are on their machines.
 pub fn checkpoints(cluster: &str, from: &[PathBuf]) -> Result<Catalogue> {
     let mut client = census::open(cluster)?;
-    let (_, configuration) = read_configuration(&mut client.config_store())?;
+    let (_, configuration) = match read_configuration(&mut client.config_store()) {
+        Err(_) if client.tables().is_ok() => {
+            let members = client.description().map.members.iter().map(|member| member.address).collect();
+            return ask(&mut client, members, from);
+        }
+        read => read?,
+    };
     let founders = configuration.founders.iter().map(|founder| founder.address);
-    ask(&mut client, founders.chain(configuration.addresses()).collect(), from)
+    let mut nodes = BTreeSet::from_iter(founders.chain(configuration.addresses()));
+    if let Some(map) = configuration.map() {
+        nodes.extend(census::outsiders(&mut client, map)?);
+    }
+    ask(&mut client, nodes, from)
 }
 
 pub(crate) fn ask(
@@ -87,13 +97,21 @@ fn list(
     Ok(found)
 }
 
+pub(crate) fn time_of<'a>(state: StateId, folders: impl IntoIterator<Item = &'a Folder>) -> u64 {
+    folders
+        .into_iter()
+        .filter(|it| it.state == state)
+        .map(|it| it.unix_milliseconds)
+        .fold(state.unix_milliseconds, u64::min)
+}
+
 fn describe(state: StateId, folders: &[Folder]) -> Listed {
     let contents = Vec::from_iter(folders.iter().filter(|it| it.state == state).flat_map(|it| &it.contents));
     let copies = |shard| contents.iter().filter(|it| it.shards.contains(&ShardId(shard))).count();
     let tables = contents.iter().map(|it| &it.tables).find(|tables| !tables.is_empty());
     Listed {
         name: state.to_string(),
-        unix_milliseconds: state.unix_milliseconds,
+        unix_milliseconds: time_of(state, folders),
         scheduled: folders.iter().any(|it| it.state == state && it.is_scheduled),
         tables: tables.into_iter().flatten().map(|table| table.name.clone()).collect(),
         copies: contents.first().map_or(0, |it| (0..it.shard_count).map(copies).fold(COPIES, usize::min)),

@@ -266,6 +266,8 @@ pub enum Command {
         /// The table that had the name when the restore set out. It is dropped in the same cut, and no other is.
         replaces: Option<TableId>,
     },
+    /// As `Describe`, but it is refused while tables are due back from a checkpoint.
+    DescribeWhole,
 }
 
 impl Command {
@@ -274,7 +276,11 @@ impl Command {
     pub(crate) fn needs_fence(&self) -> bool {
         !matches!(
             self,
-            Command::Describe | Command::Pin(_) | Command::Join { .. } | Command::Stop(_, StopStep::Renew)
+            Command::Describe
+                | Command::DescribeWhole
+                | Command::Pin(_)
+                | Command::Join { .. }
+                | Command::Stop(_, StopStep::Renew)
         )
     }
 }
@@ -504,6 +510,8 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
+    /// Whether the configuration store may be about to tell it that a map of its own has been recorded.
+    pub is_recording: bool,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
