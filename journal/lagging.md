@@ -1,5 +1,7 @@
 # Members that may lag
 
+**No cut closes without a member any more.** It cost a salvage acknowledged records, which is [bug 191](bugs/bug-191-salvage-gives-up-a-survivors-records.md). Of this design, only reading at any replica is left.
+
 **The problem.** On 64 shared machines the median one answers in 5 ms, all but eight in 7, and the last in 26, with a p99 of 95. Which one is last keeps changing.
 A read and its move waited for that last one about seven times, and the store made 1.4 to 2.3 million moves a second on machines that were two thirds idle.
 Setting the slow ones aside does not cure that: the map changed 39 times in under four minutes, with two real faults, and each change stalled everybody.
