@@ -20,7 +20,7 @@ import pytest
 import scipy.io
 import scipy.sparse
 
-SEEDS = range(int(os.environ.get("FARLINE_TEST_SEEDS", "150")))
+SEEDS = range(int(os.environ.get("FARLINE_TEST_SEEDS", "220")))
 USUAL_TITLES = [("source", "target"), ("from", "to"), ("src", "dst")]
 SEPARATORS = {",": "comma", "\t": "tab", ";": "semicolon", "|": "pipe", " ": "space"}
 
@@ -130,12 +130,68 @@ def parquet(chance, frame, path):
 def numpy_array(chance, frame, path):
     places, separator = range(frame.shape[1]), chance.choice(list(SEPARATORS))
     if chance.random() < 0.4:
-        with path.open("wb") as file:
-            np.save(file, frame.to_records(index=False) if chance.random() < 0.5 else frame.to_numpy())
+        save(path, frame.to_records(index=False) if chance.random() < 0.5 else frame.to_numpy())
         return Written(columns(places))
     header = chance.choice(["", separator.join(frame)])
     np.savetxt(path, frame.to_numpy(), chance.choice(["%.18e", "%g"]), separator, header=header)
     return Written(text(separator, False, places), is_list=True)
+
+
+def save(path, array):
+    with path.open("wb") as file:
+        np.save(file, array)
+
+
+def pandas_with_an_end_for_index(chance, frame, path):
+    """As a matrix is after `melt(ignore_index=False)`, or after `stack` if one axis has a name."""
+    titles = ["", "friend", chance.choice(["similarity", "calls"])]
+    frame = frame.assign(weight=frame.get("weight", 1)).sort_values("source").set_axis(titles, axis=1)
+    indexed, form = frame.set_index("").rename_axis(None), chance.choice(["csv", "second", "parquet", "npy"])
+    if form == "parquet":
+        indexed.to_parquet(path, index=True, row_group_size=chance.choice([None, 2]))
+        return Written(columns([2, 0, 1]), is_plain=False)
+    if form == "npy":
+        save(path, np.rec.fromrecords(indexed.to_records().tolist(), names=["index", *indexed]))
+        return Written(columns(range(3)), is_plain=False)
+    frame.iloc[:, [0, 1, 2] if form == "csv" else [1, 0, 2]].to_csv(path, index=False)
+    return Written(text(",", True, range(3)), is_plain=False)
+
+
+def pandas_with_floats_for_ids(chance, frame, path):
+    """One missing value does this to a column, even if its row is dropped."""
+    separator, mark = chance.choice([",.", "\t.", ";,", "\t,"])
+    spelling = chance.choice([None, "%.2f", "%.3f", "%e"])
+    frame.astype({"target": float}).to_csv(
+        path, sep=separator, decimal=mark, float_format=spelling, index=False
+    )
+    flaw = "between thousands" if spelling == "%.3f" else None
+    return Written({}, is_plain=not flaw, flaw=flaw)
+
+
+def numpy_with_an_index(chance, frame, path):
+    array, places = frame.reset_index().to_numpy(), range(frame.shape[1])
+    if chance.random() < 0.6:
+        save(path, np.array(array, order=chance.choice("CF")))
+        return Written(columns(places, 1), is_plain=False)
+    np.savetxt(path, array, chance.choice(["%.18e", "%g"]))
+    return Written(text(" ", False, places, 1), is_plain=False)
+
+
+def numpy_with_titles(chance, frame, path):
+    """`savetxt` writes its header as it is given, whatever separates the rows."""
+    order = chance.sample(list(frame), frame.shape[1])
+    titles = chance.choice([{}, {}, {"source": "user", "target": "friend"}, {"weight": "cost"}])
+    header = chance.choice([" ", ",", ", ", "\t"]).join(titles.get(it, it) for it in order)
+    header, separator = chance.choice(["{}", "columns: {}", "{}\nby hand"]).format(header), chance.choice(" ,")
+    np.savetxt(path, frame[order].to_numpy(), "%g", separator, header=header)
+    return Written(text(separator, False, [order.index(it) for it in frame]), is_plain=not titles)
+
+
+def strings_with_gaps(chance, frame, path):
+    gap = chance.choice([np.nan, None, pd.NA])
+    frame = frame.astype(str).assign(target=lambda it: it.target.where(it.index % 7 > 0, str(gap)))
+    save(path, frame.to_numpy().astype(str)) if chance.random() < 0.6 else frame.to_parquet(path)
+    return Written({}, is_plain=False, flaw="ids that are missing")
 
 
 def scipy_matrix(_chance, frame, path):
@@ -159,9 +215,13 @@ def python_tuples(chance, frame, path):
     return Written({}, is_plain=False, is_list=True, flaw="in brackets")
 
 
-WRITERS_OF_NUMBERS = [numpy_array, scipy_matrix]
+WRITERS_OF_NUMBERS = [
+    *[numpy_array, numpy_with_an_index, numpy_with_titles],
+    *[pandas_with_floats_for_ids, scipy_matrix],
+]
 WRITERS = [
     *[pandas_csv, pandas_csv, pandas_bare_csv, pandas_series, pandas_with_lost_ids],
+    *[pandas_with_an_end_for_index, strings_with_gaps],
     *[arrow_or_polars_csv, parquet, networkx_list, python_tuples, *WRITERS_OF_NUMBERS],
 ]
 

@@ -3,7 +3,7 @@
 //! | file | role |
 //! | --- | --- |
 //! | `parts` | from a folder, such as Spark writes, to its files |
-//! | `order` | what the names of those files prove of their order |
+//! | `order`, `calendar` | what the names of those files prove of their order |
 //! | `bookkeeping` | what the folder's other entries say of them |
 //! | `gzip`, `lines` | from a file's bytes to numbered lines |
 //! | `fields` | from a line to its fields |
@@ -12,6 +12,7 @@
 //! | `row_names` | the column that pandas and R put before the others, and the index in Parquet's metadata |
 
 mod bookkeeping;
+mod calendar;
 mod fields;
 mod gzip;
 mod lines;
@@ -26,7 +27,8 @@ pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};
 pub use npy::{MAGIC as NPY_MAGIC, read_header as read_npy_header};
 pub use numbers::{
-    DecimalMark, Inexact, MarkEvidence, Number, exact_float, exact_integer, is_number, parse_word,
+    DecimalMark, Inexact, MarkEvidence, Number, exact_float, exact_integer, is_number, may_mark_thousands,
+    parse_word, value_of, with_point,
 };
 pub use order::{Gap, Order};
 pub use parts::{parts, parts_in_order};

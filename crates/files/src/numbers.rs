@@ -18,7 +18,12 @@ pub fn parse_word<T: FromStr>(word: &[u8]) -> Option<T> {
 
 /// Whether it has digits, and is a number with either decimal mark.
 pub fn is_number(word: &[u8]) -> bool {
-    word.iter().any(u8::is_ascii_digit) && parse_word::<f64>(&with_point(word)).is_some()
+    value_of(word).is_some()
+}
+
+/// That of such a number.
+pub fn value_of(word: &[u8]) -> Option<f64> {
+    word.iter().any(u8::is_ascii_digit).then(|| parse_word(&with_point(word)))?
 }
 
 /// What a file puts before a fraction, as far as its numbers show.
@@ -127,11 +132,13 @@ fn unsigned(word: &[u8]) -> &[u8] {
     if let [b'-' | b'+', rest @ ..] = word { rest } else { word }
 }
 
-fn with_point(word: &[u8]) -> Vec<u8> {
+/// With a point for each comma.
+pub fn with_point(word: &[u8]) -> Vec<u8> {
     word.iter().map(|&byte| if byte == b',' { b'.' } else { byte }).collect()
 }
 
-fn may_mark_thousands(word: &[u8], mark: u8) -> bool {
+/// Whether the first mark in it is this one, and stands where it could set off thousands.
+pub fn may_mark_thousands(word: &[u8], mark: u8) -> bool {
     let word = unsigned(word);
     let digits = |run: &[u8]| run.iter().take_while(|byte| byte.is_ascii_digit()).count();
     let (before, after) = word.split_at(digits(word));

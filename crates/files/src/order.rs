@@ -2,11 +2,11 @@
 //! names can be sorted too, but not as the rows were.
 
 use std::ffi::OsString;
-use std::ops::Range;
+
+use crate::calendar::{self, YEARS};
 
 /// How Spark marks its parts. It writes none for a partition that has no rows.
 const SPARK_MARK: &str = "-c000";
-const YEARS: Range<u128> = 1900..2200;
 
 /// What the names of some parts prove.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,60 +69,31 @@ fn numbers(name: &[u8]) -> impl Iterator<Item = &[u8]> {
     runs(name).filter(|run| run[0].is_ascii_digit())
 }
 
-/// For names that differ only in decimal numbers. The first number counts most, which is in doubt only if a later one
-/// goes back. It may do so in a date that begins with its year, or to count from zero again.
+/// For names that differ only in decimal numbers. The first counts most. After a year, that is beyond doubt. Otherwise a
+/// later one may go back only to count afresh, and the numbers must not be dates in another order.
 fn by_numbers(names: &[&[u8]]) -> Option<Vec<Key>> {
     let key = |name: &&[u8]| numbers(name).map(crate::parse_word).collect();
     let keys: Vec<Key> = names.iter().map(key).collect::<Option<_>>()?;
-    // As in `31012024`.
-    let ends_in_year =
-        |number: u128| (10_000..100_000_000).contains(&number) && YEARS.contains(&(number % 10_000));
-    let varies = |place: usize| keys.iter().any(|key| key[place] / 10_000 != keys[0][place] / 10_000);
-    if (0..keys[0].len()).any(|place| varies(place) && keys.iter().all(|key| ends_in_year(key[place]))) {
-        return None;
-    }
-    let year = (0..keys[0].len()).find(|&place| keys.iter().all(|key| begins_with_year(key[place])));
-    let varying =
-        Vec::from_iter((0..keys[0].len()).filter(|&at| keys.iter().any(|key| key[at] != keys[0][at])));
-    let may_be_days = year.is_none()
-        && varying.len() > 1
-        && keys.iter().all(|key| varying[..2].iter().all(|&place| (1..=31).contains(&key[place])));
-    let follows = |before: &Key, after: &Key| {
-        let Some(first) = (0..before.len()).find(|&place| before[place] != after[place]) else {
-            return false;
-        };
-        // Days with no year skip where one has ended. Ranges of rows skip too, but each begins where the last has ended.
-        if may_be_days
-            && first == varying[0]
-            && varying.iter().all(|&place| after[first] - 1 != before[place])
-        {
-            return false;
-        }
-        let mut fallen = (first..before.len()).filter(|&place| after[place] < before[place]);
-        fallen.all(|place| after[place] == 0 || year.is_some_and(|year| year <= first))
-    };
-    let mut sorted = Vec::from_iter(&keys);
+    let mut sorted = Vec::from_iter(keys.iter().zip(names));
     sorted.sort();
-    // As in `310124`, which may begin with its day or with its year.
-    let day_first = |key: &&Key| {
-        let number = key[*varying.first()?];
-        let (day, month) = (number / 10_000, number / 100 % 100);
-        (year.is_none() && (1..=31).contains(&day) && (1..=12).contains(&month)).then_some((
-            number % 100,
-            month,
-            day,
-        ))
-    };
-    if sorted.iter().map(day_first).collect::<Option<Vec<_>>>().is_some_and(|dates| !dates.is_sorted()) {
-        return None;
+    let (start, width) = (sorted[0].0, keys[0].len());
+    let year = (0..width).find(|&place| keys.iter().all(|key| calendar::begins_with_year(key[place])));
+    let follows_year = |place: usize| year.is_some_and(|year| year <= place);
+    let (mut is_unbroken, mut varying) = (true, width);
+    for pair in sorted.windows(2) {
+        let (before, after) = (pair[0].0, pair[1].0);
+        let first = (0..width).find(|&place| before[place] != after[place])?;
+        let mut fallen = (first..width).filter(|&place| after[place] < before[place]);
+        if !follows_year(first) && fallen.clone().any(|place| after[place] > 1) {
+            return None;
+        }
+        // A range of rows begins where the last has ended.
+        is_unbroken &=
+            before[first..].contains(&(after[first] - 1)) && fallen.all(|place| after[place] == start[place]);
+        varying = varying.min(first);
     }
-    sorted.windows(2).all(|pair| follows(pair[0], pair[1])).then_some(keys)
-}
-
-/// As `2024`, `202401` and `20240131` do.
-fn begins_with_year(number: u128) -> bool {
-    let is_month = |number: u128| YEARS.contains(&(number / 100)) && (1..=12).contains(&(number % 100));
-    YEARS.contains(&number) || is_month(number) || is_month(number / 100)
+    let runs = Vec::from_iter(sorted.iter().map(|(_, name)| numbers(name).skip(varying).collect()));
+    (follows_year(varying) || !calendar::has_other_order(&runs, is_unbroken)).then_some(keys)
 }
 
 /// For names that begin to differ in a count: in decimal, in hexadecimal as from Polars, or in letters as from `split`.
@@ -212,6 +183,10 @@ mod tests {
             "20240130_2300 20240131_0100",
             "202401302000 202401312000",
             "rows-1-10 rows-11-20",
+            "1-1 1-2 2-1",
+            "run1-part1 run1-part2 run2-part1 run2-part2 run3-part1",
+            "001-001 001-002 002-001",
+            "01 02 03",
             "part-0-4711 part-1-815",
         ] {
             assert_eq!(order(names), Order::Counted { gap: None }, "{names}");
@@ -237,6 +212,15 @@ mod tests {
             "12-30 12-31 01-01",
             "30-12 31-12 01-01",
             "part-0-1700000005 part-0-1700000009 part-1-1700000005",
+            "11 12 01 02",
+            "day-30 day-31 day-1",
+            "week-52 week-1 week-2",
+            "1230 1231 0101",
+            "122023 012024",
+            "2-1 1-2",
+            "1-1-2024 2-1-2024 1-2-2024",
+            "01-01-24 02-01-24 01-02-24",
+            &Vec::from_iter((0..59).map(|day| format!("{}-{}", day % 31 + 1, day / 31 + 1))).join(" "),
             "part-i part-ii part-iii part-iv",
         ] {
             assert_eq!(order(names), Order::Unknown, "{names}");
@@ -248,6 +232,8 @@ mod tests {
         for (names, after, is_usual) in [
             ("part-0 part-1 part-3", "part-1", false),
             ("part-0 part-2", "part-0", false),
+            ("part-1 part-2 part-10", "part-2", false),
+            ("2024-01 2024-02 2024-12", "2024-02", true),
             ("0-of-3 1-of-3", "0-of-3", false),
             ("rows-0 rows-100 rows-300", "rows-100", false),
             ("00000000 00000001 0000000b", "00000001", false),

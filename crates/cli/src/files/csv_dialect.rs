@@ -203,6 +203,9 @@ impl Dialect {
                         Err(_) => Cell::text(&word),
                     },
                 ),
+                Err(_) if marker.claim == Claim::Perhaps => {
+                    take(number, Cell::text(row.get(marker.position)))
+                }
                 Err(doubt) => take(number, Cell::Doubtful(&doubt.to_string())),
             }?;
         }

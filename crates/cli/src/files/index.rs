@@ -2,10 +2,11 @@
 
 use std::fmt;
 
-use anyhow::{Result, bail, ensure};
-use farline_files::{Inexact, Number, exact_integer, quote};
-use twox_hash::XxHash3_128;
+use anyhow::{Result, anyhow, bail, ensure};
+use farline_files::{Inexact, Number, exact_integer, quote, value_of};
+use twox_hash::XxHash3_64;
 
+use super::numbering::Numbering;
 use super::roles::{Claim, Marker};
 
 /// One value of such a column, in any format.
@@ -39,6 +40,14 @@ impl Cell<'_> {
         }
     }
 
+    /// The ids for which it may stand: by its value, as `12.000` does, and by its digits, as `v12` and `1,005` do.
+    fn guesses(self) -> [Option<i128>; 2] {
+        let Cell::Number(Number::Text(text)) = self else { return [None; 2] };
+        let digits =
+            String::from_iter(text.iter().filter(|byte| byte.is_ascii_digit()).map(|&byte| char::from(byte)));
+        [value_of(text).and_then(|it| exact_integer(Number::Double(it)).ok()), digits.parse().ok()]
+    }
+
     fn is_missing(self) -> bool {
         match self {
             Cell::Number(Number::Single(float)) => float.is_nan(),
@@ -67,17 +76,19 @@ pub struct Index {
     last: Option<(i128, u64)>,
     /// The last section into which it has counted on from an earlier one, by the row with which that begins.
     pub continued_into: Option<u64>,
+    /// Whether it has words, and whether it has anything but integers.
     has_words: bool,
+    has_others: bool,
     /// By how many its words outnumber its integers. Some hashes and names have only digits.
     lead_of_words: i64,
     /// The number in the last word, if that was like `v12`.
     last_in_word: Option<u64>,
     has_begun_again: bool,
     has_jumped: bool,
-    /// Of all its integers.
-    least: i128,
-    count: u64,
-    sum_of_hashes: u128,
+    /// By each of the [guesses](Cell::guesses).
+    numberings: [Numbering; 2],
+    /// Of its integers with their rows, if it is an index that may give the ids.
+    digest: u64,
 }
 
 impl Index {
@@ -88,13 +99,13 @@ impl Index {
             last: None,
             continued_into: None,
             has_words: false,
+            has_others: false,
             lead_of_words: 0,
             last_in_word: None,
             has_begun_again: false,
             has_jumped: false,
-            least: i128::MAX,
-            count: 0,
-            sum_of_hashes: 0,
+            numberings: Default::default(),
+            digest: 0,
         }
     }
 
@@ -103,7 +114,14 @@ impl Index {
     #[inline]
     pub fn take(&mut self, cell: Cell, row: u64, section: u64) -> Result<Option<u64>> {
         let claim = self.marker.claim;
-        let integer = match cell.integer() {
+        let integer = cell.integer();
+        if claim == Claim::Perhaps || (claim == Claim::Index && integer.is_err()) {
+            let guesses = integer.map_or_else(|_| cell.guesses(), |integer| [Some(integer); 2]);
+            for (numbering, guess) in self.numberings.iter_mut().zip(guesses) {
+                guess.into_iter().for_each(|number| numbering.add(number));
+            }
+        }
+        let integer = match integer {
             Ok(integer) => integer,
             Err(why) => return self.take_other(cell, why).map(|()| None),
         };
@@ -112,38 +130,37 @@ impl Index {
         if let Some((last, last_row)) = self.last.replace((integer, row)) {
             if last.checked_add((row - last_row).into()) == Some(integer) {
                 self.continued_into = if last_row < section { Some(section) } else { self.continued_into };
-            } else if row == section && integer == first && matches!(first, 0 | 1) && claim != Claim::CalledId
+            } else if (row == section || claim == Claim::Ids)
+                && integer == first
+                && matches!(first, 0 | 1)
+                && claim != Claim::CalledId
             {
                 self.has_begun_again = true;
             } else {
                 self.has_jumped = true;
-                let may_jump = matches!(claim, Claim::Ids | Claim::Perhaps) || self.lead_of_words > 0;
+                let may_jump =
+                    matches!(claim, Claim::Ids | Claim::Rival | Claim::Perhaps) || self.lead_of_words > 0;
                 ensure!(may_jump, "{self} goes from {last} to {integer}, {}", self.dilemma());
             }
         }
-        match claim {
-            Claim::Ids => match integer.try_into() {
-                Ok(id) => return Ok(Some(id)),
-                Err(_) => bail!("{self} has {integer}, which is no record's id"),
-            },
-            Claim::Perhaps => {
-                (self.least, self.count) = (self.least.min(integer), self.count + 1);
-                self.sum_of_hashes = self.sum_of_hashes.wrapping_add(hash(integer));
-            }
-            Claim::CalledId | Claim::Index => {}
+        if claim == Claim::Rival || (claim == Claim::Ids && self.marker.title.is_empty()) {
+            self.digest =
+                self.digest.wrapping_add(XxHash3_64::oneshot_with_seed(row, &integer.to_le_bytes()));
         }
-        Ok(None)
+        let id = (claim == Claim::Ids).then(|| integer.try_into()).transpose();
+        id.map_err(|_| anyhow!("{self} has {integer}, which is no record's id"))
     }
 
     /// An index of words, dates or fractions cannot be meant to give the ids.
     fn take_other(&mut self, cell: Cell, why: Inexact) -> Result<()> {
+        self.has_others = true;
         let may_be_integer =
             matches!(why, Inexact::Rounded | Inexact::Thousands) || matches!(cell, Cell::Doubtful(_));
         let claim = self.marker.claim;
         match claim {
             Claim::CalledId if why == Inexact::NoNumber && self.take_name(cell) => self.has_words = true,
             Claim::Ids => bail!("{self} gives the ids, and {}", cell.explain(why)),
-            Claim::Perhaps => {}
+            Claim::Perhaps | Claim::Rival => {}
             Claim::Index if cell.is_missing() => {}
             Claim::Index if self.has_words || !may_be_integer => {
                 self.has_words |= why == Inexact::NoNumber;
@@ -181,15 +198,19 @@ impl Index {
                 || !self.has_begun_again,
             "the index counts the rows of each part afresh, so it cannot give the records' ids; leave out --id-column"
         );
-        let may_be_ids =
-            self.has_jumped && self.count == rows && [0, 1, first_id.into()].contains(&self.least);
-        let expected = || (self.least..self.least + i128::from(rows)).map(hash).fold(0, u128::wrapping_add);
         ensure!(
-            !may_be_ids || self.sum_of_hashes != expected(),
+            !self.numberings.iter().any(|it| it.is_shuffled(rows, first_id)),
             "{self} numbers the rows in another order than theirs, {}",
             self.dilemma()
         );
         Ok(())
+    }
+
+    /// Whether this is a second index, with other integers than the one that gives the `ids`.
+    pub fn contradicts(&self, ids: &Index) -> bool {
+        (self.marker.claim, ids.marker.claim) == (Claim::Rival, Claim::Ids)
+            && !self.has_others
+            && self.digest != ids.digest
     }
 
     /// Where it begins, if that is neither where a count does nor at the record `first_id`, which R counts from one.
@@ -201,8 +222,9 @@ impl Index {
     }
 
     fn dilemma(&self) -> String {
+        let respelling = if self.has_others { "write them as plain integers and " } else { "" };
         format!(
-            "so either it or the order of the rows may give the records' ids; give --id-column '{}', or put the rows in \
+            "so either it or the order of the rows may give the records' ids; {respelling}give --id-column '{}', or put the rows in \
              the order of the records and write them without it",
             self.marker.title
         )
@@ -222,8 +244,4 @@ impl fmt::Display for Marker {
             title => write!(formatter, "the column {title:?}"),
         }
     }
-}
-
-fn hash(integer: i128) -> u128 {
-    XxHash3_128::oneshot(&integer.to_le_bytes())
 }

@@ -5,6 +5,7 @@ mod csv;
 mod csv_dialect;
 mod index;
 mod npy;
+mod numbering;
 mod parquet;
 mod parquet_cells;
 mod placing;

@@ -122,6 +122,14 @@ impl Placing {
     }
 
     pub fn finish(&self) -> Result<()> {
+        if let Some(rival) = self.indexes.iter().find(|it| self.indexes.iter().any(|ids| it.contradicts(ids)))
+        {
+            bail!(
+                "it has two indexes that differ, and only one can give the ids; give --id-column '{}' for {rival}, or \
+                 write the rows without that",
+                rival.marker.title
+            );
+        }
         self.indexes.iter().try_for_each(|index| index.finish(self.rows_before, self.first_id.unwrap_or(0)))
     }
 }

@@ -101,6 +101,8 @@ pub struct Marker {
 pub enum Claim {
     /// It gives the ids.
     Ids,
+    /// It could be the index that is to give them as well as the one that does, so it must say the same.
+    Rival,
     /// It is called `id`, so it must count the rows.
     CalledId,
     /// It must count the rows, as far as it has integers.
@@ -151,6 +153,7 @@ impl Roles {
             let claim = match field {
                 _ if gives_ids => Some(Claim::Ids),
                 Some(_) => (title.origin != Origin::Unsaid && ids.is_none()).then_some(Claim::Perhaps),
+                None if asks_for_index && title.is_of_row_names() => Some(Claim::Rival),
                 None => claim_of_other(wanted, title, position)?.filter(|_| ids.is_none()),
             };
             markers.extend(claim.map(|claim| Marker {

@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use super::{Scene, assert_modularity, common};
+use super::stepping::{MOVING, send};
+use super::{Scene, assert_modularity, common, fail, succeed};
 
 #[test]
 fn the_unfinished_runs_in_a_checkpoint_of_an_earlier_release_are_resumed() {
@@ -30,4 +32,37 @@ fn the_unfinished_runs_in_a_checkpoint_of_an_earlier_release_are_resumed() {
     assert_modularity(&graph.concat(), &scene.read_by_manifest("out0"), found[1]);
     assert!(found.iter().all(|&modularity| modularity > 0.5), "{found:?}");
     assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_run_whose_files_an_earlier_release_has_misread_is_not_resumed() {
+    let (scene, kept) =
+        (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/misread"));
+    common::succeed(scene.command("restore --from").arg(Path::new(kept).join("disk")));
+    std::os::unix::fs::symlink(kept, scene.sandbox.path("misread")).unwrap();
+    let resume = |graph| scene.start(&format!("louvain misread/{graph} --run {graph} --workers 2"));
+    for (graph, reason) in
+        [("vertices", "as another graph"), ("weights", "as another graph"), ("gaps", "this one refuses")]
+    {
+        fail(resume(graph), reason);
+        succeed(scene.start(&format!("discard {graph}")));
+    }
+    let end = resume("right").wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&end.stderr);
+    assert!(end.status.success() && said.contains("going on with"), "{said}");
+    assert_eq!(scene.tables(), [""; 0]);
+}
+
+#[test]
+fn a_run_that_took_its_names_literally_is_resumed_only_so() {
+    let scene = Scene::new();
+    scene.write("graph", &format!("{}ann nan\n", super::NAMED));
+    let mut run = scene.start_stepped("louvain graph --workers 1 --literal-names");
+    let held = run.lead_to(MOVING);
+    let part = run.set_free();
+    send(part.id(), Signal::TERM);
+    fail(part, "is kept");
+    drop(held);
+    fail(scene.start("louvain graph --workers 1"), "was begun with --literal-names");
+    assert!(succeed(scene.start("louvain graph --workers 1 --literal-names")).contains("8 edges"));
 }

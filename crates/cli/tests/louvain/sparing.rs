@@ -64,6 +64,28 @@ fn streams_lead_no_output_into_the_graph() {
 }
 
 #[test]
+fn a_graph_from_a_pipe_replaces_no_file_that_may_have_been_filtered_into_it() {
+    let scene = prepare();
+    let pipe = |out: &str| {
+        let mut piped = scene
+            .command(&format!("louvain /dev/stdin --workers 1 --out {out}"))
+            .stdin(Stdio::piped())
+            .spawn()
+            .unwrap();
+        piped.stdin.take().unwrap().write_all(&BOWTIE.as_bytes()[4..]).unwrap();
+        piped
+    };
+    for source in [BOWTIE, super::WEIGHTED, "from,to\n1,2\n", "\x1f\x08\0\0"] {
+        scene.write("source", source);
+        fail(pipe("source"), REFUSAL);
+        assert_eq!(scene.read("source"), source);
+    }
+    for out in ["out --levels", "out", "out"] {
+        assert!(succeed(pipe(out)).contains("6 edges"));
+    }
+}
+
+#[test]
 fn no_part_writes_into_the_share_of_another() {
     let scene = prepare();
     for out in ["parts/0", "alias/new", "linked"] {

@@ -72,6 +72,23 @@ fn a_missing_or_rounded_id_is_no_vertex() {
 }
 
 #[test]
+fn one_number_is_one_vertex_however_it_is_written_or_else_is_refused() {
+    let scene = Scene::new();
+    let ending = |graph: &str, end: &str| graph.replace(' ', "\t").replace('\n', &format!("{end}\n"));
+    let with_zero = format!("{BOWTIE}6 0\n");
+    for end in [",0", ",00e+00", ".000", ",000"] {
+        assert_read_as(&scene, "", &ending(&with_zero, end), &with_zero, 0, "");
+    }
+    for graph in [ending(BOWTIE, ".000"), ending(BOWTIE, "") + "6\t1,005\n1005\t1\n"] {
+        refuse(&scene, "", &graph, "a mark between thousands");
+        assert_read_as(&scene, "--literal-names", &graph, &graph.replace('\t', " "), 0, "");
+    }
+    let grouped = ending(BOWTIE, "") + "6\t1,005\n1,000\t1\n";
+    assert_read_as(&scene, "", &grouped, &grouped.replace('\t', " "), 0, "");
+    refuse(&scene, "", "1;2\n2;1,23457E+11\n", "rounded");
+}
+
+#[test]
 fn a_row_that_lacks_a_field_is_no_edge() {
     let scene = Scene::new();
     refuse(&scene, "", "from\tto\nPier 1\tPier 2\nPier 7\nPier 2\tPier 3\n", "line 3: expected two vertices");

@@ -283,3 +283,39 @@ fn an_index_of_hashes_says_nothing_though_some_have_only_digits() {
     lab.run("load t in");
     assert_eq!(lab.run("export t -"), "label\n1\n2\n3\n4\n5\n");
 }
+
+#[test]
+fn the_records_ids_in_another_order_are_noticed_in_any_spelling() {
+    let lab = Lab::new();
+    for (title, spelling) in [("", "vN"), ("node", "vN"), ("node", "N.000"), ("node", "N,000")] {
+        let write = |ids: [u32; 4]| {
+            let rows = ids.map(|id| format!("{};{}\n", spelling.replace('N', &id.to_string()), id + 9));
+            lab.folder(&[("t.csv", &format!("{title};label\n{}", rows.concat()))]);
+        };
+        write([3, 1, 4, 2]);
+        lab.refuses("in --fields label", "in another order");
+        write([1, 2, 3, 4]);
+        lab.loads("in --fields label");
+    }
+}
+
+#[test]
+fn an_index_gives_no_ids_beside_another_that_differs_or_if_it_begins_again_within_a_file() {
+    let lab = Lab::new();
+    lab.folder(&[("t.csv", ",Unnamed: 0,label\n0,2,12\n1,0,10\n2,3,13\n3,1,11\n")]);
+    lab.refuses("in --id-column=", "two indexes that differ");
+    lab.folder(&[("t.csv", ",Unnamed: 0,label\n2,2,12\n0,0,10\n3,3,13\n1,1,11\n")]);
+    lab.loads("in --id-column=");
+    lab.folder(&[("t.csv", ",label\n0,10\n1,11\n0,12\n1,13\n")]);
+    lab.refuses("in --id-column=", "afresh");
+}
+
+#[test]
+fn parts_may_be_counted_twice_over_but_not_by_months_that_span_a_new_year() {
+    let lab = Lab::new();
+    let parts = ["label\n10\n", "label\n11\n", "label\n12\n13\n"];
+    lab.folder(&Vec::from_iter(["1-1.csv", "1-2.csv", "2-1.csv"].into_iter().zip(parts)));
+    lab.loads("in");
+    lab.folder(&Vec::from_iter(["11.csv", "12.csv", "01.csv"].into_iter().zip(parts)));
+    lab.refuses("in", "do not count them");
+}

@@ -63,4 +63,14 @@ pub struct State {
     pub last_pass_modularity: f64,
     /// The figures so far. Until the end, its modularity is partly what moves were reckoned to gain.
     pub summary: Summary,
+    /// The [rules](crate::input::RULES) by which the files were read, and whether their names were taken literally.
+    pub rules: u32,
+    pub has_literal_names: bool,
+}
+
+impl State {
+    /// The last two fields are zero where they were not written.
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(&[bytes, &[0; 2]].concat())
+    }
 }

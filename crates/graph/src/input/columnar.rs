@@ -8,7 +8,8 @@ use farline_files::{Inexact, Number, exact_integer, quote};
 
 use super::outline::{Outline, Titles};
 use super::rows::Rows;
-use super::{Columns, Layout, header};
+use super::values::Values;
+use super::{Columns, Layout, header, vertices};
 
 /// One value of a row.
 #[derive(Clone, Copy)]
@@ -21,11 +22,30 @@ pub enum Cell<'a> {
 }
 
 /// Picks among columns with these titles. Those that `hold_numbers` may be weights.
-pub fn choose(titles: &[String], hold_numbers: impl Fn(usize) -> bool, layout: Layout) -> Result<Columns> {
+pub fn choose(
+    titles: &[String],
+    hold_numbers: impl Fn(usize) -> bool,
+    values: impl Fn(usize) -> Result<Values>,
+    layout: Layout,
+) -> Result<Columns> {
     match layout.columns {
         Some(columns) => Ok(columns),
-        None => header::columns_among(&Vec::from_iter(titles.iter().map(String::as_bytes)), hold_numbers),
+        None => {
+            header::columns_among(&Vec::from_iter(titles.iter().map(String::as_bytes)), hold_numbers, values)
+        }
     }
+}
+
+/// A column's first cells, as text would have them.
+pub fn values(cells: &[Cell]) -> Values {
+    let spell = |cell: &Cell| match *cell {
+        Cell::Signed(number) => number.to_string().into(),
+        Cell::Unsigned(number) => number.to_string().into(),
+        Cell::Single(number) => number.to_string().into(),
+        Cell::Double(number) => number.to_string().into(),
+        Cell::Text(text) => text.to_vec(),
+    };
+    Values(cells.iter().map(spell).collect())
 }
 
 /// Takes a file's rows as edges.
@@ -33,6 +53,9 @@ pub struct Intake<'a> {
     pub rows: &'a mut Rows,
     name: &'a Path,
     ends: [Vec<u8>; 2],
+    /// Whether a word may stand for a missing value here, and whether `NA` is a name all the same.
+    may_be_gap: fn(&[u8]) -> bool,
+    has_codes: bool,
 }
 
 impl<'a> Intake<'a> {
@@ -60,14 +83,27 @@ impl<'a> Intake<'a> {
             has_weights: Some(columns.weight.is_some()),
         });
         Ok((
-            Self { rows, name, ends: Default::default() },
+            Self { rows, name, ends: Default::default(), may_be_gap: |_| false, has_codes: false },
             columns.ends.into_iter().chain(columns.weight).collect(),
         ))
     }
 
+    /// Holds each name that `may_be_gap` to the rule for text with no quotes. `ends` has the first names.
+    pub fn refuse_gaps(&mut self, ends: [Values; 2], may_be_gap: fn(&[u8]) -> bool) {
+        self.may_be_gap = may_be_gap;
+        self.has_codes = ends.iter().any(|end| vertices::are_codes(end.0.iter().map(Vec::as_slice)));
+    }
+
     /// Rows are counted from zero, as the programs that write them do.
     pub fn add(&mut self, row: u64, ends: [Cell; 2], weight: Option<Cell>) -> Result<()> {
-        let spelt = ends.into_iter().zip(&mut self.ends).try_for_each(|(cell, name)| cell.spell(name));
+        let spelt = ends.into_iter().zip(&mut self.ends).try_for_each(|(cell, name)| {
+            if let Cell::Text(text) = cell
+                && (self.may_be_gap)(text)
+            {
+                vertices::check_present(text, self.has_codes)?;
+            }
+            cell.spell(name)
+        });
         let weight = spelt
             .and_then(|()| weight.map(Cell::weight).transpose())
             .with_context(|| format!("row {row}"))?;

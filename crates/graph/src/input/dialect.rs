@@ -6,6 +6,7 @@ use farline_files::{DecimalMark, Row, Separator, is_title_of_row_names};
 
 use super::outline::Titles;
 use super::separator::Reading;
+use super::values::Values;
 use super::{Columns, Layout, header, row_names, vertices};
 
 const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
@@ -44,13 +45,13 @@ pub struct Decision {
 }
 
 impl Decision {
-    /// `comment` is the line above the rows.
+    /// `comment` has the lines above the rows.
     pub fn of(comment: &[u8], reading: &Reading, header_at: Option<usize>, layout: Layout) -> Result<Self> {
         let (mut dialect, body) = (Dialect::plain(reading.separator, layout), reading.body(header_at));
         let titles = match header_at {
             Some(at) => dialect.follow_header(&reading.rows[at], &body, layout)?,
             None if reading.has_attributes() => None,
-            None => dialect.follow_bare_rows(header::in_comment(comment, reading), &body, layout)?,
+            None => dialect.follow_bare_rows(comment, reading, &body, layout)?,
         };
         // With a header, a row that has a separator too many must not set the width for the rest.
         if let (Some(width), Some(first), true) =
@@ -85,7 +86,7 @@ impl Dialect {
 
     /// Learns from some rows how names and weights are written.
     pub fn follow_spelling(&mut self, rows: &[&Row]) {
-        self.has_codes = vertices::are_codes(rows, self.columns);
+        self.has_codes = vertices::have_bare_codes(rows, self.columns);
         self.has_blanks_in_names =
             rows.iter().any(|row| self.columns.ends.iter().any(|&end| row.get(end).contains(&b' ')));
         if let Some(column) = self.columns.weight {
@@ -98,13 +99,14 @@ impl Dialect {
         }
     }
 
-    /// `comment` has titles.
     fn follow_bare_rows(
         &mut self,
-        comment: Option<Row>,
+        comments: &[u8],
+        reading: &Reading,
         rows: &[&Row],
         layout: Layout,
     ) -> Result<Option<Titles>> {
+        let comment = header::in_comment(comments, reading);
         let all = Vec::from_iter(comment.iter().flat_map(Row::filled));
         let chosen = comment.as_ref().and_then(|_| layout.columns.or(header::columns(&all, rows).ok()));
         let titles = chosen.map(|columns| Titles::of(&all, columns));
@@ -117,7 +119,10 @@ impl Dialect {
             (self.columns, self.width) = (columns, Some(rows[0].width()));
             return Ok(titles);
         }
-        self.seems_numbered = rows.len() > 2 && row_names::counts_rows(rows);
+        if chosen.is_none() {
+            header::refuse_other_order(comments, reading)?;
+        }
+        self.seems_numbered = rows.len() > 2 && Values::of(rows, 0).count_rows();
         if row_names::begin_bare_rows(rows)? && rows[0].width() <= 4 {
             self.columns = Columns { ends: [1, 2], weight: (rows[0].width() == 4).then_some(3) };
             self.width = Some(rows[0].width());
@@ -144,7 +149,7 @@ impl Dialect {
         if layout.columns.is_some() {
             ensure!(
                 !(is_title_of_row_names(titles[0]) && columns.ends.contains(&0))
-                    || header::may_have_vertices_for_row_names(&titles),
+                    || header::may_have_vertices_for_row_names(&titles, body, columns),
                 "column 1 holds row names, as pandas and R write them, and --columns counts it: {}",
                 header::list(titles.iter().copied())
             );

@@ -1,10 +1,11 @@
 //! Recognises an edge list's header, and finds from its titles which columns hold the ends and the weight.
 
-use anyhow::{Result, bail, ensure};
-use farline_files::{Row, Splitter, is_number, is_title_of_row_names, quote};
+use anyhow::{Context, Result, bail, ensure};
+use farline_files::{Row, Separator, Splitter, is_number, is_title_of_row_names, quote};
 
 use super::Columns;
 use super::separator::Reading;
+use super::values::{self, Values};
 
 // Titles in lower case and without punctuation. `node1` is as likely a vertex.
 pub const SOURCES: &str = "source src from u sourceid srcid fromid fromnode fromnodeid sourcenode nodea";
@@ -83,10 +84,51 @@ pub fn find(reading: &Reading) -> Option<usize> {
     (!reading.has_attributes() && (is_header(first, &body) || is_padded_index)).then_some(at)
 }
 
-/// The titles in the comment above the rows, which is where NumPy writes them.
-pub fn in_comment(comment: &[u8], reading: &Reading) -> Option<Row> {
-    let titles = Splitter::new(reading.separator).split(comment.get(1..)?).ok()?.clone();
-    (has_usual_titles(&titles) && reading.body(None).first()?.width() == titles.width()).then_some(titles)
+/// Whether these are surely the titles of the two ends: usual ones, or a pair such as `gene1 gene2` or `user_id item_id`.
+fn name_both_ends(one: &[u8], other: &[u8]) -> bool {
+    let is_of_ids = |title: &[u8]| is_title_of_an_end(title) || title.to_ascii_lowercase().ends_with(b"_id");
+    let stems = one.split_last().zip(other.split_last());
+    (is_of_ids(one) && is_of_ids(other))
+        || stems.is_some_and(|(one, other)| one.1 == other.1 && one.0.abs_diff(*other.0) == 1)
+}
+
+/// The `comments` above the rows that have a word for each column, by any separator, from the last one up. NumPy writes
+/// its header there, just as it was given.
+fn commented<'a>(comments: &'a [u8], reading: &Reading) -> impl Iterator<Item = Row> + use<'a> {
+    let (own, width) = (reading.separator, reading.body(None).first().map(|row| row.width()));
+    let texts = comments.rsplit(|&byte| byte == b'\n').flat_map(|line| {
+        let text = &line[line.iter().take_while(|byte| b"#% \t".contains(byte)).count()..];
+        [Some(text), line.get(1..), text.splitn(2, |&byte| byte == b':').nth(1)].into_iter().flatten()
+    });
+    let split = move |text| {
+        [own]
+            .into_iter()
+            .chain(Separator::ALL)
+            .filter_map(move |it| Splitter::new(it).split(text).ok().cloned())
+    };
+    let is_title =
+        |word: &[u8]| word.is_empty() || !(is_number(word) || word.iter().all(u8::is_ascii_punctuation));
+    texts.flat_map(split).filter(move |row| Some(row.width()) == width && row.filled().all(is_title))
+}
+
+/// The usual titles in a comment above the rows.
+pub fn in_comment(comments: &[u8], reading: &Reading) -> Option<Row> {
+    commented(comments, reading).find(|row| has_usual_titles(row) && !row.get(0).ends_with(b":"))
+}
+
+/// For rows that are to be read as two vertices and a weight. Words that say otherwise may be titles, or a sentence.
+pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
+    for row in commented(comments, reading).filter(|row| row.width() == 3 && !row.get(0).ends_with(b":")) {
+        let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
+        let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
+        ensure!(
+            name_both_ends(first, second) || !(is_misplaced(first) || is_misplaced(second)),
+            "a comment above this row may give the titles of its columns: {}; give the numbers of the two vertices' \
+             columns, and of a weight's, with --columns",
+            list(row.filled())
+        );
+    }
+    Ok(())
 }
 
 fn is_header(first: &Row, body: &[&Row]) -> bool {
@@ -119,16 +161,29 @@ pub fn columns(titles: &[&[u8]], body: &[&Row]) -> Result<Columns> {
     if is_index(0) && is_index(1) {
         titles[1] = b"Unnamed: 1";
     }
-    columns_among(&titles, |column| holds_numbers(body, column))
+    columns_among(&titles, |column| holds_numbers(body, column), |column| Ok(Values::of(body, column)))
 }
 
-/// Whether the titled columns may hold fewer than two of the ends.
-pub fn may_have_vertices_for_row_names(titles: &[&[u8]]) -> bool {
+/// Whether the titled columns may hold fewer than two of the ends, as the `chosen` ones imply.
+pub fn may_have_vertices_for_row_names(titles: &[&[u8]], body: &[&Row], chosen: Columns) -> bool {
     let may_be_end = |title: &&[u8]| {
         !is_untitled(title) && ![WEIGHTS, PERHAPS_WEIGHTS].iter().any(|it| is_among(title, it))
     };
-    let rest = Vec::from_iter(titles.iter().copied().filter(may_be_end));
-    rest.len() < 2 || is_untitled(titles[1]) || lacks_source(&rest)
+    let (rest, places): (Vec<_>, Vec<_>) =
+        titles.iter().copied().zip(0..).filter(|it| may_be_end(&it.0)).unzip();
+    let is_in_doubt = |ends: [usize; 2]| {
+        let takes_all = titles.len() == 3 && chosen.weight.is_some();
+        !name_both_ends(titles[ends[0]], titles[ends[1]])
+            && (takes_all
+                || values::may_be_an_end(
+                    &Values::of(body, 0),
+                    ends.map(|end| Values::of(body, end)).each_ref(),
+                ))
+    };
+    rest.len() < 2
+        || is_untitled(titles[1])
+        || lacks_source(&rest)
+        || places.try_into().is_ok_and(is_in_doubt)
 }
 
 /// Whether the first title is the target's, and none is the source's.
@@ -138,7 +193,12 @@ fn lacks_source(titles: &[&[u8]]) -> bool {
         && !titles[1..].iter().any(|title| is_title_of_an_end(title))
 }
 
-pub fn columns_among(titles: &[&[u8]], holds_numbers: impl Fn(usize) -> bool) -> Result<Columns> {
+/// Where the titles leave a doubt, it asks for the `values` of some columns.
+pub fn columns_among(
+    titles: &[&[u8]],
+    holds_numbers: impl Fn(usize) -> bool,
+    values: impl Fn(usize) -> Result<Values>,
+) -> Result<Columns> {
     let (untitled, titled): (Vec<_>, Vec<_>) =
         (0..titles.len()).partition(|&column| is_untitled(titles[column]));
     let has_two_levels = untitled.len() > 1 && titles.iter().any(|title| is_second_level(title));
@@ -173,12 +233,18 @@ pub fn columns_among(titles: &[&[u8]], holds_numbers: impl Fn(usize) -> bool) ->
             let may_be_weight = lacks_source(&[titles[from], titles[to]])
                 || (!untitled.is_empty() && is_among(titles[to], "value"));
             ensure!(!(is_split || (may_be_weight && holds_numbers(to))), unclear());
+            for &index in untitled.iter().filter(|_| !name_both_ends(titles[from], titles[to])) {
+                ensure!(!values::may_be_an_end(&values(index)?, [&values(from)?, &values(to)?]), unclear());
+            }
             [from, to]
         }
         (_, _, &[from, to, third])
             if weight.is_none()
                 && stem_of_placeholders(&[from, to, third].map(|at| titles[at])).is_some() =>
         {
+            values::refuse_index([&values(from)?, &values(to)?, &values(third)?])
+                .ok()
+                .with_context(unclear)?;
             return Ok(Columns { ends: [from, to], weight: Some(third) });
         }
         _ => bail!(unclear()),

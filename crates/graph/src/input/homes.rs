@@ -1,9 +1,13 @@
 //! How the workers agree on the vertices' numbers. A name's hash picks the worker that numbers it, its *home*, so none holds all the names.
 
-use anyhow::{Context, Result};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use farline_files::quote;
 use twox_hash::XxHash3_64;
 
-use super::names::{NameList, Names, float_as_integer};
+use super::names::{NameList, Names};
+use super::numerals::{Numerals, float_as_integer};
 use super::oddities;
 use crate::crew::{Crew, Refusal};
 use crate::scramble::Scramble;
@@ -48,9 +52,8 @@ impl Home {
         for name in names.iter() {
             let integer = self.are_whole_numbers.then(|| float_as_integer(name)).flatten();
             let name = integer.as_deref().unwrap_or(name);
-            // Names that are nearly the same meet in one home, which can then warn of them.
-            let home = XxHash3_64::oneshot(&oddities::plainest_spelling(name)) % crew.size as u64;
-            messages[home as usize].1.push(name);
+            let home = home_of(name, crew);
+            messages[home].1.push(name);
             homes.push(home as u32);
         }
         drop(names);
@@ -69,6 +72,31 @@ impl Home {
         let address = |home: u32| Some(Address { home, place: answers[home as usize].next()? });
         homes.into_iter().map(address).collect::<Option<_>>().context("a name has no number")
     }
+
+    /// Refuses two names that may be one number or two. All workers call this together, once all names are registered.
+    pub fn refuse_twins(&self, crew: &mut Crew, numerals: Numerals, graph: &Path) -> Result<()> {
+        let mut questions = vec![Vec::new(); crew.size];
+        for (name, _) in self.names.iter() {
+            numerals
+                .meanings(name)
+                .for_each(|it| questions[home_of(&it, crew)].push((name.to_vec(), it.to_vec())));
+        }
+        let twins =
+            crew.exchange(questions)?.into_iter().flatten().find(|it| self.names.find(&it.1).is_some());
+        crew.agree(twins.map_or(Ok(()), |(name, plain)| {
+            bail!(
+                "{}: {} may have a fraction or a mark between thousands, and so be the vertex {} or another; write all ids as \
+                 plain integers, or give --literal-names if the two differ",
+                graph.display(), quote(&name),
+                quote(&plain)
+            )
+        }))
+    }
+}
+
+/// Names that are nearly the same meet in one home, which can then warn of them.
+fn home_of(name: &[u8], crew: &Crew) -> usize {
+    (XxHash3_64::oneshot(&oddities::plainest_spelling(name)) % crew.size as u64) as usize
 }
 
 /// Turns addresses into vertices. Each home has a range of those, and scrambles it, since hubs tend to come first.

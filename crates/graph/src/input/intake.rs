@@ -8,12 +8,16 @@ use super::description::Description;
 use super::doubts::Doubts;
 use super::edge_list::{self, Batch};
 use super::homes::{Address, Directory, Home};
+use super::imprint::Imprint;
+use super::names::NameList;
+use super::numerals::Numerals;
 use super::outline::Outlines;
 use super::rows::{Rows, Turns};
 use super::sample::Samples;
 use super::survey::{NameSet, Survey};
-use super::{Layout, Listing, counts, kept, names, oddities};
+use super::{Layout, Listing, counts, kept, oddities};
 use crate::clustering::level::Level;
+use crate::clustering::state::State;
 use crate::crew::{Crew, Refusal};
 use crate::edges::{Edge, Edges, Graph};
 
@@ -48,20 +52,54 @@ pub fn take_in(
     parts: usize,
     rounds: &[Option<Task>],
 ) -> Result<(Graph, Edges, Vec<String>)> {
+    let Taken { graph, edges, first_named, names, notes, .. } = take(crew, parts, rounds, 0)?;
+    kept::keep(crew, graph, first_named, &names)?;
+    Ok((graph, edges, notes))
+}
+
+/// Reads the files again, and returns whether they have the graph that the run has stored.
+pub fn is_stored(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], state: &State) -> Result<bool> {
+    let Taken { graph, edges, first_named, names, are_scaled, .. } =
+        take(crew, parts, rounds, state.graph.vertices)?;
+    let (read, stored) =
+        (Imprint::of_edges(crew, edges, first_named, &names)?, Imprint::of_stored(crew, state)?);
+    Ok(graph.edges == state.graph.edges && read.matches(stored, graph, are_scaled))
+}
+
+/// The whole graph, and this worker's share of it.
+struct Taken {
+    graph: Graph,
+    /// Whether the weights are others than the files have.
+    are_scaled: bool,
+    edges: Edges,
+    /// The names are those of the vertices from this one on.
+    first_named: u32,
+    names: NameList,
+    notes: Vec<String>,
+}
+
+/// The cluster is known to have `room` for so many vertices.
+fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Result<Taken> {
     let description = describe(crew, rounds)?;
     let mut readings = rounds
         .iter()
-        .map(|task| read(crew, task.as_ref(), description.as_ref()))
+        .map(|task| read(crew, task.as_ref(), description.as_ref(), room))
         .collect::<Result<Vec<_>>>()?;
     let outlines =
         readings.iter().map(|it| it.doubts.files.outlines.clone()).fold(Outlines::default(), Outlines::merge);
     crew.reduce(outlines, Outlines::merge)?.refuse_misfits().map_err(Refusal::of)?;
     let elsewhere = (parts > 1).then(|| find_witnesses(crew, &readings)).transpose()?;
-    let mut own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
-    let are_whole_numbers = crew.reduce(own_names.all(names::is_whole_number), |one, other| one && other)?;
-    drop(own_names);
+    let own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
+    let numerals = crew.reduce(Numerals::of(own_names), Numerals::merge)?;
+    let are_whole_numbers = numerals.are_whole();
     let mut home = Home::new(parts, are_whole_numbers);
     let batches = register(crew, &mut home, &mut readings)?;
+    if let Some(Task { listing: Listing { files, .. }, .. }) = rounds.iter().flatten().next()
+        && numerals.are_in_doubt()
+        && !files.layout.has_literal_names
+    {
+        home.refuse_twins(crew, numerals, files.name())?;
+    }
     let notes = judge(crew, &home, readings, elsewhere.as_ref(), are_whole_numbers)?;
 
     let (directory, scale) = (Directory::new(crew, &home)?, agree_on_scale(crew, &batches)?);
@@ -90,8 +128,7 @@ pub fn take_in(
     })?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
     ensure!(graph.degree > 0, Refusal(format!("the graph has no {lack}")));
-    kept::keep(crew, graph, first_named, &names)?;
-    Ok((graph, edges, notes))
+    Ok(Taken { graph, are_scaled: scale(1.0) != 1, edges, first_named, names, notes })
 }
 
 /// Every worker comes to the same description, from the samples of all the files of all the parts.
@@ -133,13 +170,14 @@ fn read<'a>(
     crew: &mut Crew,
     task: Option<&'a Task>,
     description: Option<&Description>,
+    room: u32,
 ) -> Result<Reading<'a>> {
     let rows = task.map_or(Ok(Rows::default()), |task| {
         super::read(&task.listing, description, task.turns(crew), &|| Ok(crew.group.check()?))
     });
     let rows = crew.agree(rows)?;
     // One short line can ask for more vertices than a worker could name.
-    if let Some((vertices, place)) = crew.reduce(rows.matrix.clone(), Option::max)? {
+    if let Some((vertices, place)) = crew.reduce(rows.matrix.clone(), Option::max)?.filter(|it| it.0 > room) {
         let fits = (crew.rank == 0).then(|| Level::lacks_room(crew, vertices)).transpose()?.flatten();
         crew.agree(fits.map_or(Ok(()), |reason| {
             Err(anyhow!(

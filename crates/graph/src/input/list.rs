@@ -10,7 +10,7 @@ use super::dialect::Dialect;
 use super::first_row::FirstRow;
 use super::parser::Parser;
 use super::rows::Rows;
-use super::sample::Sample;
+use super::sample::{self, Sample};
 use super::{Beginning, Layout, foreign, header, matrix_market, remarks, unended};
 
 struct List<'a> {
@@ -36,24 +36,34 @@ pub fn read(
         Separator::ALL.map(plain).map(Parser::new).into_iter().filter(|_| description.is_none()),
     );
     let mut list = List::new(rows, description.map_or(plain(Separator::Space), |it| it.decision.dialect));
+    let mut comments = Vec::new();
     let beginning = super::pass_comments(lines, layout, |line| {
+        sample::remember(&mut comments, line.text);
         list.take_comment(line);
         others.iter_mut().for_each(|parser| list.comments.note(line, parser));
     })?;
     match beginning {
         Beginning::Matrix => return matrix_market::read(lines, rows),
         Beginning::Nothing => list.close(lines),
-        Beginning::Row => read_rows(list, lines, description.context("it has gained rows")?, layout)?,
+        Beginning::Row => {
+            let sample = Sample::take(lines, &comments, layout)?;
+            read_rows(list, lines, &sample, description.context("it has gained rows")?, layout)?;
+        }
     }
     Ok(())
 }
 
 /// `lines` is at the first row.
-fn read_rows(mut list: List, lines: &mut Lines, description: &Description, layout: Layout) -> Result<()> {
-    let sample = Sample::take(lines, &list.previous_comment, layout)?;
+fn read_rows(
+    mut list: List,
+    lines: &mut Lines,
+    sample: &Sample,
+    description: &Description,
+    layout: Layout,
+) -> Result<()> {
     let Fit { dialect, opening, outline } =
-        description.fit(&sample, layout).map_err(|it| sample.explain(it))?;
-    list.parser = Parser::for_rows_like(&sample, dialect);
+        description.fit(sample, layout).map_err(|it| sample.explain(it))?;
+    list.parser = Parser::for_rows_like(sample, dialect);
     let (repeated, mut held) = list.open(lines, &opening, description, layout)?;
 
     let mut row_numbers = 0..;

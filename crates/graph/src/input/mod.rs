@@ -4,13 +4,14 @@
 //!
 //! | file | role |
 //! | --- | --- |
-//! | `intake`, `kept` | the whole stage, and what it leaves in the store |
+//! | `intake`, `kept`, `imprint` | the whole stage, what it leaves in the store, and whether that is still the graph |
 //! | `files` | where a part's files are, and that they stay what they were |
 //! | `sample`, `description`, `outline` | one description for all the files of all the parts, to which each is held |
 //! | `dialect` | how a list is laid out, from its first lines |
 //! | `separator`, `header`, `row_names` | the three questions of that |
 //! | `parser`, `remarks` | from a row to an edge, given the dialect |
-//! | `vertices` | what a name may look like |
+//! | `values` | whether a column is an index, in any format |
+//! | `vertices`, `numerals` | what a name may look like, and which names are one number |
 //! | `list`, `rows`, `edge_list` | one file's lines, a worker's turns at them, and its edges |
 //! | `doubts`, `survey`, `first_row`, `comments`, `counts`, `oddities` | the doubts that only the whole graph settles |
 //! | `names`, `homes` | the vertices' numbers |
@@ -32,12 +33,14 @@ mod first_row;
 mod foreign;
 mod header;
 mod homes;
+mod imprint;
 pub mod intake;
 pub mod kept;
 mod list;
 mod matrix_market;
 mod names;
 mod npy;
+mod numerals;
 mod oddities;
 mod outline;
 mod parquet;
@@ -50,6 +53,7 @@ mod separator;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod values;
 mod vertices;
 
 use std::fs::File;
@@ -68,6 +72,10 @@ pub use files::{Files, Listing};
 use rows::{Rows, Turns};
 use sample::{Sample, Samples};
 
+/// Raise it when a release reads any file as another graph than the last did, or refuses it. A run that was begun under
+/// other rules then reads its files again before it goes on.
+pub const RULES: u32 = 1;
+
 /// What the user has said about an edge list. The rest is found out from the file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Layout {
@@ -77,7 +85,7 @@ pub struct Layout {
     pub separator: Option<Separator>,
     /// The columns to read. Others are then allowed.
     pub columns: Option<Columns>,
-    /// Whether a name is taken even if it looks like something else. No graph is read as another for that, so a run does not store it.
+    /// Whether a name is taken even if it looks like something else. No graph is read as another for that, so it is no part of a digest.
     #[serde(skip)]
     pub has_literal_names: bool,
 }
@@ -146,7 +154,7 @@ fn sample(listing: &Listing, turns: Turns, check: Check) -> Result<Samples> {
 
 fn sample_text(input: impl BufRead, name: &Path, layout: Layout) -> Result<Samples> {
     let (mut lines, mut comment) = (Lines::new(input, name)?, Vec::new());
-    Ok(match pass_comments(&mut lines, layout, |line| line.text.clone_into(&mut comment))? {
+    Ok(match pass_comments(&mut lines, layout, |line| sample::remember(&mut comment, line.text))? {
         Beginning::Row => Samples::of(Sample::take(&mut lines, &comment, layout)?, layout),
         Beginning::Matrix | Beginning::Nothing => Samples::default(),
     })

@@ -4,7 +4,6 @@
 use std::hash::{Hash, Hasher};
 
 use anyhow::{Context, Result};
-use farline_files::{Number, exact_integer};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -184,25 +183,10 @@ impl From<Vec<u8>> for NameList {
     }
 }
 
-/// If all names are, `2`, `2.0` and `2e+00` are one vertex: pandas, R and NumPy write ids as their columns' types have it.
-pub fn is_whole_number(name: &[u8]) -> bool {
-    is_integer(name) || float_as_integer(name).is_some()
-}
-
 /// With a leading zero it is a code, and not the same as the number.
 pub fn is_integer(name: &[u8]) -> bool {
     let digits = name.strip_prefix(b"-").unwrap_or(name);
     digits.iter().all(u8::is_ascii_digit) && !matches!(digits, [] | [b'0', _, ..])
-}
-
-/// With neither a point nor a sign in its exponent, as in `12e3`, it is more likely hexadecimal.
-pub fn is_float(name: &[u8]) -> bool {
-    name.contains(&b'.') || name.iter().skip(1).any(|&byte| byte == b'+')
-}
-
-pub fn float_as_integer(name: &[u8]) -> Option<Name> {
-    let integer = is_float(name).then(|| exact_integer(Number::Text(name)))?.ok()?;
-    Some(Name::from_slice(itoa::Buffer::new().format(integer).as_bytes()))
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{BufReader, Seek};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -10,7 +11,8 @@ use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 
 use super::columnar::{self, Cell, Intake};
 use super::rows::{Rows, TURN_ROWS};
-use super::{Columns, Layout};
+use super::values::{self, Values};
+use super::{Columns, Layout, sample};
 use crate::Check;
 
 pub const MAGIC: &[u8] = farline_files::NPY_MAGIC;
@@ -24,6 +26,23 @@ struct Column {
     stride: usize,
 }
 
+impl Column {
+    /// Those of some `rows`, which are read into `piece`. There are none if they are of another type.
+    fn cells<'a>(
+        &self,
+        (file, start): (&File, u64),
+        rows: Range<u64>,
+        piece: &'a mut Vec<u8>,
+    ) -> Result<Option<Vec<Cell<'a>>>> {
+        let Self { kind, offset, stride } = self;
+        let Some(last) = (rows.end - rows.start).checked_sub(1) else { return Ok(Some(Vec::new())) };
+        let cell_bytes = kind.num_bytes().filter(|&bytes| bytes > 0).context("a column is empty")?;
+        piece.resize(last as usize * stride + cell_bytes, 0);
+        file.read_exact_at(piece, start + offset + rows.start * *stride as u64)?;
+        Ok(piece.chunks_mut(*stride).map(|bytes| decode(kind, &mut bytes[..cell_bytes])).collect())
+    }
+}
+
 pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Check) -> Result<()> {
     let mut reader = BufReader::new(&file);
     let header = farline_files::read_npy_header(&mut reader).context("it has no whole .npy header")?;
@@ -34,20 +53,27 @@ pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Che
         header.shape().iter().try_fold(item_bytes as u64, |bytes, &length| bytes.checked_mul(length));
     ensure!(promised == Some(file.metadata()?.len() - start), "it is cut short or damaged");
 
-    let (count, all, titles, columns) = lay_out(&header, item_bytes, layout)?;
+    let values = |column: &Column, count: u64| {
+        let (rows, mut piece) = (0..count.min(sample::LINES_MAX as u64), Vec::new());
+        Ok(columnar::values(&column.cells((&file, start), rows, &mut piece)?.unwrap_or_default()))
+    };
+    let (count, all, titles, columns) = lay_out(&header, item_bytes, values, layout)?;
     let (mut intake, chosen) = Intake::new(rows, name, "a NumPy array", &titles, columns, all.len())?;
+    if !layout.has_literal_names {
+        // An array of strings can hold a gap only as a word.
+        intake.refuse_gaps([values(&all[chosen[0]], count)?, values(&all[chosen[1]], count)?], |_| true);
+    }
     let mut pieces = vec![Vec::new(); chosen.len()];
     for first in (0..count).step_by(TURN_ROWS as usize).filter(|&first| turns.has(first)) {
         check()?;
         let (length, mut cells) = (TURN_ROWS.min(count - first) as usize, Vec::new());
         for (&at, piece) in chosen.iter().zip(&mut pieces) {
-            let Column { kind, offset, stride } = &all[at];
-            let cell_bytes = kind.num_bytes().filter(|&bytes| bytes > 0).context("a column is empty")?;
-            piece.resize((length - 1) * stride + cell_bytes, 0);
-            file.read_exact_at(piece, start + offset + first * *stride as u64)?;
-            let decoded = piece.chunks_mut(*stride).map(|bytes| decode(kind, &mut bytes[..cell_bytes]));
             let complaint = || format!("column {} holds neither integers, floats nor text", at + 1);
-            cells.push(decoded.collect::<Option<Vec<_>>>().with_context(complaint)?);
+            cells.push(
+                all[at]
+                    .cells((&file, start), first..first + length as u64, piece)?
+                    .with_context(complaint)?,
+            );
         }
         for at in 0..length {
             intake.add(
@@ -64,6 +90,7 @@ pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Che
 fn lay_out(
     header: &NpyHeader,
     item_bytes: usize,
+    values: impl Fn(&Column, u64) -> Result<Values>,
     layout: Layout,
 ) -> Result<(u64, Vec<Column>, Vec<String>, Columns)> {
     let is_told = layout.columns.is_some();
@@ -82,7 +109,7 @@ fn lay_out(
             let is_number = |it: TypeChar| matches!(it, TypeChar::Int | TypeChar::Uint | TypeChar::Float);
             let holds_numbers =
                 |at: usize| matches!(&all[at].kind, DType::Plain(it) if is_number(it.type_char()));
-            let columns = columnar::choose(&titles, holds_numbers, layout)?;
+            let columns = columnar::choose(&titles, holds_numbers, |at| values(&all[at], count), layout)?;
             return Ok((count, all, titles, columns));
         }
         (_, &[count @ 2, width @ (2 | 3)] | &[count @ 3, width @ 3]) if !is_told => bail!(
@@ -106,6 +133,10 @@ fn lay_out(
         },
         false => Column { kind: header.dtype(), offset: at * count * item_bytes as u64, stride: item_bytes },
     };
+    if width == 3 && !is_told {
+        let [first, second, third] = [0, 1, 2].map(|at| values(&column(at), count));
+        values::refuse_index([&first?, &second?, &third?])?;
+    }
     let usual = Columns { ends: [0, 1], weight: (width == 3).then_some(2) };
     Ok((count, (0..width).map(column).collect(), Vec::new(), layout.columns.unwrap_or(usual)))
 }

@@ -14,7 +14,8 @@ use parquet::schema::types::ColumnDescriptor;
 
 use super::columnar::{self, Cell, Intake};
 use super::rows::{Rows, TURN_ROWS};
-use super::{Layout, header};
+use super::values::Values;
+use super::{Layout, header, sample};
 use crate::Check;
 
 pub const MAGIC: &[u8] = b"PAR1\x15";
@@ -68,8 +69,13 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
             index.name
         );
     }
-    let columns = columnar::choose(&titles, holds_numbers, layout)?;
+    let columns = columnar::choose(&titles, holds_numbers, |at| Ok(first_values(&reader, at)), layout)?;
     let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, columns, all.len())?;
+    if !layout.has_literal_names {
+        // Parquet has nulls, so a gap is a word only where Python has made strings of a whole column.
+        let ends = columns.ends.map(|at| first_values(&reader, at));
+        intake.refuse_gaps(ends, |name| matches!(name, b"nan" | b"None" | b"<NA>"));
+    }
     let kind_of = |&at: &usize| {
         kind(&all[at])
             .with_context(|| format!("the column {:?} holds neither integers, floats nor text", titles[at]))
@@ -104,6 +110,19 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
         }
     }
     Ok(())
+}
+
+/// As many as can be read. A column that has gaps or damage is refused only if it is chosen.
+fn first_values(reader: &SerializedFileReader<File>, at: usize) -> Values {
+    let (kind, mut values) = (kind(&reader.metadata().file_metadata().schema_descr().column(at)), Vec::new());
+    (0..reader.num_row_groups()).try_for_each(|number| {
+        let (group, mut texts) = (reader.get_row_group(number).ok()?, Vec::new());
+        let count = usize::try_from(group.metadata().num_rows()).ok()?.min(sample::LINES_MAX - values.len());
+        let cells = next_cells(&mut group.get_column_reader(at).ok()?, kind?, count, &mut texts).ok()?;
+        values.extend(columnar::values(&cells).0);
+        (values.len() < sample::LINES_MAX).then_some(())
+    });
+    Values(values)
 }
 
 fn next_cells<'a>(

@@ -99,8 +99,9 @@ impl Parser {
             if needs_a_look {
                 vertices::check_brackets(row, dialect.columns)?;
             }
-            vertices::check_present(row, from, dialect.has_codes)?;
-            vertices::check_present(row, to, dialect.has_codes)?;
+            for end in [from, to].into_iter().filter(|&end| !row.is_quoted(end)) {
+                vertices::check_present(row.get(end), dialect.has_codes)?;
+            }
         }
         if separator != dialect.separator {
             ensure!(

@@ -46,8 +46,9 @@ fn ends_a_row(before: &[u8], comment: &[u8], separator: Separator) -> bool {
     before.ends_with(b"\"") || (comment.starts_with(b"# ") && is_number(before[start + 1..].trim_ascii()))
 }
 
-/// The value of `weight` in a dictionary as Python prints it. NumPy's numbers come as `np.float64(0.5)`.
+/// The value of `weight`, in any case, in a dictionary as Python prints it. NumPy's numbers come as `np.float64(0.5)`.
 pub fn weight(dictionary: &[u8]) -> Result<Option<&[u8]>> {
+    const KEY: &[u8] = b"'weight':";
     let (mut depth, mut open_quote, mut start, mut weight) = (0, None, 1, None);
     let mut bytes = dictionary.iter().copied().enumerate();
     while let Some((at, byte)) = bytes.next() {
@@ -57,7 +58,11 @@ pub fn weight(dictionary: &[u8]) -> Result<Option<&[u8]>> {
             (None, b'\'' | b'"') => open_quote = Some(byte),
             (None, b'{' | b'[' | b'(') => depth += 1,
             (None, b',' | b'}') if depth == 1 => {
-                weight = dictionary[start..at].trim_ascii().strip_prefix(b"'weight':").or(weight);
+                if let Some((key, value)) = dictionary[start..at].trim_ascii().split_at_checked(KEY.len())
+                    && (key == KEY || (weight.is_none() && key.eq_ignore_ascii_case(KEY)))
+                {
+                    weight = Some(value);
+                }
                 start = at + 1;
                 if byte == b'}' {
                     let whole = is_comment(&dictionary[start..]).then_some(weight.map(bare));

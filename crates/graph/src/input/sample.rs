@@ -8,8 +8,9 @@ use super::separator::{self, Reading};
 use super::{Layout, foreign, header};
 
 /// A sample that has less than both of these is all of its file.
-const LINES_MAX: usize = 1000;
+pub const LINES_MAX: usize = 1000;
 const BYTES_MAX: usize = 1 << 17;
+const COMMENTS_MAX: usize = 8;
 
 /// The lines from a list's first row on.
 #[derive(Clone, Serialize, Deserialize)]
@@ -19,10 +20,17 @@ pub struct Sample {
     part: usize,
     /// What the user has said of this file's first row.
     pub header: Option<bool>,
-    /// The line above that row.
+    /// The comments above that row, as [`remember`] keeps them.
     pub comment: Vec<u8>,
     /// With their numbers.
     pub lines: Vec<(u64, Vec<u8>)>,
+}
+
+/// Adds a line to the last few comments.
+pub fn remember(comments: &mut Vec<u8>, line: &[u8]) {
+    let oldest = memchr::memrchr_iter(b'\n', comments).nth(COMMENTS_MAX - 1);
+    comments.drain(..oldest.map_or(0, |end| end + 1));
+    comments.extend(line.iter().chain(b"\n"));
 }
 
 impl Sample {

@@ -45,7 +45,7 @@ fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(Edg
         is_share.then(survey::NameSet::new).as_ref(),
     )?;
     counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
-    if !names.iter().all(|(name, _)| names::is_whole_number(name)) {
+    if !numerals::Numerals::of(names.iter().map(|(name, _)| name)).are_whole() {
         notes.extend(oddities::OddNames::of(&names).warnings());
     }
     edges.sort();
@@ -187,6 +187,15 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("1,2", "a x\tb y\tfriend\nb y\tc\tfriend\nc\ta x\tfoe\n", SPACED),
         ("", "a x,b y\nb y,c\nc,a x\n", SPACED),
         ("", "# weight,source,target\n2,a,b\n0.5,b,c\n1,c,a\n", WEIGHTED),
+        ("", "# weight,source,target\n2 a b\n0.5 b c\n1 c a\n", WEIGHTED),
+        ("", "## columns: weight from to\n# by hand\n\n2\ta\tb\n0.5\tb\tc\n1\tc\ta\n", WEIGHTED),
+        ("", "# source to target\n# from -> to\n# sorted by source\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
+        ("", "# format: from to\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
+        ("", "a b {'Weight': 2}\nb c {'weight': 0.5, 'Weight': 3}\nc a {}\n", WEIGHTED),
+        ("", ",user,friend\n0,7,8\n0,7,9\n1,5,6\n", "5-6:1 7-8:1 7-9:1"),
+        ("", ",user,friend\n0,7,8\n1,5,6\n0,7,9\n1,3,4\n", "3-4:1 5-6:1 7-8:1 7-9:1"),
+        ("", ",user,friend\nmon,7,8\ntue,5,6\n", "5-6:1 7-8:1"),
+        ("1,2,3", ",friend,similarity\na,b,2\nb,c,0.5\nc,a,1\n", WEIGHTED),
         ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
         ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
         ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
@@ -214,6 +223,19 @@ fn a_real_doubt_is_named() {
         ("", "0,1,2\n1,2,3\n2,3,1\n3,3,4\n", "may be an index"),
         ("", "\"3\" 11 12\n\"7\" 12 13\n", "may be row names"),
         ("header", "a,b\n1,2\n2,3\nuser,friend\n3,1\n", "looks like a header"),
+        ("", ",friend,similarity\n0,1,0.5\n1,2,0.25\n", "do not show which columns"),
+        ("", ",friend,kind,weight\na,b,old,2\nb,c,new,1\n", "do not show which columns"),
+        ("", ",friend,calls\n5,6,1\n5,7,2\n9,5,1\n", "do not show which columns"),
+        ("", "user,,calls\n0,0,9\n0,1,9\n1,0,4\n1,1,9\n", "do not show which columns"),
+        ("", "V1,V2,V3\n0,1,2\n1,2,3\n2,3,1\n3,3,4\n", "do not show which columns"),
+        (
+            "",
+            "0.000 1.000 2.000\n1.000 2.000 3.000\n2.000 3.000 1.000\n3.000 3.000 4.000\n",
+            "may be an index",
+        ),
+        ("", "# weight user friend\n2 1 3\n2 3 4\n", "a comment above this row"),
+        ("", "# cost source target\n2 1 3\n2 3 4\n", "a comment above this row"),
+        ("", "# r,gene1,gene2\n2 1 3\n2 3 4\n", "a comment above this row"),
         ("", "1,2\n2,NA\n3,NA\n", "ids that are missing"),
         ("", "1,2\n2,1.23457E+11\n", "rounded"),
         ("", "0\t1\n5\t6\n6\t7\n", "pandas"),

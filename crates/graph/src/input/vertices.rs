@@ -1,12 +1,12 @@
-//! What a vertex's name may look like in text: it is all of one value, and nothing else.
+//! What a vertex's name may look like: it is all of one value, and nothing else.
 //!
 //! So it is not a piece of something in brackets, a value with its key or its punctuation, the word for a missing
 //! value, or a number that has lost digits. Double quotes vouch for one name, and `--literal-names` for all.
 
 use anyhow::{Result, bail, ensure};
-use farline_files::{Inexact, Number, Row, exact_integer, is_number, quote};
+use farline_files::{Inexact, Row, is_number, quote};
 
-use super::{Columns, Layout, names};
+use super::{Columns, Layout, numerals};
 
 const LITERALLY: &str = "or give --literal-names if it is a name";
 
@@ -19,23 +19,22 @@ fn is_missing(name: &[u8]) -> bool {
     )
 }
 
-/// Whether most of the names are bare codes in capitals, as of countries or shares. `NA` is then one of them.
-pub fn are_codes(rows: &[&Row], columns: Columns) -> bool {
-    let is_code = |row: &Row, end: usize| {
-        !row.is_quoted(end) && !is_missing(row.get(end)) && row.get(end).iter().all(u8::is_ascii_uppercase)
-    };
-    let codes = |end: usize| rows.iter().filter(move |row| is_code(row, end)).map(move |row| row.get(end));
-    columns
-        .ends
-        .iter()
-        .any(|&end| 2 * codes(end).count() > rows.len() && codes(end).any(|code| code.len() == 2))
+/// Whether most of a column's names are codes in capitals, as of countries or shares. `NA` is then one of them.
+pub fn are_codes<'a>(names: impl ExactSizeIterator<Item = &'a [u8]> + Clone) -> bool {
+    let mut codes = names.clone().filter(|name| !is_missing(name) && name.iter().all(u8::is_ascii_uppercase));
+    2 * codes.clone().count() > names.len() && codes.any(|code| code.len() == 2)
 }
 
-/// All the missing names would become one vertex.
+/// A program that puts quotes around codes would put them around that one too.
+pub fn have_bare_codes(rows: &[&Row], columns: Columns) -> bool {
+    let bare = |end| rows.iter().map(move |row| if row.is_quoted(end) { b"\"" } else { row.get(end) });
+    columns.ends.into_iter().any(|end| are_codes(bare(end)))
+}
+
+/// For a name with no quotes. All the missing names would become one vertex.
 #[inline]
-pub fn check_present(row: &Row, column: usize, are_codes: bool) -> Result<()> {
-    let name = row.get(column);
-    match is_missing(name) && !row.is_quoted(column) && !(are_codes && name == b"NA") {
+pub fn check_present(name: &[u8], are_codes: bool) -> Result<()> {
+    match is_missing(name) && !(are_codes && name == b"NA") {
         true => refuse_missing(name),
         false => Ok(()),
     }
@@ -58,7 +57,7 @@ fn refuse_missing(name: &[u8]) -> Result<()> {
 
 /// Whether it is a whole number that is written as a float, and may have lost digits. Several ids may have become this one.
 pub fn is_rounded(name: &[u8]) -> bool {
-    names::is_float(name) && exact_integer(Number::Text(name)) == Err(Inexact::Rounded)
+    numerals::of_float(name) == Err(Inexact::Rounded)
 }
 
 pub fn refuse_rounded(name: &[u8]) -> Result<()> {

@@ -91,11 +91,7 @@ fn find_absentees(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<Absen
 /// files go to one that finds them on its own machine.
 pub fn share_out_files(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<Option<Task>>> {
     let team = order.team(crew, order.part());
-    let task = |part, mut listing: Listing| {
-        listing.files.layout.has_literal_names = order.has_literal_names;
-        Task { part, listing, readers: team.clone() }
-    };
-    let mut rounds = vec![order.listing.clone().map(|listing| task(order.part(), listing))];
+    let mut rounds = vec![order.listing.clone().map(|listing| task(crew, order, order.part(), listing))];
     for Absentee { part, share, is_contemporary } in call_the_roll(crew, order, run, Instant::now(), false)? {
         let files = share.as_ref().map(|share| &share.files);
         let check = || Ok(crew.group.check()?);
@@ -119,9 +115,29 @@ pub fn share_out_files(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<
             };
             return crew.agree(Err(anyhow!("part {part} has been missing for {PATIENCE:?}, and {reason}")));
         };
-        rounds.push((heir == team.start).then(|| task(part, listing)));
+        rounds.push((heir == team.start).then(|| task(crew, order, part, listing)));
     }
     Ok(rounds)
+}
+
+/// The same for files that the run has read already. It waits for nobody, and has no rounds if some are out of reach.
+pub fn share_out_again(crew: &mut Crew, order: &Order, run: &Run) -> Result<Option<Vec<Option<Task>>>> {
+    let mut rounds = vec![order.listing.clone().map(|listing| task(crew, order, order.part(), listing))];
+    for Absentee { part, share, .. } in find_absentees(crew, order, run)? {
+        let here = share
+            .filter(|_| order.is_first(crew))
+            .and_then(|it| it.files.find_here(&|| Ok(crew.group.check()?)));
+        let Some((heir, listing)) = crew.reduce(here.map(|listing| (crew.rank, listing)), Option::or)? else {
+            return Ok(None);
+        };
+        rounds.push(order.team(crew, order.part()).contains(&heir).then(|| task(crew, order, part, listing)));
+    }
+    Ok(Some(rounds))
+}
+
+fn task(crew: &Crew, order: &Order, part: usize, mut listing: Listing) -> Task {
+    listing.files.layout.has_literal_names = order.has_literal_names;
+    Task { part, listing, readers: order.team(crew, order.part()) }
 }
 
 /// Any part may come to write any vertex's line. Of parts that write one file, only the last one's share would be left.

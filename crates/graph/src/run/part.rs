@@ -211,8 +211,12 @@ impl Output {
     /// What comes from a pipe is known only by its contents.
     fn spare(&self, listing: &Listing, is_from_a_pipe: bool, check: Check) -> Result<()> {
         let path = if self.stream.is_some() { &self.name } else { &self.path };
-        let is_source = is_from_a_pipe && path.is_file() && listing.entries[0].is_copy_of(path, check);
-        ensure!(!is_source, sparing::clash(path, listing.files.name()));
+        if is_from_a_pipe && path.is_file() {
+            ensure!(!listing.entries[0].is_copy_of(path, check), sparing::clash(path, listing.files.name()));
+            if self.stream.is_none() {
+                sparing::check_out_of_pipe(path)?;
+            }
+        }
         sparing::check_out(path, listing)
     }
 

@@ -1,10 +1,13 @@
 //! Sees that nothing which a run writes replaces a file of its graph, or would be read as one the next time.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use farline_files::{LINE_BYTES_MAX, parse_word};
 use farline_workers::output::{self, is_same_file};
 
 use super::manifest;
@@ -23,6 +26,32 @@ pub fn check_out(out: &Path, listing: &Listing) -> Result<()> {
     ensure!(
         !folder.is_some_and(|found| is_at(&found, listing.files.path())),
         clash(out, listing.files.name())
+    );
+    Ok(())
+}
+
+/// Any file may have been unpacked or filtered into a pipe. So a result replaces only an earlier one, or a line of text.
+pub fn check_out_of_pipe(out: &Path) -> Result<()> {
+    // Nor could the pipe have been filled from a file that cannot be read.
+    let (Ok(file), mut start) = (File::open(out), Vec::new()) else { return Ok(()) };
+    file.take(LINE_BYTES_MAX as u64).read_to_end(&mut start)?;
+    let is_label = |word: &[u8]| parse_word::<u32>(word).is_some();
+    let mut vertices = HashSet::new();
+    let lines =
+        Vec::from_iter(start.split_inclusive(|&byte| byte == b'\n').filter_map(|it| it.strip_suffix(b"\n")));
+    let is_result = lines.iter().all(|line| {
+        let mut words = Vec::from_iter(line.split(|&byte| byte == b' '));
+        let has_label = words.len() > 1 && words.pop().is_some_and(is_label);
+        if words.iter().copied().all(is_label) {
+            words.truncate(1);
+        }
+        has_label && vertices.insert(words)
+    });
+    ensure!(
+        if lines.len() > 1 { is_result } else { !start.contains(&0) },
+        "{} is no earlier result, and if the graph is piped from it, writing it would change the graph; remove it first, \
+         or give --out a file somewhere else",
+        out.display()
     );
     Ok(())
 }

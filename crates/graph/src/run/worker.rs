@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::charter::{Charter, Run};
 use super::manifest::{self, Written};
 use super::progress::Progress;
-use super::{entering, gathering, output};
+use super::{entering, gathering, output, rereading};
 use crate::clustering::dealing::Packing;
 use crate::clustering::owners::Shape;
 use crate::clustering::share::Scale;
@@ -22,7 +22,7 @@ use crate::clustering::stages::{Memory, News, Step};
 use crate::clustering::state::{Outline, Stage, State};
 use crate::crew::{Crew, Refusal};
 use crate::edges::{Edges, Graph};
-use crate::input::{Files, Listing, intake};
+use crate::input::{Files, Listing, RULES, intake};
 use crate::{Planted, Summary};
 
 /// For how long a worker tries again while the cluster does not answer.
@@ -262,8 +262,7 @@ impl Worker<'_> {
 
     fn work(&mut self, crew: &mut Crew) -> Result<()> {
         let (order, view) = (self.order, crew.view);
-        let mut state: State =
-            if view.stage == 0 { State::default() } else { postcard::from_bytes(&view.state)? };
+        let mut state: State = if view.stage == 0 { State::default() } else { State::decode(&view.state)? };
         if self
             .written
             .take_if(|it| !matches!(state.stage, Stage::Done(generation) if generation == it.0))
@@ -285,6 +284,12 @@ impl Worker<'_> {
         let is_done = matches!(state.stage, Stage::Done(_));
         let absentees = gathering::call_the_roll(crew, order, &self.voice.run, deadline, is_done)?;
         gathering::check_outputs(crew, order, &absentees)?;
+        if view.stage > 0
+            && order.listing.is_some()
+            && let Some(warning) = rereading::confirm(crew, order, &self.voice.run, &mut state)?
+        {
+            self.voice.say(crew, warning)?;
+        }
         self.memory.loans.renew(crew)?;
         for number in view.stage.. {
             self.voice.show(crew, &state, number, None)?;
@@ -333,6 +338,7 @@ impl Worker<'_> {
                 let rounds = gathering::share_out_files(crew, self.order, &self.voice.run)?;
                 let (graph, own, notes) = intake::take_in(crew, self.order.charter.settings.parts, &rounds)?;
                 notes.into_iter().try_for_each(|note| self.voice.say(crew, note))?;
+                (state.rules, state.has_literal_names) = (RULES, self.order.has_literal_names);
                 (graph, own)
             }
         };
