@@ -182,7 +182,8 @@ def numpy_with_titles(chance, frame, path):
     order = chance.sample(list(frame), frame.shape[1])
     titles = chance.choice([{}, {}, {"source": "user", "target": "friend"}, {"weight": "cost"}])
     header = chance.choice([" ", ",", ", ", "\t"]).join(titles.get(it, it) for it in order)
-    header, separator = chance.choice(["{}", "columns: {}", "{}\nby hand"]).format(header), chance.choice(" ,")
+    header = chance.choice(["{}", "columns: {}", "{}\nby hand"]).format(header)
+    separator = chance.choice(" ,")
     np.savetxt(path, frame[order].to_numpy(), "%g", separator, header=header)
     return Written(text(separator, False, [order.index(it) for it in frame]), is_plain=not titles)
 

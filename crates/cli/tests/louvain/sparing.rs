@@ -75,7 +75,7 @@ fn a_graph_from_a_pipe_replaces_no_file_that_may_have_been_filtered_into_it() {
         piped.stdin.take().unwrap().write_all(&BOWTIE.as_bytes()[4..]).unwrap();
         piped
     };
-    for source in [BOWTIE, super::WEIGHTED, "from,to\n1,2\n", "\x1f\x08\0\0"] {
+    for source in [BOWTIE, &BOWTIE[12..], super::WEIGHTED, "from,to\n1,2\n", "\x1f\x08\0\0"] {
         scene.write("source", source);
         fail(pipe("source"), REFUSAL);
         assert_eq!(scene.read("source"), source);

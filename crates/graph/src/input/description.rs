@@ -7,7 +7,7 @@ use super::dialect::{Decision, Dialect};
 use super::outline::Outline;
 use super::sample::Sample;
 use super::separator::Reading;
-use super::{Layout, header, vertices};
+use super::{Layout, first_row, header, vertices};
 
 pub struct Description {
     /// Where the lines begin from which it was made.
@@ -68,7 +68,7 @@ impl Description {
             Some(_) => {
                 format!("it differs from the header at {}, so begin every file with that header", self.place)
             }
-            None => super::first_row::ADVICE.to_owned(),
+            None => first_row::ADVICE.to_owned(),
         }
     }
 
@@ -98,6 +98,14 @@ impl Description {
 
         let (at, opening) = self.opening(&reading, sample.header);
         let body = reading.body(at);
+        if let (Opening::Undecided, [first, next, ..]) = (&opening, &body[..]) {
+            ensure!(
+                !first_row::may_be_from_pandas(first, separator) || first_row::goes_on_from_zero(next),
+                "this line {}; {}",
+                first_row::FROM_PANDAS,
+                self.advice()
+            );
+        }
         let has_other_titles = match at {
             Some(at) => !self.is_header(&reading.rows[at]),
             None => header::in_comment(&sample.comment, &reading).is_some(),

@@ -2,7 +2,7 @@
 //! One that could be a header, or that seems to count the others, is refused: the user knows, and can say.
 
 use anyhow::{Result, ensure};
-use farline_files::{Separator, is_number, parse_word};
+use farline_files::{Row, Separator, is_number, parse_word};
 use serde::{Deserialize, Serialize};
 
 use super::doubts::OfRows;
@@ -19,7 +19,6 @@ pub struct FirstRow {
     /// How often it occurs. Files that were joined repeat their header.
     pub count: usize,
     pub has_only_words: bool,
-    /// Whether it is `0,1` or `0,1,2`. Very many lists that are separated by spaces begin so, and few are from pandas.
     pub may_be_from_pandas: bool,
     has_commas: bool,
     width: usize,
@@ -32,6 +31,17 @@ pub struct FirstRow {
 
 /// What settles a doubt, in an input that has no header so far.
 pub const ADVICE: &str = "skip it with --header, or take it for an edge with --no-header";
+pub const FROM_PANDAS: &str = "may be the header that pandas writes for columns with no names";
+
+/// Whether it is `0,1` or `0,1,2`. Very many lists that are separated by spaces begin so, and few are from pandas.
+pub fn may_be_from_pandas(row: &Row, separator: Separator) -> bool {
+    separator != Separator::Space && header::has_numbers_for_titles(row)
+}
+
+/// A list begins with that edge because it is sorted, or numbers its vertices as they come. The `next` row shows either.
+pub fn goes_on_from_zero(next: &Row) -> bool {
+    [0, 1].into_iter().any(|end| matches!(next.get(end), b"0" | b"1" | b"2"))
+}
 
 impl FirstRow {
     pub fn new(
@@ -47,7 +57,7 @@ impl FirstRow {
             weight,
             count: 1,
             has_only_words: !row.filled().any(is_number),
-            may_be_from_pandas: separator != Separator::Space && header::has_numbers_for_titles(row),
+            may_be_from_pandas: may_be_from_pandas(row, separator),
             has_commas: separator == Separator::Comma,
             width: row.width(),
             numbers: row.filled().map(parse_word).collect(),
@@ -95,10 +105,7 @@ impl FirstRow {
             ensure!(!are_counts(numbers, rest, found), doubt("seems to count the vertices and edges"));
         }
         ensure!(fewest < most || self.width == most, doubt("is not as wide as the other rows"));
-        ensure!(
-            !self.may_be_from_pandas || self.is_like_an_edge_of(rest, found),
-            doubt("may be the header that pandas writes for columns with no names")
-        );
+        ensure!(!self.may_be_from_pandas || self.is_like_an_edge_of(rest, found), doubt(FROM_PANDAS));
         ensure!(
             is_borne_out && (self.ends().into_iter().all(is_number) || found.id_range().is_none()),
             doubt("may be a header, since none of its words is a vertex anywhere else")

@@ -239,6 +239,7 @@ fn a_real_doubt_is_named() {
         ("", "1,2\n2,NA\n3,NA\n", "ids that are missing"),
         ("", "1,2\n2,1.23457E+11\n", "rounded"),
         ("", "0\t1\n5\t6\n6\t7\n", "pandas"),
+        ("", "0,1\n5,6\n1,5\n6,0\n3,4\n", "pandas"),
         ("", "0,1\n5,6\n6,7\n", "pandas"),
         ("header", "id,user,friend\n7,1,2\n8,2,3\n", "do not show which columns"),
         ("", "x,y\na,b\nx,y\nb,c\n", "may be a header"),

@@ -214,7 +214,7 @@ impl Output {
         if is_from_a_pipe && path.is_file() {
             ensure!(!listing.entries[0].is_copy_of(path, check), sparing::clash(path, listing.files.name()));
             if self.stream.is_none() {
-                sparing::check_out_of_pipe(path)?;
+                sparing::check_out_of_pipe(path, listing.files.path())?;
             }
         }
         sparing::check_out(path, listing)

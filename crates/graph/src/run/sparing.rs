@@ -31,14 +31,14 @@ pub fn check_out(out: &Path, listing: &Listing) -> Result<()> {
 }
 
 /// Any file may have been unpacked or filtered into a pipe. So a result replaces only an earlier one, or a line of text.
-pub fn check_out_of_pipe(out: &Path) -> Result<()> {
+pub fn check_out_of_pipe(out: &Path, copy: &Path) -> Result<()> {
     // Nor could the pipe have been filled from a file that cannot be read.
-    let (Ok(file), mut start) = (File::open(out), Vec::new()) else { return Ok(()) };
-    file.take(LINE_BYTES_MAX as u64).read_to_end(&mut start)?;
+    let (Ok(start), piped) = (beginning(out), beginning(copy)?) else { return Ok(()) };
     let is_label = |word: &[u8]| parse_word::<u32>(word).is_some();
     let mut vertices = HashSet::new();
-    let lines =
-        Vec::from_iter(start.split_inclusive(|&byte| byte == b'\n').filter_map(|it| it.strip_suffix(b"\n")));
+    let (lines, mut piped) =
+        (Vec::from_iter(whole_lines(&start)), whole_lines(&piped).collect::<HashSet<_>>());
+    let is_in_pipe = lines.iter().filter(|&line| piped.remove(line)).count() > piped.len().max(1);
     let is_result = lines.iter().all(|line| {
         let mut words = Vec::from_iter(line.split(|&byte| byte == b' '));
         let has_label = words.len() > 1 && words.pop().is_some_and(is_label);
@@ -48,12 +48,22 @@ pub fn check_out_of_pipe(out: &Path) -> Result<()> {
         has_label && vertices.insert(words)
     });
     ensure!(
-        if lines.len() > 1 { is_result } else { !start.contains(&0) },
+        if lines.len() > 1 { is_result && !is_in_pipe } else { !start.contains(&0) },
         "{} is no earlier result, and if the graph is piped from it, writing it would change the graph; remove it first, \
          or give --out a file somewhere else",
         out.display()
     );
     Ok(())
+}
+
+fn beginning(path: &Path) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    File::open(path)?.take(LINE_BYTES_MAX as u64).read_to_end(&mut start)?;
+    Ok(start)
+}
+
+fn whole_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split_inclusive(|&byte| byte == b'\n').filter_map(|line| line.strip_suffix(b"\n"))
 }
 
 /// For what a part prints.
