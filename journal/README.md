@@ -311,13 +311,18 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 147: making room on one disk removed a checkpoint from all disks](bugs/bug-147-room-on-one-disk-empties-all.md)
 - [Bug 148: a confirmed checkpoint was removed on a guess of the next one's size](bugs/bug-148-removed-on-a-guess.md)
 - [Bug 149: the last checkpoint of a dropped table went if its name was like `job-42/results`](bugs/bug-149-dropped-job-table.md)
+- [Bug 150: nothing was saved while one node lacked a disk, or one table had lost records](bugs/bug-150-one-node-or-table-blocks-every-save.md)
 - [Bug 151: after a clean stop, the next start served with no tables](bugs/bug-151-records-stay-away-after-a-stop.md)
+- [Bug 152: after a power cut before the first checkpoint, the printed command was a dead end](bugs/bug-152-power-cut-without-a-checkpoint.md)
+- [Bug 154: some commands reported wrongly in corner cases](bugs/bug-154-commands-report-wrongly.md)
 - [Bug 155: a command that named one cluster was carried out on another](bugs/bug-155-name-reaches-another-cluster.md)
 - [Bug 156: drains destroyed etcd or its quorum, while status said that all was well](bugs/bug-156-drains-destroy-etcd.md)
 - [Bug 157: after etcd was restored during a split, both sides served](bugs/bug-157-restored-etcd-lets-two-sides-serve.md)
 - [Bug 158: without the secret, one write to etcd erased all records](bugs/bug-158-stranger-erases-records.md)
 - [Bug 159: `farline start` trusted a `--data` that another user owned](bugs/bug-159-another-users-folder.md)
+- [Bug 160: whoever saw the traffic between machines could read and write every record](bugs/bug-160-plain-traffic-by-default.md)
 - [Bug 161: the systemd unit hid the device that tells a copied machine](bugs/bug-161-unit-hides-vmclock.md)
+- [Bug 162: after a mistaken `--confirm-ended`, the nodes that were given up served old records](bugs/bug-162-given-up-witnesses-serve-old-records.md)
 - [Bug 163: after etcd went back, status said that running nodes had lost their records](bugs/bug-163-status-calls-live-nodes-empty.md)
 - [Bug 164: members of etcd shared a machine, so two losses stopped the cluster](bugs/bug-164-members-share-a-machine.md)
 - [Bug 165: a member of etcd that could not start kept its seat for ever](bugs/bug-165-dead-member-keeps-its-seat.md)
@@ -344,6 +349,12 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 186: before a group had begun, nobody could take a dead member's number](bugs/bug-186-dead-members-number-before-the-start.md)
 - [Bug 187: a load that had returned landed over another client's update](bugs/bug-187-load-lands-after-it-has-returned.md)
 - [Bug 188: a sequencer that had been replaced said that a dropped table exists](bugs/bug-188-stale-rejection.md)
+- [Bug 189: after a stop of under 0.25 s, an update could appear over 2 s later](bugs/bug-189-brief-stop-lets-an-update-appear-late.md)
+- [Bug 191: a salvage gave up an active survivor's records if an update was on its way](bugs/bug-191-salvage-gives-up-a-survivors-records.md)
+- [Bug 194: one limit ended every node, and each freed the only copies](bugs/bug-194-one-limit-ends-all-nodes.md)
+- [Bug 195: one large `submit_update_each` counted as a pause](bugs/bug-195-large-submit-counts-as-a-pause.md)
+- [Bug 196: four stops of 0.15 s, far apart, ended a transaction](bugs/bug-196-brief-stops-end-a-transaction.md)
+- [Bug 197: an update ended as `Paused` after a partition, or after a short pause in a failover](bugs/bug-197-paused-with-no-stop.md)
 - [Bug 198: `--out` replaced the graph, or became part of its folder](bugs/bug-198-output-replaces-the-graph.md)
 - [Bug 199: `load --by-id --fields` took one of the table's fields for the ids](bugs/bug-199-by-id-takes-a-field.md)
 - [Bug 200: `load` took a folder's parts in the wrong order, or took parts that had been replaced](bugs/bug-200-parts-in-the-wrong-order.md)
@@ -370,7 +381,10 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 226: the schedule removed the checkpoint that a table was being restored from](bugs/bug-226-restore-outlasts-its-hold.md)
 - [Bug 227: a snapshot showed a table half restored](bugs/bug-227-snapshot-of-a-half-restored-table.md)
 - [Bug 228: `restore --from` passed over a wrong path, and took an older checkpoint](bugs/bug-228-copies-with-no-checkpoint.md)
+- [Bug 229: a restore that was refused after a power cut founded an empty cluster](bugs/bug-229-refused-restore-founds-an-empty-cluster.md)
 - [Bug 230: under the systemd units, nothing could be saved while etcd was down](bugs/bug-230-no-checkpoint-without-etcd.md)
+- [Bug 231: a crowd of clients kept scheduled checkpoints from being taken](bugs/bug-231-crowd-holds-off-checkpoints.md)
+- [Bug 232: after a salvage without the witnesses, clients never learnt what became of their updates](bugs/bug-232-salvage-leaves-updates-unknown.md)
 - [Bug 233: Python took a key of bytes for a number](bugs/bug-233-different-keys-count-as-one.md)
 - [Bug 234: `forget` before `commit` had every task done twice](bugs/bug-234-forget-has-tasks-done-twice.md)
 - [Bug 235: `run` returned nothing for a result that had counted](bugs/bug-235-run-drops-a-result-that-counted.md)
@@ -386,8 +400,11 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 245: `load --fields w` took the column of another field, `W`](bugs/bug-245-load-takes-another-fields-column.md)
 - [Bug 246: a checkpoint whose listing was cut off removed all older ones](bugs/bug-246-cut-off-checkpoint.md)
 - [Bug 247: on a disk that nodes share, a checkpoint was removed in vain](bugs/bug-247-shared-disk-in-vain.md)
+- [Bug 248: `restore --force` dropped every table for a checkpoint that had just been removed](bugs/bug-248-restore-loses-its-checkpoint.md)
 - [Bug 249: a restarted node forgot when the last checkpoint was taken](bugs/bug-249-restarted-node-forgets-the-schedule.md)
 - [Bug 250: `status` did not say that a checkpoint had failed](bugs/bug-250-status-hides-a-failed-checkpoint.md)
+- [Bug 251: one fast clock hid the age of all later checkpoints](bugs/bug-251-fast-clock-freezes-the-age.md)
+- [Bug 252: `checkpoint list` did not find nodes at new addresses](bugs/bug-252-list-misses-nodes-at-new-addresses.md)
 - [Bug 253: `join` waited for ever while the cluster took no change](bugs/bug-253-run-never-ends-with-two-machines.md)
 - [Bug 255: a late `restore --table --force` replaced a later restore's table](bugs/bug-255-late-restore-of-a-table.md)
 - [Bug 258: a signal during a Slurm job's save threw the tables away](bugs/bug-258-signal-during-the-slurm-save.md)
@@ -397,6 +414,14 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 262: while etcd was down, a printed name did not find the node on its own machine](bugs/bug-262-printed-name-misses-the-node.md)
 - [Bug 263: with a full or read-only home, the loss of the first machine stopped the cluster](bugs/bug-263-full-home-ties-failover.md)
 - [Bug 264: a loop of sweeps with no commit ends early after a change](bugs/bug-264-forgotten-queue-comes-back.md)
+- [Bug 265: a new store did not know what had been saved last](bugs/bug-265-new-store-forgets-what-was-saved.md)
+- [Bug 266: a member that a stop had missed locked a new secret out](bugs/bug-266-late-member-locks-a-new-secret-out.md)
+- [Bug 267: a drain that had not ended cost etcd its fifth member](bugs/bug-267-drain-costs-the-fifth-member.md)
+- [Bug 268: a restarted machine joined the other cluster of its home](bugs/bug-268-restarted-machine-joins-another-cluster.md)
+- [Bug 272: a checkpoint by root locked a user's local cluster out of its own map](bugs/bug-272-roots-checkpoint-locks-the-map.md)
+- [Bug 276: a machine without a node lost etcd once all its members had moved](bugs/bug-276-head-node-loses-etcd.md)
+- [Bug 284: another user could add a checkpoint to a sticky `--data`](bugs/bug-284-planted-checkpoint.md)
+- [Bug 295: two machines that booted from early copies of their disks ran a second etcd](bugs/bug-295-two-early-disks-run-a-second-etcd.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -109,6 +109,7 @@ const FINGERPRINTS: &[&str] = &[
     "a8168f914867db49",
     "86bca9b6af143751",
     "fd48be165d1aaf3a",
+    "71432763690fceb4",
 ];
 
 #[test]
