@@ -406,7 +406,9 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 251: one fast clock hid the age of all later checkpoints](bugs/bug-251-fast-clock-freezes-the-age.md)
 - [Bug 252: `checkpoint list` did not find nodes at new addresses](bugs/bug-252-list-misses-nodes-at-new-addresses.md)
 - [Bug 253: `join` waited for ever while the cluster took no change](bugs/bug-253-run-never-ends-with-two-machines.md)
+- [Bug 254: among more than 32 nodes, one machine that took no new connections blocked new clients](bugs/bug-254-shut-machine-in-a-crowd.md)
 - [Bug 255: a late `restore --table --force` replaced a later restore's table](bugs/bug-255-late-restore-of-a-table.md)
+- [Bug 256: among more than 32 nodes, one machine that could open no connections held a failover up](bugs/bug-256-machine-without-links-in-a-crowd.md)
 - [Bug 258: a signal during a Slurm job's save threw the tables away](bugs/bug-258-signal-during-the-slurm-save.md)
 - [Bug 259: the Slurm script killed a save that took over six minutes](bugs/bug-259-stop-gives-up-behind-a-long-save.md)
 - [Bug 260: a change between `commit` and `forget` skips the next stage's tasks](bugs/bug-260-skipped-forget.md)
@@ -420,6 +422,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 268: a restarted machine joined the other cluster of its home](bugs/bug-268-restarted-machine-joins-another-cluster.md)
 - [Bug 272: a checkpoint by root locked a user's local cluster out of its own map](bugs/bug-272-roots-checkpoint-locks-the-map.md)
 - [Bug 276: a machine without a node lost etcd once all its members had moved](bugs/bug-276-head-node-loses-etcd.md)
+- [Bug 280: among more than 32 nodes, trailing members took 7 s to take over](bugs/bug-280-crowd-takes-over-late.md)
 - [Bug 284: another user could add a checkpoint to a sticky `--data`](bugs/bug-284-planted-checkpoint.md)
 - [Bug 295: two machines that booted from early copies of their disks ran a second etcd](bugs/bug-295-two-early-disks-run-a-second-etcd.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)

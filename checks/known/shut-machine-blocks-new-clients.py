@@ -1,9 +1,9 @@
-"""Nine machines have four nodes each. One machine stops taking new connections, and its old ones go on
-working. It is not set aside, so a new client's update of 32 records waits for far more than 5 s, often for as
-long as the fault lasts.
+"""Four nodes of 36 stop taking new connections, and their old ones go on working. With --apart, each node is a
+machine of its own. They are then not set aside, so a new client's update of 32 records waits for far more than
+5 s, often for as long as the fault lasts.
 
-With --apart, each of the 36 nodes is a machine of its own, and four of them are behind the one firewall. With
---control, there are eight machines, and so only 32 nodes. It needs root.
+Without that option the four are one machine, which is set aside. With --control, there are only 32 nodes.
+It needs root.
 """
 
 import sys

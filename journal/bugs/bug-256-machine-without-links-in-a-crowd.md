@@ -1,0 +1,8 @@
+# Bug 256: among more than 32 nodes, one machine that could open no connections held a failover up
+
+A model that tested 1839ed06 found it. Six machines had six nodes each. One could open no connections, and another crashed.
+Updates then waited for as long as the first fault lasted.
+
+It has the cause and the fix of [bug 254](bug-254-shut-machine-in-a-crowd.md): broken links were blamed on nodes, and not on
+machines. `one_machine_whose_links_are_down_is_set_aside_however_many_nodes_it_has` shows it, and fails without the fix. It too is
+left for four or more machines.
