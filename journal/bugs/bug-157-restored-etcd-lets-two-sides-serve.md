@@ -52,3 +52,4 @@ Six stories in `stories/cluster/unseen_restores.rs` fail without C11, and five m
 - **One member of etcd that has run on is no proof**, since two that come back from old disks outvote it. But to demand most would call an operator when two machines of three reboot. Hence the partial break, in which successors speak for all.
 - **Spin refuted the first rule twice, and C10 with it.** A coordinator vouched for its old map while the store's answer about its new one was on its way, and then opened that. So did one that was withholding its map. Neither vouches now.
 - At first a coordinator that found late that it needed a check waited for its next poll, and a rival overtook it. An older story showed it.
+- The first test with a real etcd passed without C11. Its stopped node found the later map waiting in its socket.
