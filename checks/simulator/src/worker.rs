@@ -503,6 +503,10 @@ impl Worker {
                 self.hidden_pause.iter_mut().for_each(|pause| pause.found_by = pause.found_by.min(stage.now));
                 ("update: lapsed after a hidden pause", Reply::Nothing)
             }
+            // No node is left that could rule a hidden pause out, which counts as one.
+            (_, Done::Update(_, Err(Failure::Paused))) if self.is_forgotten(&open) => {
+                ("update: lapsed in a salvage that lost every record", Reply::Nothing)
+            }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.is_forgotten(&open) => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });
                 return Ok(());
