@@ -294,3 +294,10 @@ def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(f
         options += [advised[0], *written.settling[advised[0]]]
     assert not written.flaw
     assert_exact(frame, json.loads(ends[0].stdout), tmp_path)
+
+
+def test_a_range_that_is_no_column_is_not_left_out_beside_one_end_and_a_weight(farline, tmp_path):
+    pd.DataFrame({"nearest": [1, 2, 0], "similarity": [0.5, 0.25, 0.5]}).to_parquet(tmp_path / "graph")
+    assert "do not show which columns" in farline("louvain", "graph", "--workers", 1).stderr
+    pd.DataFrame({"user": [1, 1, 5], "item": [7, 8, 7]}).to_parquet(tmp_path / "graph")
+    assert "read 3 edges" in farline("louvain", "graph", "--workers", 1).stderr

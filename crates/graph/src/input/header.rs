@@ -108,17 +108,20 @@ fn commented<'a>(comments: &'a [u8], reading: &Reading) -> impl Iterator<Item = 
     };
     let is_title =
         |word: &[u8]| word.is_empty() || !(is_number(word) || word.iter().all(u8::is_ascii_punctuation));
-    texts.flat_map(split).filter(move |row| Some(row.width()) == width && row.filled().all(is_title))
+    let has_label = |row: &Row| row.get(0).split(u8::is_ascii_whitespace).any(|word| word.ends_with(b":"));
+    texts
+        .flat_map(split)
+        .filter(move |row| !has_label(row) && Some(row.width()) == width && row.filled().all(is_title))
 }
 
 /// The usual titles in a comment above the rows.
 pub fn in_comment(comments: &[u8], reading: &Reading) -> Option<Row> {
-    commented(comments, reading).find(|row| has_usual_titles(row) && !row.get(0).ends_with(b":"))
+    commented(comments, reading).find(has_usual_titles)
 }
 
 /// For rows that are to be read as two vertices and a weight. Words that say otherwise may be titles, or a sentence.
 pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
-    for row in commented(comments, reading).filter(|row| row.width() == 3 && !row.get(0).ends_with(b":")) {
+    for row in commented(comments, reading).filter(|row| row.width() == 3) {
         let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
         let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
         ensure!(

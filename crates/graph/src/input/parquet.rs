@@ -60,6 +60,8 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
         kind(&all[at]).is_some_and(|kind| kind != Kind::Text)
             || all[at].converted_type() == ConvertedType::DECIMAL
     };
+    // An untitled range is judged as the column that it would be in text.
+    let (mut with_range, mut range) = (titles.clone(), Values::default());
     for level in pandas_index(reader.metadata().file_metadata())? {
         let IndexLevel::Range(index) = level else { continue };
         ensure!(
@@ -68,8 +70,14 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
              have both ends, give their numbers with --columns",
             index.name
         );
+        if index.name.is_empty() && !all.is_empty() {
+            let rows = 0..reader.metadata().file_metadata().num_rows().min(sample::LINES_MAX as i64);
+            range = Values(rows.map(|row| index.at(row).to_string().into()).collect());
+            with_range.push(String::new());
+        }
     }
-    let columns = columnar::choose(&titles, holds_numbers, |at| Ok(first_values(&reader, at)), layout)?;
+    let values = |at: usize| Ok(if at < all.len() { first_values(&reader, at) } else { range.clone() });
+    let columns = columnar::choose(&with_range, holds_numbers, values, layout)?;
     let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, columns, all.len())?;
     if !layout.has_literal_names {
         // Parquet has nulls, so a gap is a word only where Python has made strings of a whole column.
