@@ -2,8 +2,7 @@
 
 use crate::overwriting::Overwriting;
 use crate::rpc::Rpc;
-use crate::{Client, Error, Fields, Handover, OtherSteps, Result, Table};
-use farline_protocol::Time;
+use crate::{Client, Deadline, Error, Fields, Handover, OtherSteps, Result, Table};
 use farline_protocol::client::Token;
 use std::collections::VecDeque;
 
@@ -21,8 +20,8 @@ struct Sent<'a> {
     rows: Vec<(u64, &'a [u8])>,
     /// Sorted, and empty if no id of the load repeats.
     ids: Vec<u64>,
-    /// By the clock of timeouts. To send it again does not put this off.
-    deadline: Time,
+    /// To send it again does not put this off.
+    deadline: Deadline,
 }
 
 impl Client {
@@ -64,7 +63,7 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        client.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)))
+        client.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)), false)
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.
@@ -88,10 +87,11 @@ impl Client {
     ) -> Result<()> {
         let mut client = self.in_one_call();
         let (table, records, record_bytes) = (fields.table(), rows.into_iter(), fields.row_bytes());
+        // This may take longer than any timeout, so it comes before the question, which fixes the deadline.
+        let (mut highest, mut may_repeat) = (None, false);
         for (id, record) in records.clone() {
-            if id >= table.record_count() {
-                client.check_place(table.record(id).0)?;
-            }
+            may_repeat |= Some(id) <= highest;
+            highest = highest.max(Some(id));
             if record.len() != record_bytes {
                 let (name, length) = (table.name(), record.len());
                 return Err(Error::Invalid(format!(
@@ -99,7 +99,10 @@ impl Client {
                 )));
             }
         }
-        client.load_checked(handover, fields, records)
+        if let Some(id) = highest.filter(|&id| id >= table.record_count()) {
+            client.check_place(table.record(id).0)?;
+        }
+        client.load_checked(handover, fields, records, may_repeat)
     }
 
     fn load_checked<'a>(
@@ -107,12 +110,17 @@ impl Client {
         handover: Handover,
         fields: &Fields,
         records: impl Iterator<Item = (u64, &'a [u8])> + Clone,
+        may_repeat: bool,
     ) -> Result<()> {
-        self.check_not_lost(fields.table(), records.clone().map(|(id, _)| id))?;
-        let may_repeat = !records.clone().is_sorted_by(|one, next| one.0 < next.0);
         let (mut undecided, mut step) = (Vec::new(), Overwriting::new(fields));
         let step_records =
             LOAD_STEP_BYTES / (8 * step.steps_per_record()).max(fields.table().record_bytes()).max(64);
+        let ids = records.clone().map(|(id, _)| id);
+        // A single update finds out by itself, and then changes nothing.
+        if let Some(id) = ids.clone().nth(step_records) {
+            self.learn_of_losses(fields.table(), id)?;
+        }
+        self.check_not_lost(fields.table(), ids)?;
         let most_bytes = (self.description().map.members.len() * LOAD_BYTES_PER_MEMBER).min(LOAD_BYTES_MAX);
         let step_bytes = step_records * (size_of::<u64>() + fields.table().record_bytes());
         let most_in_flight = (most_bytes / step_bytes).max(LOADS_IN_FLIGHT_MIN);
@@ -133,7 +141,7 @@ impl Client {
                 }
                 let (token, rows) =
                     (self.awaited_token(), Vec::from_iter(records.by_ref().take(step_records)));
-                let deadline = self.connection.counted_now().saturating_add(self.connection.time_left());
+                let deadline = self.call_deadline();
                 match self.start_filled(token, handover, step.fill(rows.iter().copied())) {
                     Ok(()) => in_flight.push_back(Sent { token, rows, ids, deadline }),
                     Err(error) => (failure, others.some_did_not) = (Some(error), true),
@@ -154,7 +162,7 @@ impl Client {
                 Err(_) => others.some_did_not = true,
             }
             failure = failure.or(result.err());
-            self.connection.renew_time();
+            self.renew_time();
         }
         let Some(mut error) = failure else { return Ok(()) };
         others.some_did_not |= records.peek().is_some();
@@ -174,11 +182,9 @@ impl Client {
     }
 
     fn send_again(&mut self, sent: &mut Sent, handover: Handover, step: &mut Overwriting) -> Result<()> {
-        let left = sent.deadline.checked_sub(self.connection.counted_now()).ok_or(Error::Paused)?;
-        self.connection.time_used = Some(self.connection.options.timeout.saturating_sub(left));
-        sent.token = self.awaited_token();
-        let started = self.start_filled(sent.token, handover, step.fill(sent.rows.iter().copied()));
-        self.connection.renew_time();
-        started
+        let mut client = self.until(sent.deadline);
+        client.connection.check_time_left().map_err(|_| Error::Paused)?;
+        sent.token = client.awaited_token();
+        client.start_filled(sent.token, handover, step.fill(sent.rows.iter().copied()))
     }
 }

@@ -8,7 +8,7 @@ use farline_protocol::model::schema::check_name;
 use farline_protocol::model::table::{Place, TableSpec};
 use farline_protocol::wire::message::{Command, Request, Response};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 impl Client {
     /// Creates a table of `record_count` records, all zeros.
@@ -26,14 +26,14 @@ impl Client {
         schema: &Schema,
         record_count: u64,
     ) -> Result<Table> {
-        let started = Instant::now();
+        let mut client = self.begin_call();
         check_name("table", name).map_err(Error::Invalid)?;
         let spec = TableSpec { name: name.into(), schema: schema.clone(), record_count, nonce };
         // If the first answer was lost, another client may have dropped the table and taken its name since.
-        let tables = self.command(Command::Create(spec))?;
+        let tables = client.command(Command::Create(spec))?;
         let dropped = || Error::Partial(format!("table {name:?} was created, and has been dropped since"));
         let table = tables.into_iter().rfind(|table| table.0.spec.nonce == nonce).ok_or_else(dropped)?;
-        self.await_touched_memory(started);
+        client.await_touched_memory();
         Ok(table)
     }
 
@@ -74,9 +74,9 @@ impl Client {
     /// Reads and updates go on meanwhile. The new records are zeros, at earlier snapshots too. Every handle on the table
     /// or its fields reaches them, whenever and by whichever client it was opened.
     pub fn grow_table(&mut self, table: &Table, record_count: u64) -> Result<Table> {
-        let started = Instant::now();
-        let grown = self.table_after(table, Command::Grow(table.shape().table, record_count))?;
-        self.await_touched_memory(started);
+        let mut client = self.begin_call();
+        let grown = client.table_after(table, Command::Grow(table.shape().table, record_count))?;
+        client.await_touched_memory();
         Ok(grown)
     }
 
@@ -101,7 +101,7 @@ impl Client {
     #[cold]
     pub(crate) fn check_place(&mut self, place: Place) -> Result<()> {
         if !self.description().table(place.table()).is_some_and(|entry| entry.shape.has_record_at(place)) {
-            self.tables()?;
+            self.refresh_description()?;
         }
         let table = self.described_table(place.table())?;
         let shape = table.shape();
@@ -151,7 +151,7 @@ impl Client {
     #[cold]
     pub(crate) fn live_table(&mut self, table: TableId) -> Result<Table> {
         if !self.is_live(table) {
-            self.tables()?;
+            self.refresh_description()?;
         }
         self.described_table(table)
     }

@@ -1,5 +1,6 @@
 //! Reads and updates, pipelined and blocking.
 
+use crate::carried::Carrying;
 use crate::connection::Connection;
 use crate::driver::Driver;
 use crate::guard::Guard;
@@ -28,6 +29,7 @@ pub struct Client {
     pub(crate) call_began: Option<Time>,
     /// Keeps the process watched once [`hand_over`](Self::hand_over) has been called.
     pub(crate) open_ended_work: Option<InHand>,
+    pub(crate) carrying: Carrying,
     pub(crate) late_answers: LateAnswers,
     pub(crate) last_serial: u64,
     /// The operations submitted, less those that `next_completion` has returned.
@@ -98,6 +100,7 @@ impl Client {
             guard: Guard::default(),
             call_began: None,
             open_ended_work: None,
+            carrying: Carrying::default(),
             late_answers: LateAnswers::default(),
             // So that the id of another client's update is never taken for one of its own.
             last_serial: crate::rpc::draw_random() >> 2,
@@ -285,7 +288,10 @@ impl Client {
     /// Every operation has a deadline, so this ends.
     pub(crate) fn await_done(&mut self, token: Token) -> Done {
         loop {
-            if let Some(done) = self.filed().results.awaited.remove(&token.serial) {
+            let done = self.filed().results.awaited.remove(&token.serial);
+            if let Some(done) = done {
+                // The attendant may have received it, so that this thread has not polled since.
+                self.connection.copy_description();
                 return done;
             }
             self.connection.poll(Duration::MAX, |_| false);

@@ -23,6 +23,10 @@ pub(crate) struct Items<'a> {
 }
 
 impl Items<'_> {
+    pub fn copied(&self) -> Items<'static> {
+        Items { bytes: self.bytes.to_vec().into(), is_single: self.is_single }
+    }
+
     /// The item at `index`, if each has `bytes` bytes.
     #[inline]
     pub fn get(&self, index: usize, bytes: usize) -> &[u8] {

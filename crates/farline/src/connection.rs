@@ -8,6 +8,7 @@ use crate::interrupt::{INTERRUPT_INTERVAL, Interrupt};
 use crate::lookup::Lookup;
 use crate::opening::Opening;
 use crate::shared::Shared;
+use crate::time_left::Call;
 use crate::{Error, Options, Result, random};
 use farline_config::ClusterName;
 use farline_protocol::Time;
@@ -30,8 +31,8 @@ pub(crate) struct Connection {
     pub description: Option<ClientMetadata>,
     /// How much of the timeout the waits for the configuration store and for its turn have used.
     pub opening_took: Duration,
-    /// How much of it the [present call](crate::time_left) has used, if that has several steps.
-    pub time_used: Option<Duration>,
+    /// The [present call](crate::time_left), if that has several steps.
+    pub call: Option<Call>,
     /// Where the nodes were said to be when this was opened.
     pub first_addresses: Vec<SocketAddr>,
     pub arrival: Arrival,
@@ -71,7 +72,7 @@ impl Connection {
             name,
             description: None,
             opening_took,
-            time_used: None,
+            call: None,
             first_addresses,
             arrival,
             interrupt,
@@ -177,10 +178,11 @@ impl Connection {
         driver.results.has_news = false;
         driver.flush();
         self.shared.expect_program(&mut driver);
-        let version = |description: &ClientMetadata| (description.map.cluster, description.version);
-        if driver.engine.description().map(version) != self.description.as_ref().map(version) {
-            self.description = driver.engine.description().cloned();
-        }
+        copy_if_changed(&mut self.description, &driver);
+    }
+
+    pub fn copy_description(&mut self) {
+        copy_if_changed(&mut self.description, &self.shared.lock());
     }
 
     /// Ends the session, and waits a little for the next. Returns whether that has come, after which nothing that ended
@@ -201,5 +203,12 @@ impl Connection {
         }
         self.shared.expect_program(&mut driver);
         !driver.engine.is_settling()
+    }
+}
+
+fn copy_if_changed(copy: &mut Option<ClientMetadata>, driver: &Driver) {
+    let version = |description: &ClientMetadata| (description.map.cluster, description.version);
+    if driver.engine.description().map(version) != copy.as_ref().map(version) {
+        *copy = driver.engine.description().cloned();
     }
 }

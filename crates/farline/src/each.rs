@@ -2,8 +2,7 @@
 
 use crate::intake::Checked;
 use crate::results::AWAITED;
-use crate::{Client, Error, InHand, Outcome, RecordId, Records, Result, Updates};
-use farline_protocol::Time;
+use crate::{Client, Deadline, Error, InHand, Outcome, RecordId, Records, Result, Updates};
 use farline_protocol::client::{Done, Token};
 use std::ops::Range;
 use std::time::Duration;
@@ -25,9 +24,7 @@ pub struct Feed<'a> {
     /// Those that have yet to be submitted.
     rows: Range<usize>,
     work: InHand,
-    /// How much of the timeout had gone before the first row was sent. Until then, the wait for room adds to it.
-    time_used: Duration,
-    waits_since: Option<Time>,
+    deadline: Deadline,
 }
 
 impl<'a> Feed<'a> {
@@ -36,21 +33,34 @@ impl<'a> Feed<'a> {
         let work = client.take_on();
         let mut client = client.in_one_call();
         let checked = client.check_updates(updates)?;
-        let (time_used, waits_since) =
-            (client.connection.time_used.unwrap_or_default(), Some(client.connection.counted_now()));
-        client.connection.renew_time();
-        Ok(Feed { checked, rows: 0..updates.rows(), work, time_used, waits_since })
+        Ok(Feed { checked, rows: 0..updates.rows(), work, deadline: client.call_deadline() })
+    }
+
+    /// The same, with its own copy of the updates.
+    pub fn into_owned(self) -> Feed<'static> {
+        let Feed { checked, rows, work, deadline } = self;
+        Feed { checked: checked.into_owned(), rows, work, deadline }
+    }
+
+    /// Whether all the rows have been submitted.
+    pub fn is_over(&self) -> bool {
+        self.rows.is_empty()
     }
 
     /// For how long to poll before more rows are submitted, unless none is left.
     pub fn rest(&self, client: &Client, in_flight: usize) -> Option<Duration> {
-        (!self.rows.is_empty())
+        (!self.is_over())
             .then(|| if room(client, in_flight) == 0 { ROOM_INTERVAL } else { Duration::ZERO })
     }
 
     /// Submits the next rows, if there is room, and says which. A row's tag is `first_tag` plus its number.
-    pub fn submit(&mut self, client: &mut Client, first_tag: u64) -> Result<Range<usize>> {
+    /// So many of those before are `unended`. If none is, the wait for room fails at the deadline.
+    pub fn submit(&mut self, client: &mut Client, first_tag: u64, unended: usize) -> Result<Range<usize>> {
         let rows = self.next_rows(room(client, client.in_flight()));
+        self.deadline.note_progress(client, rows.start - unended);
+        if rows.is_empty() && unended > 0 {
+            return Ok(rows);
+        }
         let serial = client.take_serials(rows.len())?.wrapping_sub(rows.start as u64);
         self.start(client, Token { serial, tag: first_tag }, rows.clone())?;
         client.untaken += rows.len();
@@ -73,13 +83,7 @@ impl<'a> Feed<'a> {
         let handover = self.work.handover().of_one_update();
         let token =
             |row| (row, Token { serial: first.serial.wrapping_add(row as u64), tag: first.tag + row as u64 });
-        let mut client = client.in_one_call();
-        if let Some(since) = self.waits_since.take_if(|_| !rows.is_empty()) {
-            self.time_used += client.connection.counted_now().saturating_sub(since);
-        }
-        if rows.start < WINDOW {
-            client.connection.spend(self.time_used);
-        }
+        let mut client = client.until(self.deadline);
         let lifetime = client.lifetime(true);
         client.start_rows(lifetime, Some(handover), &self.checked, rows.clone().map(token))?;
         self.rows.start = rows.end;
@@ -111,7 +115,7 @@ impl Client {
             for done in client.rows_over(Duration::MAX) {
                 let Done::Read(token, result) = done else { unreachable!("the rows are reads") };
                 ended += 1;
-                client.connection.renew_time();
+                client.renew_time();
                 match client.explain(result, None) {
                     Ok(records) => found[token.tag as usize] = Some(Records(records)),
                     Err(error) => failure = failure.or(Some(error)),
@@ -131,6 +135,7 @@ impl Client {
         loop {
             let rows = feed.next_rows(if has_failed { 0 } else { room(self, in_flight) });
             if !rows.is_empty() {
+                feed.deadline.note_progress(self, rows.start - in_flight);
                 if let Err(error) = feed.start(self, first, rows.clone()) {
                     has_failed = true;
                     results.push(Err(error));

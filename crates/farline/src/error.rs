@@ -105,6 +105,18 @@ pub enum Error {
 }
 
 impl Error {
+    /// For a call that has reached its deadline while it waited to be sent.
+    #[doc(hidden)]
+    pub fn unsent() -> Error {
+        Error::TimedOut("the call's time ran out before it was sent".into())
+    }
+
+    /// For an inquiry about `update` that has reached its deadline.
+    #[doc(hidden)]
+    pub fn undecided(update: UpdateId) -> Error {
+        Error::Unknown { reason: "the cluster has not said".into(), update: Some(update) }
+    }
+
     /// Whether the change that was asked for, or a part of it, may have happened.
     pub fn may_have_happened(&self) -> bool {
         matches!(self, Error::Unknown { .. } | Error::Partial(_) | Error::GroupChanged { is_partial: true })

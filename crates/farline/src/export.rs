@@ -7,7 +7,7 @@ use farline_protocol::wire::message::ClientMetadata;
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const EXPORTS_IN_FLIGHT: usize = 4;
 /// About how much an export hands to its sink at a time.
@@ -120,12 +120,12 @@ impl Client {
                 in_flight.extend(result.is_ok().then_some((token, step)));
             }
             let Some((token, step)) = in_flight.pop_front() else { return result };
-            let (awaited_since, mut records) = (Instant::now(), self.await_read(token));
+            let (deadline, mut records) = (self.call_deadline(), self.await_read(token));
             // A read gives up after a while, and that while may have passed in the sink.
             let has_given_up = matches!(records, Err(Error::SnapshotTooOld | Error::TimedOut(_)));
-            if has_given_up && result.is_ok() && awaited_since.elapsed() < self.connection.options.timeout / 2
+            if has_given_up && result.is_ok() && self.connection.time_until(deadline) > self.timeout() / 2
             {
-                records = self.in_time_left(awaited_since, Duration::ZERO, |client| {
+                records = self.in_time_left(deadline, Duration::ZERO, |client| {
                     let token = client.awaited_token();
                     client.start_read_of_fields(token, fields, Some(snapshot), step.iter().copied())?;
                     client.await_read(token)

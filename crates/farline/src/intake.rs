@@ -12,6 +12,7 @@ use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, STEPS_MAX, Step};
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -30,12 +31,17 @@ pub(crate) struct Sets {
 /// Updates that have been checked.
 #[derive(Debug)]
 pub(crate) struct Checked<'a> {
-    pub updates: &'a Updates<'a>,
+    updates: Cow<'a, Updates<'a>>,
     form: Option<Arc<Form>>,
     first_receipts: Vec<(usize, Receipt)>,
 }
 
 impl Checked<'_> {
+    pub fn into_owned(self) -> Checked<'static> {
+        let Checked { updates, form, first_receipts } = self;
+        Checked { updates: Cow::Owned(updates.copied()), form, first_receipts }
+    }
+
     /// How many steps a row has.
     pub fn length(&self, row: usize) -> usize {
         self.form.as_ref().map_or_else(|| self.updates.length(row), |form| form.steps().len())
@@ -192,7 +198,7 @@ impl Client {
         self.check_for_mistake(&updates.sample)?;
         updates.unevenness().map_or(Ok(()), |mistake| self.report(&mistake))?;
         let checked =
-            Checked { updates, form: updates.form().map(Arc::new), first_receipts: updates.renew_receipts() };
+            Checked { updates: Cow::Borrowed(updates), form: updates.form().map(Arc::new), first_receipts: updates.renew_receipts() };
         (0..updates.rows())
             .try_for_each(|row| check_length(checked.length(row), |kind| updates.count(row, kind)))?;
         self.check_places(updates.highest_places())?;

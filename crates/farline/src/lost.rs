@@ -10,6 +10,12 @@ impl Client {
         Ok(self.description().losses().lost_ids(table.shape()))
     }
 
+    /// A client that has been idle may have missed a salvage. No read succeeds under the map from before it, so reading any
+    /// record `id` brings the news, and costs the sequencer nothing.
+    pub(crate) fn learn_of_losses(&mut self, table: &Table, id: u64) -> Result<()> {
+        self.begin_call().read(table, &[id]).map(drop)
+    }
+
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
     pub fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
         let (losses, entry) = (self.description().losses(), self.description().table(table.shape().table));

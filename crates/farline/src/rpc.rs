@@ -6,9 +6,10 @@ pub use crate::random::draw as draw_random;
 
 use crate::{Client, Error, Options, Result, Table};
 use farline_config::{ClusterName, ConfigStore};
+use farline_protocol::client::Token;
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// How long a node has to answer, when many are asked and some may be down.
 const RPC_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,8 +42,8 @@ pub trait Rpc {
     /// Has the sequencer carry out a command, and returns the tables that there are afterwards.
     fn command(&mut self, command: Command) -> Result<Vec<Table>>;
 
-    /// Waits until the nodes have touched the memory of all tables, or the client's timeout has passed since `started`.
-    fn await_touched_memory(&mut self, started: Instant);
+    /// Waits until the nodes have touched the memory of all tables, or else until the deadline.
+    fn await_touched_memory(&mut self);
 
     /// The map and the tables, as last heard of.
     fn description(&self) -> &ClientMetadata;
@@ -63,15 +64,28 @@ pub trait Rpc {
     fn is_interrupted(&mut self) -> bool;
 }
 
+impl Client {
+    pub(crate) fn start_asking(&mut self, node: Option<SocketAddr>, request: &Request) -> Token {
+        let mut client = self.begin_call();
+        let (token, deadline) = (client.awaited_token(), client.connection.deadline());
+        client.connection.driver_at(client.connection.now()).engine.ask(token, deadline, node, request);
+        token
+    }
+
+    pub(crate) fn tables_in(&mut self, response: Response) -> Result<Vec<Table>> {
+        let Response::Described(description) = response else { return Err(Error::unexpected(response)) };
+        let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
+        let known = tables.iter().map(|table| (table.shape().table, table.clone()));
+        self.connection.driver().results.known_tables.extend(known);
+        Ok(tables)
+    }
+}
+
 impl Rpc for Client {
     fn ask(&mut self, node: Option<SocketAddr>, request: &Request) -> Result<Response> {
         self.connection.check_time_left()?;
-        let (token, deadline) = (self.awaited_token(), self.connection.deadline());
-        let began = self.connection.counted_now();
-        self.connection.driver_at(self.connection.now()).engine.ask(token, deadline, node, request);
-        let response = self.await_response(token);
-        self.connection.spend(self.connection.counted_now().saturating_sub(began));
-        response
+        let token = self.start_asking(node, request);
+        self.await_response(token)
     }
 
     fn ask_each_within(
@@ -95,20 +109,14 @@ impl Rpc for Client {
     }
 
     fn command(&mut self, command: Command) -> Result<Vec<Table>> {
-        match self.ask(None, &Request::Command(command))? {
-            Response::Described(description) => {
-                let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
-                let known = tables.iter().map(|table| (table.shape().table, table.clone()));
-                self.connection.driver().results.known_tables.extend(known);
-                Ok(tables)
-            }
-            other => Err(Error::unexpected(other)),
-        }
+        let response = self.ask(None, &Request::Command(command))?;
+        self.tables_in(response)
     }
 
-    fn await_touched_memory(&mut self, started: Instant) {
-        let mut pause = Duration::from_millis(1);
-        while let Some(left) = self.connection.time_left().checked_sub(started.elapsed())
+    fn await_touched_memory(&mut self) {
+        let (deadline, mut pause) = (self.call_deadline(), Duration::from_millis(1));
+        while let left = self.connection.time_until(deadline)
+            && !left.is_zero()
             && self.is_touching_memory(left.min(RPC_TIMEOUT))
         {
             self.poll(Duration::ZERO);

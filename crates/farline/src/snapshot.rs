@@ -54,7 +54,7 @@ impl Client {
     pub(crate) fn learn_of_restores(&mut self, places: &[Place]) -> Result<()> {
         let runs = places.chunk_by(|one, next| one.table() == next.table());
         if runs.filter_map(|run| self.description().table(run[0].table())).any(|it| it.may_be_unfinished()) {
-            self.tables()?;
+            self.refresh_description()?;
         }
         Ok(())
     }

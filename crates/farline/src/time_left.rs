@@ -1,5 +1,5 @@
-//! One timeout for a whole call. What it spends on questions, or in a queue, is taken from the time of its first
-//! operations. A call of many steps, which may take hours, gives each later one the whole timeout.
+//! One deadline for a whole call, through its questions, its waits and its operations. A call of many steps, which may
+//! take hours, has its timeout anew whenever one of them has ended.
 
 use crate::connection::Connection;
 use crate::{Client, Error, Result};
@@ -7,17 +7,47 @@ use farline_protocol::Time;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+/// When a call gives up.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    /// By [`Connection::counted_now`].
+    at: Time,
+    timeout: Duration,
+    rows_ended: usize,
+}
+
+impl Deadline {
+    /// For a call of many rows, of which so many have `ended`. If that is news, the timeout begins anew.
+    pub fn note_progress(&mut self, client: &Client, ended: usize) {
+        if ended > self.rows_ended {
+            *self = Deadline { rows_ended: ended, ..client.connection.deadline_of(self.timeout, Duration::ZERO) };
+        }
+    }
+}
+
+/// The call that a client is in.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Call {
+    /// It has yet to wait for anything, so no clock has been read. Reads come by the million, and seldom have to ask.
+    Unhindered,
+    Until(Deadline),
+}
+
 /// A client in the middle of a call, which may be a part of another.
-pub(crate) struct InCall<'a> {
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct InCall<'a> {
     client: &'a mut Client,
-    is_outermost: bool,
+    /// What holds again afterwards, unless this shares the deadline of an outer call.
+    outer: Option<Option<Call>>,
 }
 
 impl Drop for InCall<'_> {
     #[inline]
     fn drop(&mut self) {
-        if self.is_outermost {
-            self.client.connection.time_used = None;
+        if let Some(outer) = self.outer {
+            self.client.connection.call = outer;
         }
     }
 }
@@ -39,54 +69,81 @@ impl DerefMut for InCall<'_> {
 }
 
 impl Client {
-    /// All that is done through the result shares one timeout.
+    /// All that is done through the result shares one deadline, which its first question fixes.
     #[inline]
     pub(crate) fn in_one_call(&mut self) -> InCall<'_> {
-        let is_outermost = self.connection.time_used.is_none();
-        self.connection.time_used.get_or_insert_default();
-        InCall { client: self, is_outermost }
+        let outer = self.connection.call.is_none().then_some(None);
+        self.connection.call.get_or_insert(Call::Unhindered);
+        InCall { client: self, outer }
     }
 
-    /// For the bindings: the following calls are parts of one that has already `waited` so long. With `None`, each has
-    /// its own timeout again.
+    /// That of the present call, or else of one that is made now.
     #[doc(hidden)]
-    pub fn count_waited(&mut self, waited: Option<Duration>) {
-        self.connection.time_used = waited;
+    pub fn call_deadline(&mut self) -> Deadline {
+        let connection = &mut self.connection;
+        if let Some(Call::Until(deadline)) = connection.call {
+            return deadline;
+        }
+        let deadline = connection.deadline_of(connection.options.timeout, Duration::ZERO);
+        connection.call = connection.call.and(Some(Call::Until(deadline)));
+        deadline
+    }
+
+    /// All that is done through the result ends by `deadline`.
+    #[doc(hidden)]
+    pub fn until(&mut self, deadline: Deadline) -> InCall<'_> {
+        InCall { outer: Some(self.connection.call.replace(Call::Until(deadline))), client: self }
+    }
+
+    /// All that is done through the result shares one timeout, from now on.
+    #[doc(hidden)]
+    pub fn begin_call(&mut self) -> InCall<'_> {
+        let mut client = self.in_one_call();
+        client.call_deadline();
+        client
+    }
+
+    /// A step of the present call has ended, so the next has the whole timeout.
+    #[doc(hidden)]
+    pub fn renew_time(&mut self) {
+        self.connection.call = self.connection.call.and(Some(Call::Unhindered));
     }
 }
 
 impl Connection {
+    /// For a call that has already `waited` so long.
+    pub fn deadline_of(&self, timeout: Duration, waited: Duration) -> Deadline {
+        Deadline { at: self.counted_now().saturating_add(timeout.saturating_sub(waited)), timeout, rows_ended: 0 }
+    }
+
+    pub fn time_until(&self, deadline: Deadline) -> Duration {
+        deadline.at.saturating_sub(self.counted_now())
+    }
+
     #[inline]
     pub fn time_left(&self) -> Duration {
-        self.time_used.map_or(self.options.timeout, |used| self.options.timeout.saturating_sub(used))
+        match self.call {
+            Some(Call::Until(deadline)) => self.time_until(deadline),
+            _ => self.options.timeout,
+        }
     }
 
     /// The engine looks at deadlines only now and then, so it might still send what it is given too late.
     #[inline]
     pub fn check_time_left(&self) -> Result<()> {
-        if self.time_used.is_some_and(|used| !used.is_zero() && used >= self.options.timeout) {
-            return Err(Error::TimedOut("the call's time ran out before it was sent".into()));
+        match self.call {
+            Some(Call::Until(deadline)) if self.time_until(deadline).is_zero() => Err(Error::unsent()),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// A clock that stands still for the stops that timeouts skip.
-    pub fn counted_now(&self) -> Time {
+    fn counted_now(&self) -> Time {
         let now = self.now();
         if self.options.timeout_skips_stops {
             now.saturating_sub(self.driver_at(now).engine.excused())
         } else {
             now
         }
-    }
-
-    /// Takes `time` from the present call, if there is one.
-    pub fn spend(&mut self, time: Duration) {
-        self.time_used = self.time_used.map(|used| used + time);
-    }
-
-    /// A step of the present call has ended.
-    pub fn renew_time(&mut self) {
-        self.time_used = self.time_used.and(Some(Duration::ZERO));
     }
 }

@@ -3,12 +3,12 @@
 use crate::in_hand::Deliberation;
 use crate::process::Process;
 use crate::{
-    Client, Comparison, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId, Records,
+    Client, Comparison, Deadline, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId, Records,
     Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::{HashMap, HashSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use zerocopy::IntoBytes;
 
 /// The least time that a commit is given, unless the timeout is shorter. One that is cut off has an unknown outcome.
@@ -32,7 +32,7 @@ pub struct Transaction<'a> {
     sorted_steps: usize,
     changed: HashMap<RecordId, Changed>,
     process: Process,
-    started: Instant,
+    deadline: Deadline,
 }
 
 /// A record as the transaction's own changes leave it.
@@ -52,13 +52,13 @@ impl Client {
     /// `body` may take as long as that allows. But if the process is stopped at any time from this call on, the
     /// transaction may commit nothing, and end with [`Error::Paused`].
     pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
-        let (started, mut outlived_snapshot) = (Instant::now(), false);
+        let (deadline, mut outlived_snapshot) = (self.call_deadline(), false);
         let mut work = Deliberation::of(self.take_on());
         self.check_term()?;
         let process = Process::this();
         for losses in 0.. {
             let snapshot = if outlived_snapshot {
-                Some(self.in_time_left(started, Duration::ZERO, |client| client.pin(None))?)
+                Some(self.in_time_left(deadline, Duration::ZERO, |client| client.pin(None))?)
             } else {
                 None
             };
@@ -74,7 +74,7 @@ impl Client {
                 sorted_steps: 0,
                 changed: HashMap::new(),
                 process,
-                started,
+                deadline,
             };
             let result = body(&mut transaction);
             let Transaction { update, changes, .. } = transaction;
@@ -85,11 +85,11 @@ impl Client {
                 outlived_snapshot = true;
             } else if result.is_err()
                 || !changes
-                || work.wait_for(|handover| self.commit(started, handover, &update))? == Outcome::Committed
+                || work.wait_for(|handover| self.commit(deadline, handover, &update))? == Outcome::Committed
             {
                 return result;
             }
-            if started.elapsed() >= self.connection.options.timeout {
+            if self.connection.time_until(deadline).is_zero() {
                 break;
             }
             std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
@@ -97,25 +97,23 @@ impl Client {
         Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
     }
 
-    fn commit(&mut self, started: Instant, handover: Handover, update: &Update) -> Result<Outcome> {
-        self.in_time_left(started, COMMIT_TIME_MIN, |client| client.update_part(handover, update))
+    fn commit(&mut self, deadline: Deadline, handover: Handover, update: &Update) -> Result<Outcome> {
+        self.in_time_left(deadline, COMMIT_TIME_MIN, |client| client.update_part(handover, update))
     }
 
-    /// Gives one step of a transaction or an export what is left of the timeout since `started`, or `least` if that is more.
+    /// Gives one step of a transaction or an export the time until `deadline`, or `least` if that is more.
     pub(crate) fn in_time_left<T>(
         &mut self,
-        started: Instant,
+        deadline: Deadline,
         least: Duration,
         step: impl FnOnce(&mut Client) -> Result<T>,
     ) -> Result<T> {
-        let timeout = self.connection.options.timeout;
-        let Some(left) = timeout.checked_sub(started.elapsed()) else {
+        let left = self.connection.time_until(deadline);
+        if left.is_zero() {
             return Err(Error::TimedOut("the transaction was not ready to commit".into()));
-        };
-        self.set_timeout(left.max(least).min(timeout));
-        let result = step(self);
-        self.set_timeout(timeout);
-        result
+        }
+        let deadline = self.connection.deadline_of(left.max(least).min(self.timeout()), Duration::ZERO);
+        step(&mut self.until(deadline))
     }
 }
 
@@ -176,7 +174,7 @@ impl Transaction<'_> {
                 client.await_read(token)
             };
             let records =
-                self.work.wait_for(|_| self.client.in_time_left(self.started, Duration::ZERO, read))?;
+                self.work.wait_for(|_| self.client.in_time_left(self.deadline, Duration::ZERO, read))?;
             self.snapshot = Some(records.snapshot());
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));

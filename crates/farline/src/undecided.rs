@@ -34,19 +34,15 @@ impl Client {
             }
             let left = deadline.checked_sub(self.connection.now());
             let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {
-                return Err(Error::Unknown {
-                    reason: "the cluster has not said".into(),
-                    update: Some(update),
-                });
+                return Err(Error::undecided(update));
             };
             self.connection.poll(wait, |_| false);
         }
     }
 
-    /// For the bindings: whether [`outcome`](Self::outcome) has its answer. It does not wait.
+    /// For the bindings: whether [`outcome`](Self::outcome) has its answer. It does not poll.
     #[doc(hidden)]
     pub fn is_decided(&mut self, update: UpdateId) -> bool {
-        self.connection.poll(std::time::Duration::ZERO, |_| false);
         let update = self.late_answers.latest(update);
         self.filed().results.is_decided(update)
     }

@@ -223,6 +223,16 @@ impl<'a> Updates<'a> {
         self
     }
 
+    /// The same, borrowing nothing.
+    pub(crate) fn copied(&self) -> Updates<'static> {
+        let clauses = self.clauses.iter().cloned().map(|clause| {
+            let Clause { field, record, steps, values, items, bounds, receipts } = clause;
+            Clause { field, record, steps, values: values.copied(), items, bounds, receipts }
+        });
+        let records = self.records.iter().map(|(shape, ids)| (*shape, ids.copied())).collect();
+        Updates { sample: self.sample.clone(), records, clauses: clauses.collect() }
+    }
+
     /// The mistake, if not all clauses have the same number of rows.
     pub(crate) fn unevenness(&self) -> Option<Mistake> {
         let rows = self.rows();

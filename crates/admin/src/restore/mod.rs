@@ -152,7 +152,7 @@ pub(crate) fn replace_tables(
     let names = passing.iter().zip(&sources.tables).map(name).collect::<Option<_>>();
     let names =
         names.ok_or_else(|| Error::Failed("a table was dropped while it was being restored".into()))?;
-    client.await_touched_memory(Instant::now());
+    client.await_touched_memory();
 
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
     client.command(Command::Restored(sources.state, names))?;
