@@ -39,6 +39,7 @@ mod column;
 mod connection;
 mod driver;
 mod each;
+mod effect;
 mod error;
 mod export;
 mod fetch;
