@@ -14,6 +14,8 @@ pub struct Board {
     /// By the tag of the first row.
     pub arrays: BTreeMap<u64, UpdateArray>,
     pub read_arrays: BTreeMap<u64, ReadArray>,
+    /// Those of all the `read_arrays`.
+    pub sets_in_flight: usize,
 }
 
 impl Board {
@@ -22,7 +24,10 @@ impl Board {
             match completion {
                 Completion::Read { tag, result } => match self.reads.remove(&tag) {
                     Some(read) => read.end(result),
-                    None => array_of(&self.read_arrays, tag).end_read(tag, result),
+                    None => {
+                        self.sets_in_flight -= 1;
+                        array_of(&self.read_arrays, tag).end_read(tag, result);
+                    }
                 },
                 Completion::Update { tag, result } => {
                     array_of(&self.arrays, tag).end_update(tag, result);

@@ -2,31 +2,29 @@
 
 use crate::board::SideDoor;
 use crate::callback::{call, call_back};
+use crate::errands::{Asking, Call, Errand, Errands, NoTurn, Step, carried};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
+use crate::feeding::{SetFeed, UpdateFeed};
 use crate::flights::{Flights, Read, UpdateArray, code};
 use crate::guarded::{Guarded, Interruption};
+use crate::inquiry::{Answers, Inquiry};
 use crate::pickling;
 use crate::preparation::Preparation;
 use crate::read_array::ReadArray;
 use crate::receipt::Receipt;
 use crate::signals::listening;
-use crate::steps::{ArrayStep, Given, whole};
+use crate::steps::{ArrayStep, Given, rows, whole};
 use crate::table::{Declarations, Fields, Table, schema};
 use crate::transaction;
 use crate::work::{Beginning, Works};
-use farline::{Error, Options, Origin, Result};
+use farline::{Carried, Error, Options, Origin, Result};
 use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
+use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-
-thread_local! {
-    /// When the call was made that this thread is carrying out for another.
-    static CALL_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
-}
 
 #[pyclass(frozen, module = "farline._native")]
 pub struct Snapshot(pub farline::Snapshot);
@@ -49,6 +47,10 @@ pub struct Client {
     side_door: SideDoor,
     interruption: Interruption,
     works: Works,
+    /// The client's, for a task that has no turn.
+    timeout: Mutex<Duration>,
+    errands: Mutex<Errands>,
+    answers: Answers,
     /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
     #[pyo3(get)]
     owner: Py<PyAny>,
@@ -62,7 +64,19 @@ impl Client {
         python: Python<'_>,
         work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
     ) -> PyResult<R> {
-        Ok(self.in_turn_unless(python, || false, work)?.expect("nothing made it needless"))
+        let Some(call) = carried() else {
+            return Ok(self.in_turn_unless(python, || false, work)?.expect("nothing made it needless"));
+        };
+        let has_waited = after_one_wait();
+        let done = self.in_turn_unless(python, move || call.is_overdue() || has_waited(), work)?;
+        done.ok_or_else(|| if call.is_overdue() { exception(Error::unsent()) } else { NoTurn::new_err(()) })
+    }
+
+    /// Leaves the rest of an awaited call to [`carry`](Self::carry). Its first `step` has been taken.
+    fn leave<E: Errand + 'static>(&self, step: Step, rest: impl FnOnce() -> E) {
+        if step != Step::Over {
+            self.errands.lock().add(carried().expect("the call is awaited"), step, rest());
+        }
     }
 
     fn in_turn_unless<R: Send>(
@@ -75,7 +89,7 @@ impl Client {
         listening(python, || {
             self.flights.with_unless(python, is_needless, |flights, waited| {
                 flights.client.count_calls_from(waited);
-                flights.client.count_waited(CALL_BEGAN.get().map(|began| began.elapsed()));
+                flights.client.carry(carried());
                 flights.client.take_calls_from(origin);
                 work(flights)
             })
@@ -100,7 +114,10 @@ impl Client {
         python: Python<'_>,
         work: impl FnOnce(&mut Flights) -> Result<R> + Send,
     ) -> PyResult<R> {
-        self.in_turn(python, |flights| self.interruption.end(work(flights).map_err(exception)))
+        self.in_turn(python, |flights| match work(flights) {
+            Err(Error::Busy) if carried().is_some() && flights.client.is_asking() => Err(Asking::new_err(())),
+            result => self.interruption.end(result.map_err(exception)),
+        })
     }
 
     pub fn call<R: Send>(
@@ -137,6 +154,12 @@ impl Client {
     }
 }
 
+/// For a thread that has other things to see to: it gives up its wait for a turn when it is asked for the second time.
+fn after_one_wait() -> impl Fn() -> bool + Send {
+    let has_waited = std::cell::Cell::new(false);
+    move || has_waited.replace(true)
+}
+
 pub fn duration(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds)
         .map_err(|_| InvalidError::new_err(format!("{seconds} is not a number of seconds to wait")))
@@ -171,9 +194,10 @@ impl Client {
         let connected = python.detach(|| farline::Client::connect_with(cluster, options));
         let client = interruption.end(connected.map_err(exception))?;
         let side_door = SideDoor { board: Arc::default(), submitted: client.submitted() };
-        let cluster = client.cluster();
+        let (cluster, timeout) = (client.cluster(), Mutex::new(client.timeout()));
         let flights = Guarded::new("client", Flights::new(client, Arc::clone(&side_door.board)));
-        Ok(Client { flights, side_door, interruption, works: Works::default(), owner, cluster })
+        let (works, errands, answers) = Default::default();
+        Ok(Client { flights, side_door, interruption, works, timeout, errands, answers, owner, cluster })
     }
 
     fn begin_work(&self, variable: Py<PyAny>) -> (u64, Beginning) {
@@ -202,17 +226,40 @@ impl Client {
         python.detach(|| self.side_door.abandon(arrays.iter().map(Py::get)));
     }
 
-    /// Whether `outcome` would answer at once. Otherwise it fails as that does, once the caller has waited for the timeout.
-    fn is_decided(&self, python: Python<'_>, update: &UpdateId, waited_seconds: f64) -> PyResult<bool> {
-        let (Knowledge::Lacking(update), waited) = (&update.0, duration(waited_seconds)?) else {
-            return Ok(true);
-        };
-        self.call(python, |client| match client.is_decided(*update) {
-            false if waited >= client.timeout() => {
-                Err(Error::Unknown { reason: "the cluster has not said".into(), update: Some(*update) })
-            }
-            is_decided => Ok(is_decided),
-        })
+    /// For a task, as it makes the call.
+    fn begin_call(&self) -> Call {
+        Call(Carried { made_at: Instant::now(), timeout: *self.timeout.lock() })
+    }
+
+    /// An awaited `outcome`. It needs no turn.
+    fn inquire(&self, python: Python<'_>, update: &UpdateId) -> PyResult<Inquiry> {
+        let inquiry = Inquiry::new(&update.0, self.works.origin(python)?, self.answers.clone());
+        python.detach(|| self.leave(Step::Waits, || inquiry.clone()));
+        Ok(inquiry)
+    }
+
+    /// Polls for awaited calls, and gives each errand a step. Returns whether those that were put off may be made again.
+    fn carry(&self, python: Python<'_>, seconds: f64) -> PyResult<bool> {
+        let wait = duration(seconds)?;
+        let carried = self.in_turn_unless(python, after_one_wait(), |flights| {
+            let mut errands = self.errands.lock();
+            let expects = flights.client.in_flight() > 0 || flights.client.is_asking() || !errands.is_empty();
+            flights.poll(if expects && !errands.has_advanced { wait } else { Duration::ZERO });
+            flights.client.collect_answer();
+            let is_answered = !flights.client.is_asking();
+            errands.step_each(flights);
+            Ok(is_answered)
+        });
+        if !matches!(carried, Ok(Some(_))) {
+            let is_closed = carried.is_err();
+            python.detach(|| {
+                self.side_door.collect();
+                if let Some(mut errands) = self.errands.try_lock() {
+                    errands.give_up(|call| is_closed || call.is_overdue());
+                }
+            });
+        }
+        Ok(carried? == Some(true))
     }
 
     fn collect(&self, python: Python<'_>) {
@@ -225,6 +272,7 @@ impl Client {
         let timeout = duration(seconds)?;
         self.call(python, |client| {
             client.set_timeout(timeout);
+            *self.timeout.lock() = timeout;
             Ok(())
         })
     }
@@ -323,7 +371,16 @@ impl Client {
         bounds: PyReadonlyArray1<'_, usize>,
     ) -> PyResult<ReadArray> {
         let (ids, bounds) = (ids.as_slice()?, bounds.as_slice()?);
-        self.fly(python, |flights| flights.submit_sets(&table.0, ids, bounds))
+        self.fly(python, |flights| {
+            let mut feed = SetFeed::new(flights, &table.0, ids, bounds);
+            let array = feed.array.clone();
+            if carried().is_some() {
+                self.leave(feed.step(flights)?, || feed.into_owned());
+            } else {
+                feed.run(flights)?;
+            }
+            Ok(array)
+        })
     }
 
     fn reserve(&self, python: Python<'_>, table: &Table, ids: PyReadonlyArray1<'_, u64>) -> PyResult<()> {
@@ -346,13 +403,13 @@ impl Client {
         let Some(given) = given else { return self.wait_until(python, || array.is_over()) };
         let steps = steps(&given)?;
         self.fly(python, |flights| {
-            flights.submit_array(array, &steps)?;
+            flights.submit_array(array, &rows(&steps))?;
             flights.wait_until(|| !wait || array.is_over());
             Ok(())
         })
     }
 
-    /// Submits an update that was handed over earlier: as the one row of `array` if it `is_whole`, and else row by row.
+    /// Submits an awaited update: as the one row of `array` if it `is_whole`, and else row by row.
     fn submit_prepared(
         &self,
         python: Python<'_>,
@@ -366,16 +423,15 @@ impl Client {
         self.fly(python, |flights| {
             flights.client.count_calls_from(preparation.handover());
             flights.client.take_calls_from(Some(origin));
-            if is_whole { flights.submit_whole(array, &steps) } else { flights.submit_array(array, &steps) }
+            if is_whole {
+                return flights.submit_whole(array, &steps);
+            }
+            let updates = rows(&steps);
+            let mut feed = flights.begin_array(array, &updates)?;
+            let step = flights.feed(array, &mut feed)?;
+            self.leave(step, || UpdateFeed { array: array.clone(), feed: feed.into_owned(), origin });
+            Ok(())
         })
-    }
-
-    /// Takes this wait from the timeout of the thread's following calls, until it is given `None`.
-    #[staticmethod]
-    fn count_waited(seconds: Option<f64>) -> PyResult<()> {
-        CALL_BEGAN
-            .set(seconds.map(duration).transpose()?.and_then(|waited| Instant::now().checked_sub(waited)));
-        Ok(())
     }
 
     fn poll(&self, python: Python<'_>, seconds: f64) -> PyResult<()> {
@@ -393,7 +449,9 @@ impl Client {
 
     fn outcome(&self, python: Python<'_>, receipt: &Receipt, update: &UpdateId) -> PyResult<()> {
         self.change(python, receipt, |client| match update.0 {
-            Knowledge::Lacking(update) => client.outcome(update).map(code),
+            Knowledge::Lacking(update) => {
+                self.answers.take(update).unwrap_or_else(|| client.outcome(update).map(code))
+            }
             Knowledge::Ended(code) => Ok(code),
         })
     }

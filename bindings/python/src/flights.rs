@@ -2,11 +2,12 @@
 
 use crate::board::Board;
 use crate::client::Snapshot;
+use crate::errands::Step;
 use crate::error::{UpdateId, exception, exception_like};
-use crate::read_array::{ReadArray, concatenate, indexes};
+use crate::read_array::{concatenate, indexes};
 use crate::steps::{ArrayStep, whole};
 use crate::table::Fields;
-use farline::{Error, Feed, Outcome, Records, Result, Table, Updates};
+use farline::{Error, Feed, Outcome, Records, Result, Updates};
 use numpy::PyArray1;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -14,8 +15,6 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-/// An array of reads is submitted in pieces of this many sets, with at most two in flight.
-const SETS_AT_ONCE: usize = 1 << 13;
 /// So few records are copied in less time than it takes to get the GIL back from another thread.
 const COPIED_WITH_GIL_MAX: usize = 256;
 
@@ -101,6 +100,10 @@ impl UpdateArray {
         outcomes.record(row, result);
     }
 
+    pub fn fail(&self, error: Error) {
+        self.0.lock().failure.get_or_insert(error);
+    }
+
     /// Those of its rows.
     pub fn tags(&self) -> Range<u64> {
         self.0.lock().tags.clone()
@@ -112,6 +115,8 @@ struct Outcomes {
     codes: Vec<i32>,
     tags: Range<u64>,
     has_begun: bool,
+    /// Whether it has been checked, and has rows that wait for room.
+    has_unsent_rows: bool,
     /// No row is submitted once this has been set.
     is_called_off: bool,
     in_flight: usize,
@@ -123,6 +128,11 @@ struct Outcomes {
 }
 
 impl Outcomes {
+    /// Whether more rows are to be submitted.
+    fn is_fed(&self) -> bool {
+        self.has_unsent_rows && !self.is_called_off && self.failure.is_none()
+    }
+
     fn begin(&mut self, rows: Range<usize>) {
         self.has_begun = true;
         self.in_flight += rows.len();
@@ -154,7 +164,8 @@ impl UpdateArray {
     }
 
     pub fn is_over(&self) -> bool {
-        self.0.lock().in_flight == 0
+        let outcomes = self.0.lock();
+        outcomes.in_flight == 0 && !outcomes.is_fed()
     }
 
     fn call_off(&self) {
@@ -191,7 +202,7 @@ impl UpdateArray {
 pub struct Flights {
     pub client: farline::Client,
     next_tag: u64,
-    board: Arc<Mutex<Board>>,
+    pub board: Arc<Mutex<Board>>,
 }
 
 impl Flights {
@@ -211,50 +222,41 @@ impl Flights {
         Ok(read)
     }
 
-    /// Returns once the last set is in flight, or one has failed. `bounds` says where each begins in `ids`, and the last ends.
-    pub fn submit_sets(&mut self, table: &Table, ids: &[u64], bounds: &[usize]) -> Result<ReadArray> {
-        let count = bounds.len() - 1;
-        let first_tag = self.take_tags(count);
-        let array = ReadArray::new(first_tag, count);
-        for start in (0..count).step_by(SETS_AT_ONCE) {
-            self.wait_until(|| array.0.lock().in_flight <= SETS_AT_ONCE);
-            if array.0.lock().failure.is_some() {
-                break;
+    /// Checks the rows of `array`, and gives them their tags.
+    pub fn begin_array<'a>(&mut self, array: &UpdateArray, updates: &'a Updates) -> Result<Feed<'a>> {
+        let (first_tag, feed) = (self.take_tags(updates.rows()), Feed::new(&mut self.client, updates)?);
+        let mut outcomes = array.0.lock();
+        assert_eq!(outcomes.codes.len(), updates.rows(), "the arrays' lengths have been compared");
+        (outcomes.tags, outcomes.has_unsent_rows) = (first_tag..self.next_tag, !feed.is_over());
+        Ok(feed)
+    }
+
+    /// Submits the next rows, if there is room. It is an error only if none was ever submitted.
+    pub fn feed(&mut self, array: &UpdateArray, feed: &mut Feed<'_>) -> Result<Step> {
+        let (mut board, mut outcomes) = (self.board.lock(), array.0.lock());
+        if outcomes.is_fed() {
+            match feed.submit(&mut self.client, outcomes.tags.start, outcomes.in_flight) {
+                Ok(rows) if rows.is_empty() => return Ok(Step::Waits),
+                Ok(rows) => {
+                    board.arrays.insert(outcomes.tags.start, array.clone());
+                    outcomes.begin(rows);
+                    outcomes.has_unsent_rows = !feed.is_over();
+                }
+                Err(error) if outcomes.has_begun => outcomes.failure = Some(error),
+                Err(error) => {
+                    outcomes.has_unsent_rows = false;
+                    return Err(error);
+                }
             }
-            let (rows, mut board) = (start..count.min(start + SETS_AT_ONCE), self.board.lock());
-            let set = |row: usize| ids[bounds[row]..bounds[row + 1]].iter().map(|&id| table.record(id));
-            self.client.submit_read_each(rows.clone().map(|row| (first_tag + row as u64, set(row))))?;
-            array.0.lock().in_flight += rows.len();
-            board.read_arrays.insert(first_tag, array.clone());
         }
-        Ok(array)
+        Ok(if outcomes.is_fed() { Step::Advanced } else { Step::Over })
     }
 
     /// Returns once the last row is in flight, or one has failed. It is an error only if none was submitted.
-    pub fn submit_array(&mut self, array: &UpdateArray, steps: &[ArrayStep<'_>]) -> Result<()> {
-        let mut updates = Updates::new();
-        steps.iter().for_each(|step| step.add_to(&mut updates));
-        let count = array.0.lock().codes.len();
-        assert_eq!(count, updates.rows(), "the arrays' lengths have been compared");
-        let (first_tag, mut feed) = (self.take_tags(count), Feed::new(&mut self.client, &updates)?);
-        array.0.lock().tags = first_tag..first_tag + count as u64;
-        while array.0.lock().failure.is_none() {
-            let (mut board, mut outcomes) = (self.board.lock(), array.0.lock());
-            if outcomes.is_called_off {
-                break;
-            }
-            match feed.submit(&mut self.client, first_tag) {
-                Ok(rows) if rows.is_empty() => {}
-                Ok(rows) => {
-                    board.arrays.insert(first_tag, array.clone());
-                    outcomes.begin(rows);
-                }
-                Err(error) if outcomes.has_begun => outcomes.failure = Some(error),
-                Err(error) => return Err(error),
-            }
-            drop((outcomes, board));
-            let Some(wait) = feed.rest(&self.client, self.client.in_flight()) else { break };
-            self.poll(wait);
+    pub fn submit_array(&mut self, array: &UpdateArray, updates: &Updates) -> Result<()> {
+        let mut feed = self.begin_array(array, updates)?;
+        while self.feed(array, &mut feed)? != Step::Over {
+            self.poll(feed.rest(&self.client, self.client.in_flight()).unwrap_or_default());
         }
         Ok(())
     }
@@ -296,7 +298,7 @@ impl Flights {
         self.board.lock().deliver(std::iter::from_fn(|| self.client.next_completion()));
     }
 
-    fn take_tags(&mut self, count: usize) -> u64 {
+    pub fn take_tags(&mut self, count: usize) -> u64 {
         self.next_tag += count as u64;
         self.next_tag - count as u64
     }

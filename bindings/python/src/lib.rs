@@ -5,11 +5,14 @@
 mod board;
 mod callback;
 mod client;
+mod errands;
 mod error;
+mod feeding;
 mod fetch;
 mod flights;
 mod group;
 mod guarded;
+mod inquiry;
 mod local;
 mod lookups;
 mod numbers;
@@ -31,10 +34,12 @@ mod _native {
     #[pymodule_export]
     use super::{
         client::{Client, Snapshot},
+        errands::{Asking, Call, NoTurn},
         error::UpdateId,
         fetch::Fetch,
         flights::{Read, UpdateArray},
         group::{Group, Kept},
+        inquiry::Inquiry,
         local::LocalCluster,
         numbers::are_exact,
         preparation::Preparation,

@@ -13,20 +13,30 @@ use std::sync::Arc;
 pub struct ReadArray(pub Arc<Mutex<Sets>>);
 
 pub struct Sets {
-    first_tag: u64,
+    pub first_tag: u64,
+    /// Whether more are to be submitted.
+    pub is_fed: bool,
     /// By row. They are copied only when they are asked for.
     found: Vec<Option<Records>>,
     pub in_flight: usize,
     /// The rows that have been read since the last `take`.
     fresh: Vec<usize>,
     /// The first, after which no more are submitted.
-    pub failure: Option<Error>,
+    failure: Option<Error>,
+}
+
+impl Sets {
+    pub fn fail(&mut self, error: Error) {
+        self.failure.get_or_insert(error);
+        self.is_fed = false;
+    }
 }
 
 impl ReadArray {
     pub fn new(first_tag: u64, rows: usize) -> ReadArray {
         ReadArray(Arc::new(Mutex::new(Sets {
             first_tag,
+            is_fed: rows > 0,
             found: vec![None; rows],
             in_flight: 0,
             fresh: Vec::new(),
@@ -43,7 +53,7 @@ impl ReadArray {
                 sets.found[row] = Some(records);
                 sets.fresh.push(row);
             }
-            Err(error) => _ = sets.failure.get_or_insert(error),
+            Err(error) => sets.fail(error),
         }
     }
 }
@@ -51,7 +61,12 @@ impl ReadArray {
 #[pymethods]
 impl ReadArray {
     pub fn is_over(&self) -> bool {
-        self.0.lock().in_flight == 0
+        let sets = self.0.lock();
+        sets.in_flight == 0 && !sets.is_fed
+    }
+
+    pub fn call_off(&self) {
+        self.0.lock().is_fed = false;
     }
 
     fn bytes<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyArray1<u8>>> {

@@ -105,9 +105,7 @@ impl<'a> ArrayStep<'a> {
     }
 
     fn as_one(&self) -> Update {
-        let mut updates = Updates::new();
-        self.add_to(&mut updates);
-        updates.as_one()
+        rows(std::slice::from_ref(self)).as_one()
     }
 
     /// A transaction has no conditions but what it has read.
@@ -135,4 +133,11 @@ pub fn whole(steps: &[ArrayStep<'_>]) -> Update {
     let mut update = parts.next().unwrap_or_default();
     parts.for_each(|part| _ = update.append(&part));
     update
+}
+
+/// An update for each row of them.
+pub fn rows<'a>(steps: &[ArrayStep<'a>]) -> Updates<'a> {
+    let mut updates = Updates::new();
+    steps.iter().for_each(|step| step.add_to(&mut updates));
+    updates
 }

@@ -63,7 +63,12 @@ impl Client {
                 "{count} records from id {first_id} are out of range: table {name:?} has {limit}"
             )));
         }
-        client.load_checked(handover, &table.all_fields(), (first_id..limit).zip(bytes.chunks(record_bytes)), false)
+        client.load_checked(
+            handover,
+            &table.all_fields(),
+            (first_id..limit).zip(bytes.chunks(record_bytes)),
+            false,
+        )
     }
 
     /// As [`load`](Self::load), for records with any ids. It goes through them twice, first to check them.

@@ -15,6 +15,12 @@ pub struct Carried {
     pub timeout: Duration,
 }
 
+impl Carried {
+    pub fn is_overdue(&self) -> bool {
+        self.made_at.elapsed() >= self.timeout
+    }
+}
+
 /// One question serves all the calls that were made before it was asked.
 #[derive(Debug, Default)]
 pub(crate) struct Carrying {

@@ -49,8 +49,7 @@ impl<'a> Feed<'a> {
 
     /// For how long to poll before more rows are submitted, unless none is left.
     pub fn rest(&self, client: &Client, in_flight: usize) -> Option<Duration> {
-        (!self.is_over())
-            .then(|| if room(client, in_flight) == 0 { ROOM_INTERVAL } else { Duration::ZERO })
+        (!self.is_over()).then(|| if room(client, in_flight) == 0 { ROOM_INTERVAL } else { Duration::ZERO })
     }
 
     /// Submits the next rows, if there is room, and says which. A row's tag is `first_tag` plus its number.

@@ -123,8 +123,7 @@ impl Client {
             let (deadline, mut records) = (self.call_deadline(), self.await_read(token));
             // A read gives up after a while, and that while may have passed in the sink.
             let has_given_up = matches!(records, Err(Error::SnapshotTooOld | Error::TimedOut(_)));
-            if has_given_up && result.is_ok() && self.connection.time_until(deadline) > self.timeout() / 2
-            {
+            if has_given_up && result.is_ok() && self.connection.time_until(deadline) > self.timeout() / 2 {
                 records = self.in_time_left(deadline, Duration::ZERO, |client| {
                     let token = client.awaited_token();
                     client.start_read_of_fields(token, fields, Some(snapshot), step.iter().copied())?;

@@ -197,8 +197,11 @@ impl Client {
     pub(crate) fn check_updates<'a>(&mut self, updates: &'a Updates) -> Result<Checked<'a>> {
         self.check_for_mistake(&updates.sample)?;
         updates.unevenness().map_or(Ok(()), |mistake| self.report(&mistake))?;
-        let checked =
-            Checked { updates: Cow::Borrowed(updates), form: updates.form().map(Arc::new), first_receipts: updates.renew_receipts() };
+        let checked = Checked {
+            updates: Cow::Borrowed(updates),
+            form: updates.form().map(Arc::new),
+            first_receipts: updates.renew_receipts(),
+        };
         (0..updates.rows())
             .try_for_each(|row| check_length(checked.length(row), |kind| updates.count(row, kind)))?;
         self.check_places(updates.highest_places())?;

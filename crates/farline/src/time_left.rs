@@ -21,7 +21,8 @@ impl Deadline {
     /// For a call of many rows, of which so many have `ended`. If that is news, the timeout begins anew.
     pub fn note_progress(&mut self, client: &Client, ended: usize) {
         if ended > self.rows_ended {
-            *self = Deadline { rows_ended: ended, ..client.connection.deadline_of(self.timeout, Duration::ZERO) };
+            *self =
+                Deadline { rows_ended: ended, ..client.connection.deadline_of(self.timeout, Duration::ZERO) };
         }
     }
 }
@@ -113,7 +114,11 @@ impl Client {
 impl Connection {
     /// For a call that has already `waited` so long.
     pub fn deadline_of(&self, timeout: Duration, waited: Duration) -> Deadline {
-        Deadline { at: self.counted_now().saturating_add(timeout.saturating_sub(waited)), timeout, rows_ended: 0 }
+        Deadline {
+            at: self.counted_now().saturating_add(timeout.saturating_sub(waited)),
+            timeout,
+            rows_ended: 0,
+        }
     }
 
     pub fn time_until(&self, deadline: Deadline) -> Duration {

@@ -3,8 +3,8 @@
 use crate::in_hand::Deliberation;
 use crate::process::Process;
 use crate::{
-    Client, Comparison, Deadline, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId, Records,
-    Result, Snapshot, Untyped, Update, random,
+    Client, Comparison, Deadline, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId,
+    Records, Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::{HashMap, HashSet};

@@ -23,6 +23,7 @@ impl Group {
     /// A long pause ends it, as it does any update: see [`Error::Paused`]. After any error, it is safe to call it again.
     pub fn apply(&mut self, client: &mut Client, key: impl AsRef<[u8]>, update: &Update) -> Result<Applied> {
         update.blank_receipts();
+        let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
         let (guard, hash) =
             (session.generation.record_of(session.rank), XxHash3_128::oneshot(key.as_ref()).max(1));

@@ -132,6 +132,7 @@ impl Ledger {
     fn send_rest(&self, client: &mut Client, entry: &mut Entry, once: &Once) -> Result<Result<(), Refusal>> {
         let Cut { tests, pieces: Pieces { updates, fingerprint } } = self.cut(client, entry, once.update)?;
         for (first, test) in tests.iter().filter(|_| entry.pieces == 0) {
+            client.renew_time();
             if let Outcome::Refused { condition } =
                 client.update_part(once.handover, test).map_err(Error::harmless)?
             {
@@ -148,6 +149,9 @@ impl Ledger {
             step.set(id, self.pieces, if is_last { DONE } else { number + 1 });
             if is_last {
                 step.append(once.finally);
+            }
+            if updates.len() + tests.len() > 1 {
+                client.renew_time();
             }
             match client.update_part(handover, &step) {
                 Ok(Outcome::Committed) => {

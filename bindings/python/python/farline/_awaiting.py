@@ -1,7 +1,6 @@
 """Reads and updates for asyncio."""
 
 import asyncio
-import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
@@ -13,7 +12,8 @@ from . import _native, _work
 from ._carrier import POLL_SECONDS, Carrier
 from ._client import Client
 from ._given import Array
-from ._outcomes import COMMITTED, Outcome, PendingUpdates, outcome_of
+from ._outcomes import COMMITTED, Outcome, PendingUpdates, late_outcome_of, outcome_of
+from ._pending import Pending
 from ._reads import PendingRead, Snapshot
 from ._table import Field, Table
 from ._update import Update, lone_fetch
@@ -21,7 +21,16 @@ from .errors import Error, FinishedError, TimedOutError
 
 T = TypeVar("T")
 
-INQUIRY_SECONDS = 0.005
+
+class PendingInquiry(Pending):
+    def __init__(self, client: _native.Client, update: _native.UpdateId) -> None:
+        self._client, self.inquiry = client, client.inquire(update)
+
+    def _call_off(self) -> None:
+        self.inquiry.call_off()
+
+    def _has_ended(self) -> bool:
+        return self.inquiry.is_over()
 
 
 def account_of_one(pending: PendingUpdates, finish: Callable[[int], object]) -> Error:
@@ -44,7 +53,6 @@ class AsyncClient:
         self.client = client
         self._native = client._client
         self._carrier = Carrier(self._native)
-        self._inquiries: dict[_native.UpdateId, asyncio.Future[Outcome | None]] = {}
         self._cancelled = deque[_native.UpdateArray]()
 
     async def read(
@@ -76,18 +84,8 @@ class AsyncClient:
 
     async def outcome(self, update: _native.UpdateId) -> Outcome | None:
         """As `Client.outcome`. If this is cancelled, the next call still gets the answer."""
-        if update not in self._inquiries:
-            loop = asyncio.get_running_loop()
-            self._inquiries[update] = loop.run_in_executor(None, self._inquire, update, time.monotonic())
-        inquiry = self._inquiries[update]
-        await asyncio.wait([inquiry])
-        return self._inquiries.pop(update, inquiry).result()
-
-    def _inquire(self, update: _native.UpdateId, began: float) -> Outcome | None:
-        """It leaves the client to the other tasks while it waits."""
-        while not self._native.is_decided(update, time.monotonic() - began):
-            time.sleep(INQUIRY_SECONDS)
-        return self.client.outcome(update)
+        pending = await self._carrier.carry(_work.bound(lambda: PendingInquiry(self._native, update)))
+        return late_outcome_of(pending.inquiry.take())
 
     def _end_cancelled(self) -> None:
         """That looks at every update in flight, so it is done for all that were cancelled together."""

@@ -1,14 +1,16 @@
-"""The thread that submits and polls for an AsyncClient, so that no event loop waits for the cluster."""
+"""The thread that submits and polls for an AsyncClient, so that no event loop waits for the cluster.
+
+It never waits for one call: what cannot go on is put off, and the others have their turn.
+"""
 
 import asyncio
 import os
 import queue
 import threading
-import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from . import _native
 from ._pending import Pending
@@ -24,6 +26,12 @@ P = TypeVar("P", bound=Pending)
 Ending = tuple[asyncio.Future[Any], Pending | BaseException]
 
 
+class Job(NamedTuple):
+    future: asyncio.Future[Any]
+    submit: Callable[[], Pending]
+    call: _native.Call
+
+
 def settle(endings: list[Ending]) -> None:
     for future, ending in endings:
         if future.cancelled():
@@ -37,7 +45,11 @@ def settle(endings: list[Ending]) -> None:
 class Carrier:
     def __init__(self, client: _native.Client) -> None:
         self._client, self._process = client, os.getpid()
-        self._waiting = queue.SimpleQueue[tuple[asyncio.Future[Any], Callable[[], Pending], float]]()
+        self._waiting = queue.SimpleQueue[Job]()
+        # The thread's own: those that wait for a turn, for an answer about a table, and for their end.
+        self._unsent = deque[Job]()
+        self._asking: list[Job] = []
+        self._flying: list[Ending] = []
         self._lock, self._is_running = threading.Lock(), False
 
     def carry(self, submit: Callable[[], P]) -> asyncio.Future[P]:
@@ -49,47 +61,67 @@ class Carrier:
             if not self._is_running:
                 threading.Thread(target=self._run, name="farline-awaited", daemon=True).start()
                 self._is_running = True
-            self._waiting.put((future, submit, time.monotonic()))
+            self._waiting.put(Job(future, submit, self._client.begin_call()))
         return future
 
     def _run(self) -> None:
-        flying: list[Ending] = []
-        while True:
-            with suppress(queue.Empty):
-                for _ in range(self._waiting.qsize() or not flying):
-                    flying += self._submit(*self._waiting.get(timeout=IDLE_SECONDS))
-                flying = self._poll(flying)
+        while self._unsent or self._asking or self._flying or self._await_job():
+            self._submit_all()
+            self._poll(POLL_SECONDS if self._waiting.empty() else 0)
+            self._report()
+
+    def _await_job(self) -> bool:
+        with suppress(queue.Empty):
+            self._unsent.append(self._waiting.get(timeout=IDLE_SECONDS))
+            return True
+        # This frees what is left of calls that were cancelled.
+        self._poll(0)
+        with self._lock:
+            self._is_running = not self._waiting.empty()
+            return self._is_running
+
+    def _submit_all(self) -> None:
+        earlier, self._unsent = self._unsent, deque()
+        for _ in range(len(earlier) + self._waiting.qsize()):
+            job = earlier.popleft() if earlier else self._waiting.get()
+            if job.future.cancelled():
                 continue
-            with self._lock:
-                if self._waiting.empty():
-                    self._is_running = False
-                    return
+            if self._unsent and not job.call.is_overdue():
+                self._unsent.append(job)
+            else:
+                self._submit(job)
 
-    def _submit(
-        self, future: asyncio.Future[Any], submit: Callable[[], Pending], began: float
-    ) -> list[Ending]:
-        """Its timeout counts from when it `began` to wait."""
-        self._client.count_waited(time.monotonic() - began)
+    def _submit(self, job: Job) -> None:
         try:
-            return [] if future.cancelled() else [(future, submit())]
+            with job.call:
+                self._flying.append((job.future, job.submit()))
+        except _native.NoTurn:
+            self._unsent.append(job)
+        except _native.Asking:
+            self._asking.append(job)
         except BaseException as error:
-            return [(future, error)]
-        finally:
-            self._client.count_waited(None)
+            self._flying.append((job.future, error))
 
-    def _poll(self, flying: list[Ending]) -> list[Ending]:
-        """Tells each loop at once of all that has ended, and returns the rest."""
+    def _poll(self, seconds: float) -> None:
+        is_answered = True
         # Closing a client ends all that is in flight.
         with suppress(InvalidError):
-            self._client.poll(POLL_SECONDS if self._waiting.empty() else 0)
-        rest, ended = [], defaultdict(list)
+            is_answered = self._client.carry(seconds)
+        asking, self._asking = self._asking, []
+        for job in asking:
+            (self._unsent if is_answered or job.call.is_overdue() else self._asking).append(job)
+
+    def _report(self) -> None:
+        """Tells each loop at once of all that has ended."""
+        flying, self._flying, ended = self._flying, [], defaultdict(list)
         for future, ending in flying:
+            if future.cancelled() and isinstance(ending, Pending):
+                ending._call_off()
             if isinstance(ending, BaseException) or ending._has_ended():
                 ended[future.get_loop()].append((future, ending))
             else:
-                rest.append((future, ending))
+                self._flying.append((future, ending))
         for loop, endings in ended.items():
             # The loop may have been closed.
             with suppress(RuntimeError):
                 loop.call_soon_threadsafe(settle, endings)
-        return [*rest]

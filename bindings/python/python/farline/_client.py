@@ -18,7 +18,7 @@ from ._command import cluster_name
 from ._given import Array, flat
 from ._greenlets import in_turn
 from ._local import LocalCluster
-from ._outcomes import COMMITTED, DID_NOT_HAPPEN, Outcome, PendingUpdates, outcome_of
+from ._outcomes import COMMITTED, Outcome, PendingUpdates, late_outcome_of, outcome_of
 from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
 from ._reports import Checkpoint, Counters, Status, Verification
 from ._table import Field, Table, declarations_of
@@ -228,7 +228,7 @@ class Client(Reader):
         """What became of an update that ended as unknown; None if it did not happen. It is told once."""
         return carry_out(
             lambda receipt: self._client.outcome(receipt, update),
-            lambda code: None if code == DID_NOT_HAPPEN else outcome_of(code),
+            late_outcome_of,
             _native.UpdateId._ended,
         )
 

@@ -39,6 +39,10 @@ def outcome_of(code: int) -> Outcome:
     return Outcome(True) if code == COMMITTED else Outcome(False, code)
 
 
+def late_outcome_of(code: int) -> Outcome | None:
+    return None if code == DID_NOT_HAPPEN else outcome_of(code)
+
+
 def outcomes_of(codes: Array) -> Array:
     outcomes = np.zeros(len(codes), OUTCOME)
     outcomes["committed"] = codes == COMMITTED

@@ -13,5 +13,8 @@ class Pending(ABC):
         self._client.collect()
         return self._has_ended()
 
+    def _call_off(self) -> None:  # noqa: B027
+        """Begins no more of it, since nobody waits for it."""
+
     @abstractmethod
     def _has_ended(self) -> bool: ...

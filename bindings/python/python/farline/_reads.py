@@ -87,6 +87,9 @@ class PendingReads(Pending):
     def _has_ended(self) -> bool:
         return self._array.is_over()
 
+    def _call_off(self) -> None:
+        self._array.call_off()
+
     def result(self) -> Array:
         """Waits, and returns what `Client.read_each` would."""
         if not self._array.is_over():

@@ -163,6 +163,7 @@ impl Group {
         update: &Update,
     ) -> Result<Applied> {
         update.blank_receipts();
+        let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
         let guard = session.generation.record_of(session.rank);
         let known = session.queues.get_mut(queue);
