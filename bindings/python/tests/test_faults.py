@@ -69,6 +69,8 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
 
     # The one node that is left holds three shards in five. It knows of the table once it has been active.
     wait_until(lambda: all(node["state"] == "active" for node in client.status()["nodes"]))
+    idle, large = farline.Client(cluster), client.create_table("large", [("value", "u8")], 100_000)
+    idle.open_table(large.name)
     before, total, (*gone, survivor) = client.export(graph), graph.field("total"), client.status()["nodes"]
     if is_survivor_paused:
         os.kill(survivor["pid"], signal.SIGSTOP)
@@ -97,6 +99,12 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
     ]:
         with pytest.raises(farline.LostError, match=f'record {lost[0]} of table "{graph.name}"'):
             call()
+    # A client that has not heard of the salvage meets the lost records only at the end of its load.
+    lost = client.lost_ids(large)
+    kept = np.setdiff1d(np.arange(large.record_count), lost)
+    with idle, pytest.raises(farline.LostError):
+        idle.load_scattered(large, np.append(kept, lost).astype(int), np.ones(100_000, large.dtype))
+    assert not client.read(large, kept)["value"].any()
 
 
 def assert_all_is_accounted_for(client, graph, before, error):

@@ -91,6 +91,8 @@ class PendingUpdates(Pending):
             failure = self._array.failure()
             if failure is None:
                 return self._outcomes()
+            if not self._array.has_begun():
+                raise failure
             error = self._incomplete(f"the first failure was: {failure}")
         except BaseException as raised:
             self._account_for(raised)

@@ -3,7 +3,7 @@
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use farline::{Client, Completion, Error, Field, Outcome, Schema, Table, Type, Update, Updates};
+use farline::{Client, Completion, Error, Field, Options, Outcome, Schema, Table, Type, Update, Updates};
 use farline_admin::local::LocalCluster;
 use farline_transport::Disorder;
 use rustix::process::Signal;
@@ -59,7 +59,15 @@ fn a_load_sends_such_updates_again() {
     let (cluster, mut client, table, x) = start();
     // Each id comes twice, and its second row must be kept.
     let rows = Vec::from_iter((0..60_000).map(|row: u64| (row % 30_000, row.to_le_bytes())));
-    let load = || client.load_scattered(&table, rows.iter().map(|(id, row)| (*id, &row[..])));
+    // The nodes run for the read with which a load begins, so that it is its updates that are held up.
+    let mut nodes = cluster.pids();
+    let on_commit_step = Some(Box::new(move |_| nodes.drain(..).for_each(stop)) as _);
+    let options = Options { timeout: PATIENCE, on_commit_step, ..Options::default() };
+    let (mut loader, nodes) = (Client::connect_with(cluster.name(), options).unwrap(), cluster.pids());
+    let load = || {
+        nodes.iter().for_each(|&pid| signal(pid, Signal::CONT));
+        loader.load_scattered(&table, rows.iter().map(|(id, row)| (*id, &row[..])))
+    };
     held_up_after_a_brief_stop(&cluster, load).unwrap();
     let records = client.read(&table, &Vec::from_iter(0..30_000)).unwrap();
     assert!((0..records.len()).map(|index| records.get(index, x)).eq(30_000..60_000));
