@@ -21,3 +21,6 @@ and 31 s with one of 1 s. The other calls that were changed have no test of thei
 The cost is that an awaited call now times out if it waits behind more than a timeout's worth of other tasks' work, even in
 a healthy cluster. An `AsyncClient` has one thread, so a call that has ended may still be reported up to a timeout later,
 while that thread waits to submit another, or for as long as it feeds in a long array.
+
+[Bug 277](bug-277-awaited-arrays-time-out-early.md) replaced the account by a deadline after all, and
+[bug 278](bug-278-awaited-array-blocks-all-reads.md) ended those late reports.
