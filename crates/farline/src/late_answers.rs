@@ -51,6 +51,7 @@ impl Client {
         }
         let found = self.late_answers.completers.extract_if(|_, (id, _)| *id == update).next();
         let (Some((_, (_, completer))), Err(Error::Partial(_))) = (found, &answer) else { return answer };
+        self.renew_time();
         let completed = completer(self).map_err(Error::into_partial);
         if let Err(Error::Unknown { update: Some(next), .. }) = completed {
             self.late_answers.successors.insert(update, next);

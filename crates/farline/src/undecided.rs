@@ -26,17 +26,17 @@ impl Client {
     /// For a call of many steps, such as a load, it speaks of the whole, and fails with [`Error::Partial`] if only a
     /// part has happened. After any answer but `Unknown`, no more of the call happens.
     pub fn outcome(&mut self, update: UpdateId) -> Result<Option<Outcome>> {
-        let (deadline, update) = (self.connection.deadline(), self.late_answers.latest(update));
+        let (deadline, update) = (self.call_deadline(), self.late_answers.latest(update));
         loop {
             let outcome = self.filed().results.take_outcome(update);
             if let Some(outcome) = outcome {
-                return self.interpret(update, outcome);
+                return self.until(deadline).interpret(update, outcome);
             }
-            let left = deadline.checked_sub(self.connection.now());
-            let Some(wait) = left.filter(|_| !self.connection.is_interrupted()) else {
+            let left = self.connection.time_until(deadline);
+            if left.is_zero() || self.connection.is_interrupted() {
                 return Err(Error::undecided(update));
-            };
-            self.connection.poll(wait, |_| false);
+            }
+            self.connection.poll(left, |_| false);
         }
     }
 
