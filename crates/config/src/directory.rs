@@ -9,9 +9,10 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use crate::continuity::Life;
 use crate::{DRAFT_PREFIX, Error, Version, is_copy};
 
 const HEAD: &str = "head";
@@ -71,6 +72,18 @@ impl Directory {
         .map_err(|cause| self.error(cause))
     }
 
+    /// The head keeps its inode and its time of birth through every swap, and a copy of it has others.
+    pub(crate) fn life(&self) -> Option<Life> {
+        for _ in 0..LOOKS_MAX {
+            let (head, _) = self.current().ok()??;
+            if let Some(file) = unless_missing(fs::metadata(head.path(&self.folder, HEAD))).ok()? {
+                let began = format!("{} {:?}", file.ino(), file.created().ok());
+                return Some(Life { part: HEAD.into(), began: Some(began) });
+            }
+        }
+        None
+    }
+
     /// The head and its value. A name that a listing returns was there at some instant of the listing.
     fn current(&self) -> io::Result<Option<(Entry, Vec<u8>)>> {
         if is_copy(&self.cluster) {
@@ -125,6 +138,11 @@ impl Directory {
         };
         let new = Entry::new(expected.count + 1)?;
         fs::write(new.path(&self.folder, VALUE), value)?;
+        // The folder keeps others out. Its owner must be able to read what root has written, whatever root's umask is.
+        unless_missing(fs::set_permissions(
+            new.path(&self.folder, VALUE),
+            fs::Permissions::from_mode(0o644),
+        ))?;
         let renamed = fs::rename(old.path(&self.folder, HEAD), new.path(&self.folder, HEAD));
         if unless_missing(renamed)?.is_none() {
             self.remove_value(new);

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod compression;
+mod continuity;
 mod directory;
 mod error;
 mod etcd;
@@ -28,6 +29,7 @@ mod tls;
 
 pub use addresses::also_remember_in;
 pub use compression::as_in_etcd;
+pub use continuity::{Break, Continuity};
 pub use error::Error;
 pub use etcd::LARGE_VALUE_BYTES;
 pub use generation::Generation;
@@ -97,7 +99,13 @@ impl ConfigStore {
     /// Asks each member of etcd, if it is in one.
     pub fn health(&self) -> Option<EtcdHealth> {
         let Backend::Etcd(etcd) = &self.0 else { return None };
-        Some(EtcdRoster::of(&etcd.cluster).health())
+        let (cluster, mut roster) = (&etcd.cluster, EtcdRoster::of(&etcd.cluster));
+        let health = roster.health();
+        // All the members that this machine knows of may have been replaced.
+        let has_moved = !health.has_quorum
+            && cluster.is_guarded()
+            && roster.search_beside(cluster.remembered_addresses());
+        Some(if has_moved { EtcdRoster::of(cluster).health() } else { health })
     }
 
     /// For one of the many processes on which no failover waits. They spread over etcd's members, and the longer a request

@@ -1,8 +1,12 @@
 //! A plain restore brings back what the cluster has saved last, or refuses and names the choice.
 
 use std::fs;
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::process::Stdio;
 
-use crate::common::{fail, json, succeed};
+use farline_admin::{Restore, RestoreTable};
+
+use crate::common::{Sandbox, fail, json, succeed, wait_until};
 use crate::keeping::take;
 use crate::lab::{Lab, interrupt};
 
@@ -127,4 +131,95 @@ fn copies_in_which_nothing_is_found_are_not_passed_over() {
     };
     let refusal = farline_admin::restore(&lab.name(), &wanted, |_| {}).unwrap_err().to_string();
     assert!(refusal.contains("holds no checkpoint"), "{refusal}");
+}
+
+#[test]
+fn a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last() {
+    let lab = Lab::new(3);
+    let (older, last) = (take(&lab, ""), take(&lab, ""));
+    succeed(&mut lab.farline("down"));
+    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
+    lab.up(3);
+    for command in ["restore", "restore --table wide"] {
+        fail(&mut lab.farline(command), &format!("no node has {last}"));
+    }
+    succeed(&mut lab.farline(&format!("restore --checkpoint {older}")));
+    let next = take(&lab, "");
+    succeed(&mut lab.farline("down"));
+    lab.up(3);
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], next);
+}
+
+#[test]
+fn and_that_its_tables_had_been_dropped() {
+    let lab = Lab::new(3);
+    for command in ["checkpoint", "table drop wide", "table drop narrow", "stop", "down", "up --nodes 3"] {
+        succeed(&mut lab.farline(command));
+    }
+    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    succeed(&mut lab.farline("restore --table wide"));
+}
+
+#[test]
+fn the_checkpoint_that_a_restore_has_chosen_is_not_removed_under_it() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for is_one_table in [false, true] {
+        let chosen = lab.full_checkpoint();
+        let checkpoint = Some(chosen.clone());
+        let overtake = |progress: farline_admin::Progress| {
+            if progress.stage == "creating" {
+                lab.full_checkpoint();
+            }
+        };
+        if is_one_table {
+            let wanted = RestoreTable { table: "wide".into(), checkpoint, force: true, ..Default::default() };
+            farline_admin::restore_table(&lab.name(), &wanted, overtake).unwrap();
+            lab.full_checkpoint();
+            assert!(!lab.folders(0).contains(&chosen), "it stays reserved");
+        } else {
+            let wanted = Restore { checkpoint, force: true, ..Default::default() };
+            farline_admin::restore(&lab.name(), &wanted, overtake).unwrap();
+        }
+        assert!(lab.contents() == contents);
+    }
+}
+
+#[test]
+fn nor_is_one_path_among_right_ones_that_is_a_level_off() {
+    let (lab, other) = (Lab::new(3), Lab::new(3));
+    let (_, later) = (take(&lab, ""), take(&other, ""));
+    move_folders(&other, &later, |node| lab.sandbox.path(&format!("copies/{node}")));
+    let folder = (0..3).map(|node| format!("copies/{node}/checkpoint-{later}"));
+    for path in folder.filter(|it| lab.sandbox.path(it).exists()).take(1).chain(["copies".into()]) {
+        fail(&mut lab.farline(&format!("restore --force --from {path}")), "holds no checkpoint");
+    }
+}
+
+#[test]
+fn the_status_gives_the_clusters_own_checkpoint_as_the_last() {
+    let (lab, other) = (Lab::new(3), Lab::new(3));
+    let (own, _) = (take(&lab, ""), other.full_checkpoint());
+    other.cut_power();
+    let mut node = lab.farline("node --agent-threads 1 --machine reused");
+    let node = node.arg("--data").arg(other.disk(0)).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("it has joined", || lab.map().members.len() == 4);
+    assert_eq!(json(&mut lab.farline("status"))["checkpoint"]["last"], own);
+    crate::giving_up::end(&lab, vec![node]);
+}
+
+/// Only root can act for another user. For others, this shows that their own folders count in such a directory.
+#[test]
+fn a_folder_that_another_user_has_put_in_a_sticky_directory_is_no_checkpoint() {
+    let sandbox = Sandbox::new();
+    let folder = sandbox.path("data/checkpoint-9000-000000000000000a-1-70");
+    fs::create_dir_all(&folder).and_then(|()| fs::write(folder.join("confirmed"), "")).unwrap();
+    let found = |mode| {
+        fs::set_permissions(sandbox.path("data"), fs::Permissions::from_mode(mode)).unwrap();
+        farline_node::confirmed_checkpoints(&sandbox.path("data")).unwrap().count()
+    };
+    assert_eq!(found(0o1777), 1);
+    if chown(&folder, Some(54321), None).is_ok() {
+        assert_eq!([0o1777, 0o755].map(found), [0, 1]);
+    }
 }

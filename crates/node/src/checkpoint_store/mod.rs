@@ -10,18 +10,21 @@ mod format_2;
 mod load;
 mod mark;
 mod pace;
+mod reservations;
 mod save;
 mod schedule;
+mod sequel;
 
 pub use folders::{confirmed_checkpoints, is_directory, remove_checkpoints};
 pub use schedule::Scheduling;
 
 use crate::whereabouts::Whereabouts;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
     Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saving, ScanCommand, StateId, UNKNOWN_JOB,
 };
+use farline_protocol::model::stop::Saved;
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;
@@ -80,7 +83,7 @@ pub struct CheckpointStore {
     last_save: Option<(JobId, StateId)>,
     schedule: Arc<Schedule>,
     /// The newest checkpoint that was on the disk at the start, until the node knows whether that is its cluster's.
-    inherited: Option<StateId>,
+    inherited: Option<(StateId, u64)>,
 }
 
 fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
@@ -94,32 +97,40 @@ impl CheckpointStore {
         scheduling: Option<Scheduling>,
     ) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
-        let schedule = Schedule::start(scheduling.filter(|_| data.is_some()), cluster.clone())?;
+        let schedule = Schedule::start(scheduling, cluster.clone())?;
         let inherited = data.as_ref().and_then(|data| *data.newest());
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
     }
 
-    pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl FnOnce() -> Option<Present>) {
+    pub fn set_sequencer(&mut self, is_sequencer: bool, present: impl Fn() -> Option<Present>) {
+        if self.schedule.has_joined_late.get().is_none()
+            && let Some(present) = present()
+        {
+            self.schedule.has_joined_late.get_or_init(|| present.state.cut.0 > 1);
+        }
         if is_sequencer
             && self.inherited.is_some()
             && let Some(present) = present()
-            && let Some(last) = self.inherited.take().filter(|last| last.history == present.state.history)
+            && let Some((_, taken)) =
+                self.inherited.take().filter(|(last, _)| last.history == present.state.history)
         {
-            let age =
-                (UNIX_EPOCH + Duration::from_millis(last.unix_milliseconds)).elapsed().unwrap_or_default();
-            self.schedule.timetable().recall_checkpoint(age, Instant::now());
+            let age = (UNIX_EPOCH + Duration::from_millis(taken)).elapsed().unwrap_or_default();
+            self.schedule.timetable().adopt(age, Instant::now());
         }
         self.schedule.is_sequencer.store(is_sequencer, Relaxed);
     }
 
     pub fn report(&self, present: Option<Present>) -> Saving {
-        let newest = self.data.as_ref().and_then(|data| *data.newest());
+        let (newest, unix_milliseconds) = self.data.as_ref().and_then(|data| *data.newest()).unzip();
+        let waited = self.schedule.timetable().waited(Instant::now());
         let is_own = |(newest, present): (StateId, Present)| {
             newest.history == present.state.history || present.restored_from == Some(newest)
         };
         Saving {
             has_data: self.data.is_some(),
             newest,
+            unix_milliseconds,
+            waited,
             is_own: newest.zip(present).is_some_and(is_own),
             interval_seconds: self.schedule.interval.map(|interval| interval.as_secs_f64()),
             failure: self.schedule.timetable().failure.clone(),
@@ -169,6 +180,10 @@ impl CheckpointStore {
         } else if job == Some(Job::ReleaseSchedule) {
             self.schedule.timetable().release(id);
             return done;
+        } else if let Some(Job::Reserve(state)) = job {
+            let must_wait =
+                self.data.as_ref().is_some_and(|it| it.reservations().reserve(id, state, Instant::now()));
+            return if must_wait { Progress::Running { done_bytes: 0, total_bytes: 0 } } else { done };
         } else if let Some(job) = job {
             let schedule = Arc::clone(&self.schedule);
             let (cluster, data) = (self.cluster.name().to_string(), self.data.clone());
@@ -177,11 +192,19 @@ impl CheckpointStore {
             self.start(id, move |tracker| {
                 match job {
                     Job::Abandon(_) => walker.map_or(Ok(()), |walker| abandon(&walker, data))?,
+                    Job::Confirm { .. } if data.is_none() => {
+                        schedule.timetable().note_checkpoint(Instant::now());
+                        bail!(NO_DATA_DIRECTORY);
+                    }
                     Job::Confirm { state, copies, is_scheduled } => {
                         required(data)?.confirm(state, &Mark { copies, is_scheduled, ..Mark::default() })?;
                         schedule.timetable().note_checkpoint(Instant::now());
                     }
-                    Job::HoldSchedule | Job::ReleaseSchedule => {}
+                    Job::HoldSchedule | Job::ReleaseSchedule | Job::Reserve(_) => {}
+                    Job::NoteNoTables(states) => {
+                        data.map(|data| data.note_sequel(Saved::NoTables, |it| states.contains(&it)))
+                            .transpose()?;
+                    }
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }
