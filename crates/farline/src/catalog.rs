@@ -61,7 +61,6 @@ impl Client {
             }
             client.poll(Duration::ZERO);
             std::thread::sleep(RESTORE_POLL_INTERVAL);
-            client.connection.spend(RESTORE_POLL_INTERVAL);
         }
         Err(Error::TimedOut(RECORDS_ARE_DUE.into()))
     }

@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 from .errors import Error
 
 __all__ = [
-    "Beginning",
+    "Asking", "Beginning", "Call", "Inquiry", "NoTurn",
     "Client", "Fetch", "Field", "Fields",
     "Group", "Kept", "LocalCluster", "Preparation", "Read", "ReadArray", "Receipt",
     "Snapshot", "Table", "Transaction", "UpdateArray", "UpdateId", "__version__",
-    "set_turn_holder", "turn_holder",
+    "are_exact", "set_turn_holder", "turn_holder",
 ]  # fmt: skip
 
 __version__: str
