@@ -22,7 +22,7 @@ fn assert_ends_at_its_deadline<T>(
 ) {
     let (cluster, armed) = (cluster(Disorder::Mild), Arc::new(Mutex::new(Vec::new())));
     let (pids, to_stop) = (cluster.pids(), Arc::clone(&armed));
-    let on_commit_step = Some(Box::new(move |_| to_stop.lock().unwrap().drain(..).for_each(stop)) as _);
+    let on_commit_step = Some(Box::new(move |_| to_stop.lock().unwrap().iter().copied().for_each(stop)) as _);
     let mut client =
         Client::connect_with(cluster.name(), Options { on_commit_step, ..Options::default() }).unwrap();
     let mut prepared = prepare(&mut client);
@@ -35,10 +35,13 @@ fn assert_ends_at_its_deadline<T>(
     let (result, took) = thread::scope(|scope| {
         scope.spawn(|| {
             thread::sleep(ANSWER_LATE_BY);
+            // The answer may come before the last node has been woken, which must not undo the next stop.
+            let _no_stop = armed.lock().unwrap();
             resume();
         });
         (call(&mut client, &table, &mut prepared), started.elapsed())
     });
+    armed.lock().unwrap().clear();
     resume();
     assert!(result.is_err());
     assert!((TIMEOUT..TIMEOUT + ANSWER_LATE_BY).contains(&took), "it took {took:?}: {result:?}");
