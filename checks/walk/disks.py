@@ -1,0 +1,70 @@
+"""Disks that are full, empty, old or another cluster's. What is taken off a disk goes on a shelf."""
+
+import contextlib
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from machines import Machine, folder, say, shell
+
+
+def copy(source: Path, target: Path) -> None:
+    """The copy is sparse, since most of etcd's log is zeros."""
+    shell(f"rm -rf {target} && mkdir -p {target.parent} && cp -a --sparse=always {source} {target}")
+
+
+def checkpoints(machine: Machine) -> list[Path]:
+    return sorted(machine.data.glob("checkpoint-*"))
+
+
+def foreign() -> Path:
+    """Where the disk of another cluster is kept."""
+    return folder() / "foreign"
+
+
+def own_checkpoints(machines: list[Machine]) -> list[str]:
+    """The names of the confirmed ones on their disks and on the shelves, with the newest last."""
+    places = [*(machine.data for machine in machines), *shelves()]
+    folders = {path.parent.name for place in places for path in place.glob("checkpoint-*/confirmed")}
+    return sorted(it.removeprefix("checkpoint-") for it in folders if not (foreign() / it).exists())
+
+
+def shelve(machine: Machine, paths: list[Path]) -> None:
+    for path in paths:
+        copy(path, folder() / "shelf" / machine.name / path.name)
+        shutil.rmtree(path)
+
+
+def shelves() -> list[Path]:
+    return sorted(folder().glob("shelf/*"))
+
+
+def clear_shelves() -> None:
+    for shelf in shelves():
+        shutil.rmtree(shelf)
+
+
+def image(machine: Machine) -> Path:
+    """Where an earlier copy of its disk is kept."""
+    return folder() / "images" / machine.name
+
+
+def replace(machine: Machine, source: Path | None) -> None:
+    """The machine must be off."""
+    say(f"{machine} gets {f'a disk with {source}' if source else 'an empty disk'}")
+    shelve(machine, checkpoints(machine))
+    shell(f"rm -rf {machine.data}")
+    if source:
+        copy(source, machine.data)
+
+
+@contextlib.contextmanager
+def full(machine: Machine, free_bytes: int) -> Iterator[None]:
+    say(f"the disk of {machine} has {free_bytes} bytes left")
+    # A log may grow between the count and the change, which is then refused.
+    size = f"$(( $(df -B1 --output=used {machine.disk} | tail -1) + {free_bytes} ))"
+    shell(f"for try in 1 2 3 4 5 6 7 8; do mount -o remount,size={size} {machine.disk} && break; done; true")
+    try:
+        yield
+    finally:
+        shell(f"mount -o remount,size=1g {machine.disk}")

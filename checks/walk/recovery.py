@@ -1,0 +1,79 @@
+"""How the operator gets the cluster to serve again after a step, without ever giving a record up."""
+
+import shutil
+import time
+
+import disks
+from machines import boot, power_off, say, wait_until
+from world import PATIENCE_SECONDS, World, insist
+
+# How long a cluster is left to come back by itself before the operator tries a restore.
+GRACE_SECONDS = 8
+
+
+def restore_command(world: World) -> str:
+    """It is always safe: it gives up no member that answers, and no table of a cluster that serves."""
+    return f"restore --confirm-ended --nodes {len(world.members)}"
+
+
+def shelf_options() -> str:
+    return "".join(f" --from {shelf}" for shelf in disks.shelves())
+
+
+def serves(world: World) -> bool:
+    machine = world.cluster.running()[0]
+    return world.load.update(machine) and world.load.read(machine)
+
+
+class Recovery:
+    def __init__(self, world: World) -> None:
+        self._world, self._restores, self._since = world, 0, time.monotonic()
+
+    def is_done(self) -> bool:
+        """Does whatever is due next."""
+        world, cluster = self._world, self._world.cluster
+        boot(world.members)
+        cluster.start()
+        if serves(world):
+            self._since = time.monotonic()
+            return cluster.is_well()
+        if time.monotonic() > self._since + GRACE_SECONDS:
+            self._restore()
+        return False
+
+    def _restore(self) -> None:
+        """The first is plain. Later ones have the disks that were taken away, and then name a checkpoint."""
+        world = self._world
+        newest = disks.own_checkpoints(world.machines)[-1]
+        options = ["", shelf_options(), f"{shelf_options()} --checkpoint {newest}"]
+        world.cluster.command(world.members[0], restore_command(world) + options[self._restores % 3], 40)
+        self._restores += 1
+
+
+def recover(world: World) -> None:
+    insist("the cluster served, and its status was well", Recovery(world).is_done)
+
+
+def begin_anew(world: World) -> bool:
+    """The manual's last resort: a new cluster on the same disks. Says whether that serves the table."""
+    say("a new cluster is started on the same disks")
+    with world.load.held():
+        power_off(world.machines)
+        world.judge.roll_back()
+        world.judge.may_be_absent = True
+        for machine in world.machines:
+            disks.replace(machine, None)
+            shutil.rmtree(machine.secret.parent, ignore_errors=True)
+        boot(world.members)
+        world.cluster.found()
+
+        def restore() -> bool:
+            first = world.members[0]
+            world.cluster.start()
+            for name in reversed(disks.own_checkpoints(world.machines)):
+                words = f"{restore_command(world)}{shelf_options()} --checkpoint {name}"
+                if world.cluster.command(first, words).status == 0 or name == world.last_confirmed:
+                    break
+            return world.load.read(first)
+
+        return wait_until(restore, 2 * PATIENCE_SECONDS)

@@ -1,0 +1,80 @@
+#!/usr/bin/env python3
+"""One walk. It exits with 0 if every promise held, 1 if one was broken, and 2 if it could not run."""
+
+import argparse
+import shutil
+from pathlib import Path
+
+import disks
+import etcd
+import steps
+from cluster import Stalled
+from machines import folder, in_namespaces, say
+from recovery import begin_anew, recover
+from world import World, insist
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seed", type=int)
+    parser.add_argument("--length", type=int, default=8, help="how many steps to draw")
+    parser.add_argument("--steps", nargs="+", choices=steps.STEPS, metavar="STEP", help="take these instead")
+    parser.add_argument("--machines", type=int, choices=steps.SIZES, help="in place of the seed's number")
+    parser.add_argument("--keep", type=Path, help="a folder for the record of requests and the machines' logs")
+    parser.add_argument("--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by")
+    return parser.parse_args()
+
+
+def walk(world: World, seed: int, route: list[str]) -> None:
+    world.cluster.found()
+    insist("the cluster had formed", world.cluster.has_formed)
+    world.create_table()
+    for index, step in enumerate(route):
+        # However often the last step has had to try, this one makes the same choices.
+        world.random.seed(f"{seed} {index}")
+        for machine in world.members:
+            if not disks.image(machine).exists():
+                with etcd.frozen([machine], "supervisor", "etcd"):
+                    disks.copy(machine.data, disks.image(machine))
+        recover(world)
+        say(f"== step {index + 1}: {step} on {world.members}")
+        steps.take(world, step)
+        recover(world)
+        if disks.shelves() or not world.is_saved_thrice:
+            world.save()
+        world.load.check()
+        if world.judge.broken:
+            return
+
+
+def keep_logs(world: World, kept: Path) -> None:
+    for machine in world.machines:
+        for log in machine.data.glob("start/*.log"):
+            shutil.copy(log, kept / f"{machine}-{log.name}")
+
+
+def conclude(arguments: argparse.Namespace) -> tuple[int, str]:
+    kept, verdict = arguments.keep or folder(), "held"
+    kept.mkdir(parents=True, exist_ok=True)
+    judge = Judge(arguments.despite)
+    world = World(arguments.machines or steps.size_of(arguments.seed), judge, kept / "requests.log")
+    try:
+        try:
+            walk(world, arguments.seed, arguments.steps or steps.draw(arguments.seed, arguments.length))
+        finally:
+            keep_logs(world, kept)
+    except Stalled as stall:
+        verdict = f"stalled, since {stall}, but what was saved could be had"
+        world.cluster.command(world.cluster.running()[0], "status")
+        if not world.last_confirmed:
+            raise
+        if not judge.broken and not begin_anew(world):
+            judge.report("what was saved cannot be had", f"{stall}, and a new cluster did not restore it")
+    if judge.broken:
+        return 1, "broken: " + "; ".join(f"{promise} ({words})" for promise, words in judge.broken.items())
+    return 0, f"{verdict}: {judge.acknowledged} updates and {judge.reads} reads on {world.size} machines"
+
+
+if __name__ == "__main__":
+    ARGUMENTS = parse_arguments()
+    in_namespaces(lambda: conclude(ARGUMENTS))
