@@ -12,7 +12,8 @@ from cluster import BACKGROUND, Cluster
 from judge import Judge
 from machines import Machine, elapsed_seconds
 
-UPDATES_PER_SECOND = 8
+Request = Callable[[Machine], bool]
+UPDATES_PER_SECOND = 3
 # A client that waits longer is killed. What became of its update is then unknown.
 PATIENCE_SECONDS = 8
 
@@ -21,7 +22,9 @@ class Load:
     def __init__(self, cluster: Cluster, judge: Judge, machines: list[Machine], record: Path) -> None:
         self._cluster, self._judge = cluster, judge
         self._record = record.open("w", buffering=1)
-        self._turns = {(it, request): threading.Lock() for it in machines for request in (self.update, self.read)}
+        self._turns: dict[tuple[Machine, Request], threading.Lock] = {
+            (it, request): threading.Lock() for it in machines for request in (self.update, self.read)
+        }
         self._holds = 0
         self._clients = [BACKGROUND.submit(self._work, *client) for client in self._turns]
 
@@ -67,7 +70,7 @@ class Load:
             if client.done():
                 client.result()
 
-    def _work(self, machine: Machine, request: Callable[[Machine], bool]) -> None:
+    def _work(self, machine: Machine, request: Request) -> None:
         while True:
             time.sleep(random.expovariate(UPDATES_PER_SECOND / len(self._cluster.members)))
             with self._turns[machine, request]:

@@ -50,10 +50,10 @@ def cut(these: list[Machine], those: list[Machine], ports: str) -> Iterator[None
         sources = ",".join(machine.address for machine in far)
         rules = "".join(f"ip saddr {{ {sources} }} tcp {end} {ports} drop; " for end in ("sport", "dport"))
         for machine in near:
-            machine.must(f"nft 'table ip cut {{ chain in {{ type filter hook input priority 0; {rules}}}; }}'")
+            machine.must(f"nft 'table cut {{ chain in {{ type filter hook input priority 0; {rules}}}; }}'")
     yield
     for machine in these + those:
-        machine.must("nft delete table ip cut")
+        machine.must("nft delete table cut")
     say("the network is whole again")
 
 

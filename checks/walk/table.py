@@ -1,7 +1,7 @@
 """How updates are laid out in the table, so that one read tells exactly which of them have happened.
 
-Each update has a number, and adds 1 to a digit of its own in two records, one in each half of the table. A set
-of updates is an integer with a bit for each number.
+Each update has a number, and adds 1 to a digit of its own in two records, one in each half of the table. A
+set of updates is an integer with a bit for each number.
 """
 
 import json

@@ -9,6 +9,7 @@ import disks
 import etcd
 import steps
 from cluster import Stalled
+from judge import Judge
 from machines import folder, in_namespaces, say
 from recovery import begin_anew, recover
 from world import World, insist
@@ -20,8 +21,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--length", type=int, default=8, help="how many steps to draw")
     parser.add_argument("--steps", nargs="+", choices=steps.STEPS, metavar="STEP", help="take these instead")
     parser.add_argument("--machines", type=int, choices=steps.SIZES, help="in place of the seed's number")
-    parser.add_argument("--keep", type=Path, help="a folder for the record of requests and the machines' logs")
-    parser.add_argument("--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by")
+    parser.add_argument(
+        "--keep", type=Path, help="a folder for the record of requests and the machines' logs"
+    )
+    parser.add_argument(
+        "--despite", action="append", default=[], metavar="WORDS", help="pass such a breach by"
+    )
     return parser.parse_args()
 
 

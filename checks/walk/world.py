@@ -69,7 +69,10 @@ class World:
 
     def save(self) -> None:
         """Once three members have each shard on disk, the disks that have left are no longer needed."""
-        insist("a checkpoint had three copies", lambda: self.checkpoint(self.members[0]).status == 0 and self.is_saved_thrice)
+        insist(
+            "a checkpoint had three copies",
+            lambda: self.checkpoint(self.members[0]).status == 0 and self.is_saved_thrice,
+        )
         disks.clear_shelves()
 
 
