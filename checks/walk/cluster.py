@@ -87,7 +87,7 @@ class Cluster:
         return f"start --nodes {self._size} --data {machine.data} {OPTIONS}"
 
     def _run_start(self, machine: Machine) -> Answer:
-        answer = machine.run(f'"$FARLINE" {self._commands[machine]}')
+        answer = machine.run(f'env GOMAXPROCS=1 "$FARLINE" {self._commands[machine]}')
         last_line = answer.output.rpartition("\n")[2].strip()
         say(f"{machine}$ start  # {answer.status}: {last_line}")
         return answer

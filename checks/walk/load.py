@@ -12,10 +12,10 @@ from cluster import BACKGROUND, Cluster
 from judge import Judge
 from machines import Machine, elapsed_seconds
 
-Request = Callable[[Machine], bool]
-UPDATES_PER_SECOND = 3
+Request = Callable[[Machine, float], bool]
+UPDATES_PER_SECOND, FAILURES_PER_SECOND = 3, 1
 # A client that waits longer is killed. What became of its update is then unknown.
-PATIENCE_SECONDS = 8
+PATIENCE_SECONDS = 2
 
 
 class Load:
@@ -28,10 +28,10 @@ class Load:
         self._holds = 0
         self._clients = [BACKGROUND.submit(self._work, *client) for client in self._turns]
 
-    def update(self, machine: Machine) -> bool:
+    def update(self, machine: Machine, seconds: float = 8) -> bool:
         assert self._judge.field
         began, number = elapsed_seconds(), self._judge.send()
-        answer = self._cluster.ask(machine, table.update(self._judge.field, number), PATIENCE_SECONDS)
+        answer = self._cluster.ask(machine, table.update(self._judge.field, number), seconds)
         if answer.status == 0:
             self._judge.acknowledge(number)
         elif answer.is_refusal:
@@ -39,9 +39,9 @@ class Load:
         self._note(began, f"{machine} update {number}: {answer.status} {answer.output!r}")
         return answer.status == 0
 
-    def read(self, machine: Machine) -> bool:
+    def read(self, machine: Machine, seconds: float = 8) -> bool:
         began, due = elapsed_seconds(), self._judge.due
-        answer = self._cluster.ask(machine, table.READ, PATIENCE_SECONDS)
+        answer = self._cluster.ask(machine, table.READ, seconds)
         words = repr(answer.output[:500])
         if answer.status == 0:
             state = table.parse(answer.json)
@@ -71,11 +71,14 @@ class Load:
                 client.result()
 
     def _work(self, machine: Machine, request: Request) -> None:
+        has_failed = False
         while True:
-            time.sleep(random.expovariate(UPDATES_PER_SECOND / len(self._cluster.members)))
+            # Clients that all wait at once can keep etcd too busy with handshakes to elect a leader.
+            rate = FAILURES_PER_SECOND if has_failed else UPDATES_PER_SECOND
+            time.sleep(random.uniform(0, 2) * len(self._cluster.members) / rate)
             with self._turns[machine, request]:
                 if not self._holds and self._judge.field and machine in self._cluster.running():
-                    request(machine)
+                    has_failed = not request(machine, PATIENCE_SECONDS)
 
     def _note(self, began: float, words: str) -> None:
         self._record.write(f"{began:.3f} {elapsed_seconds():.3f} {words}\n")

@@ -4,6 +4,7 @@ import shutil
 import time
 
 import disks
+from cluster import Stalled
 from machines import boot, power_off, say, wait_until
 from world import PATIENCE_SECONDS, World, insist
 
@@ -22,7 +23,7 @@ def shelf_options() -> str:
 
 def serves(world: World) -> bool:
     machine = world.cluster.running()[0]
-    return world.load.update(machine) and world.load.read(machine)
+    return world.load.read(machine) and world.load.update(machine)
 
 
 class Recovery:
@@ -38,6 +39,8 @@ class Recovery:
             self._since = time.monotonic()
             return cluster.is_well()
         if time.monotonic() > self._since + GRACE_SECONDS:
+            if world.judge.broken and self._restores:
+                raise Stalled("a promise is broken")
             self._restore()
         return False
 
