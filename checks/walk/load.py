@@ -28,7 +28,7 @@ class Load:
         self._holds = 0
         self._clients = [BACKGROUND.submit(self._work, *client) for client in self._turns]
 
-    def update(self, machine: Machine, seconds: float = 8) -> bool:
+    def update(self, machine: Machine, seconds: float = 5) -> bool:
         assert self._judge.field
         began, number = elapsed_seconds(), self._judge.send()
         answer = self._cluster.ask(machine, table.update(self._judge.field, number), seconds)
@@ -39,7 +39,7 @@ class Load:
         self._note(began, f"{machine} update {number}: {answer.status} {answer.output!r}")
         return answer.status == 0
 
-    def read(self, machine: Machine, seconds: float = 8) -> bool:
+    def read(self, machine: Machine, seconds: float = 5) -> bool:
         began, due = elapsed_seconds(), self._judge.due
         answer = self._cluster.ask(machine, table.READ, seconds)
         words = repr(answer.output[:500])

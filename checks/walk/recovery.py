@@ -1,6 +1,7 @@
 """How the operator gets the cluster to serve again after a step, without ever giving a record up."""
 
 import shutil
+import signal
 import time
 
 import disks
@@ -9,7 +10,7 @@ from machines import boot, power_off, say, wait_until
 from world import PATIENCE_SECONDS, World, insist
 
 # How long a cluster is left to come back by itself before the operator tries a restore.
-GRACE_SECONDS = 8
+GRACE_SECONDS = 6
 
 
 def restore_command(world: World) -> str:
@@ -41,8 +42,18 @@ class Recovery:
         if time.monotonic() > self._since + GRACE_SECONDS:
             if world.judge.broken and self._restores:
                 raise Stalled("a promise is broken")
+            self._end_idle_supervisors()
             self._restore()
         return False
+
+    def _end_idle_supervisors(self) -> None:
+        """They would wait a minute for a stop that was killed or paused after it had ended the nodes."""
+        world = self._world
+        with world.load.held():
+            if not any(machine.runs("node") for machine in world.members):
+                for machine in world.members:
+                    machine.signal("supervisor", signal.SIGKILL)
+                world.cluster.start()
 
     def _restore(self) -> None:
         """The first is plain. Later ones have the disks that were taken away, and then name a checkpoint."""
@@ -69,10 +80,10 @@ def begin_anew(world: World) -> bool:
             shutil.rmtree(machine.secret.parent, ignore_errors=True)
         boot(world.members)
         world.cluster.found()
+        insist("the new cluster had formed", world.cluster.has_formed)
 
         def restore() -> bool:
             first = world.members[0]
-            world.cluster.start()
             for name in reversed(disks.own_checkpoints(world.machines)):
                 words = f"{restore_command(world)}{shelf_options()} --checkpoint {name}"
                 if world.cluster.command(first, words).status == 0 or name == world.last_confirmed:

@@ -10,7 +10,7 @@ import etcd
 import steps
 from cluster import Stalled
 from judge import Judge
-from machines import folder, in_namespaces, say
+from machines import elapsed_seconds, folder, in_namespaces, say
 from recovery import begin_anew, recover
 from world import World, insist
 
@@ -19,6 +19,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
     parser.add_argument("--length", type=int, default=8, help="how many steps to draw")
+    parser.add_argument("--seconds", type=float, default=1500, help="begin no step after this time")
     parser.add_argument("--steps", nargs="+", choices=steps.STEPS, metavar="STEP", help="take these instead")
     parser.add_argument("--machines", type=int, choices=steps.SIZES, help="in place of the seed's number")
     parser.add_argument(
@@ -30,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def walk(world: World, seed: int, route: list[str]) -> None:
+def walk(world: World, seed: int, route: list[str], seconds: float) -> None:
     world.cluster.found()
     insist("the cluster had formed", world.cluster.has_formed)
     world.create_table()
@@ -42,13 +43,14 @@ def walk(world: World, seed: int, route: list[str]) -> None:
                 with etcd.frozen([machine], "supervisor", "etcd"):
                     disks.copy(machine.data, disks.image(machine))
         recover(world)
+        world.steps_taken += 1
         say(f"== step {index + 1}: {step} on {world.members}")
         steps.take(world, step)
         recover(world)
         if disks.shelves() or not world.is_saved_thrice:
             world.save()
         world.load.check()
-        if world.judge.broken:
+        if world.judge.broken or elapsed_seconds() > seconds:
             return
 
 
@@ -61,11 +63,12 @@ def keep_logs(world: World, kept: Path) -> None:
 def conclude(arguments: argparse.Namespace) -> tuple[int, str]:
     kept, verdict = arguments.keep or folder(), "held"
     kept.mkdir(parents=True, exist_ok=True)
+    route = arguments.steps or steps.draw(arguments.seed, arguments.length)
     judge = Judge(arguments.despite)
     world = World(arguments.machines or steps.size_of(arguments.seed), judge, kept / "requests.log")
     try:
         try:
-            walk(world, arguments.seed, arguments.steps or steps.draw(arguments.seed, arguments.length))
+            walk(world, arguments.seed, route, arguments.seconds)
         finally:
             keep_logs(world, kept)
     except Stalled as stall:
@@ -77,7 +80,8 @@ def conclude(arguments: argparse.Namespace) -> tuple[int, str]:
             judge.report("what was saved cannot be had", f"{stall}, and a new cluster did not restore it")
     if judge.broken:
         return 1, "broken: " + "; ".join(f"{promise} ({words})" for promise, words in judge.broken.items())
-    return 0, f"{verdict}: {judge.acknowledged} updates and {judge.reads} reads on {world.size} machines"
+    load = f"{judge.acknowledged} updates and {judge.reads} reads"
+    return 0, f"{verdict}: {world.steps_taken} steps on {world.size} machines, with {load}"
 
 
 if __name__ == "__main__":

@@ -33,7 +33,7 @@ def create_table(cluster: Cluster, field: str) -> None:
 
 class World:
     def __init__(self, size: int, judge: Judge, record: Path) -> None:
-        self.size, self.random = size, Random()
+        self.size, self.random, self.steps_taken = size, Random(), 0
         self.machines = [Machine(number + 1) for number in range(size + SPARES)]
         self.cluster, self.judge = Cluster(self.machines[:size]), judge
         self.members = self.cluster.members
