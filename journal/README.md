@@ -422,8 +422,15 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 268: a restarted machine joined the other cluster of its home](bugs/bug-268-restarted-machine-joins-another-cluster.md)
 - [Bug 272: a checkpoint by root locked a user's local cluster out of its own map](bugs/bug-272-roots-checkpoint-locks-the-map.md)
 - [Bug 276: a machine without a node lost etcd once all its members had moved](bugs/bug-276-head-node-loses-etcd.md)
+- [Bug 277: an awaited array timed out after 4 s of its 30](bugs/bug-277-awaited-arrays-time-out-early.md)
+- [Bug 278: one awaited array held up every other call of its `AsyncClient`](bugs/bug-278-awaited-array-blocks-all-reads.md)
+- [Bug 279: a cancelled `AsyncClient.outcome` could lose the answer](bugs/bug-279-awaited-outcome-is-lost.md)
 - [Bug 280: among more than 32 nodes, trailing members took 7 s to take over](bugs/bug-280-crowd-takes-over-late.md)
+- [Bug 281: `update_each` waited for room far past its timeout](bugs/bug-281-array-waits-for-room.md)
+- [Bug 282: a load that named a lost record overwrote others](bugs/bug-282-load-of-a-lost-record.md)
+- [Bug 283: awaited inquiries filled the loop's default executor](bugs/bug-283-inquiries-fill-the-executor.md)
 - [Bug 284: another user could add a checkpoint to a sticky `--data`](bugs/bug-284-planted-checkpoint.md)
+- [Bug 294: some calls kept their time by rules of their own](bugs/bug-294-calls-with-clocks-of-their-own.md)
 - [Bug 295: two machines that booted from early copies of their disks ran a second etcd](bugs/bug-295-two-early-disks-run-a-second-etcd.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
