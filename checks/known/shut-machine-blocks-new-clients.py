@@ -1,6 +1,6 @@
-"""Four nodes of 36 stop taking new connections, and their old ones go on working. With --apart, each node is a
-machine of its own. They are then not set aside, so a new client's update of 32 records waits for far more than
-5 s, often for as long as the fault lasts.
+"""Four nodes of 36 stop taking new connections, and their old ones go on working. With --apart, each node is
+a machine of its own. They are then not set aside, so a new client's update of 32 records waits for far more
+than 5 s, often for as long as the fault lasts.
 
 Without that option the four are one machine, which is set aside. With --control, there are only 32 nodes.
 It needs root.
