@@ -190,9 +190,12 @@ impl Cluster {
         self.last_read[index] = self.config_store.clone();
         let mut json = serde_json::to_vec(&self.config_store).expect("it is plain data");
         self.vandal.damage_json(&mut json);
-        self.nodes[index]
-            .iter_mut()
-            .for_each(|(node, _)| node.config_store_holds(serde_json::from_slice(&json).ok()));
+        if let Some((node, _)) = &mut self.nodes[index] {
+            if node.wants_store_check() {
+                node.config_store_checked(farline_protocol::node::StoreCheck::Unbroken);
+            }
+            node.config_store_holds(serde_json::from_slice(&json).ok());
+        }
     }
 
     fn on_response(&mut self, asker: usize, tag: Tag, result: Result<&[u64], Fault>) {
