@@ -1,0 +1,12 @@
+# Bug 292: `load` refused the parts `1-1`, `1-2`, `2-1`, and put January before November
+
+Both were known issues of 49c0676d. 1839ed06 had loaded the first folder rightly.
+
+**Cause.** A later number could begin again only at 0, and each shape of date had a test of its own.
+
+**Fix.** `calendar.rs` has one rule: numbers prove no order if some way of writing dates gives them another.
+
+**Tests.** Those in `order.rs`, and `parts_may_be_counted_twice_over_but_not_by_months_that_span_a_new_year`.
+
+**Cost.** The parts `1`, `2`, `12` are refused. All twelve months are still taken from `01` on, because twelve counted
+parts have the same names.
