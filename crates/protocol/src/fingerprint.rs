@@ -10,12 +10,12 @@ use crate::model::forms::Forms;
 use crate::model::ids::{
     BatchNumber, CutNumber, Epoch, Incarnation, MemberIndex, NodeId, RequestId, TableId, WriterId,
 };
-use crate::model::job::{Digest, Folder, Job, JobResult, Progress};
+use crate::model::job::{Digest, Folder, Job, JobResult, Progress, Saved};
 use crate::model::metadata::{Event, LastPins, Pin};
 use crate::model::schema;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::slot::{self, Lock, Ring};
-use crate::model::stop::{Saved, StopStep};
+use crate::model::stop::StopStep;
 use crate::model::table::Shape;
 use crate::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
 use crate::wire::heartbeat::Heartbeat;

@@ -1,8 +1,7 @@
 //! Which checkpoint a restore takes if none is named: the newest, if it is certain that the operator means that one.
 
 use farline::{Error, Result};
-use farline_protocol::model::job::{Folder, StateId};
-use farline_protocol::model::stop::Saved;
+use farline_protocol::model::job::{Folder, Saved, StateId};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 

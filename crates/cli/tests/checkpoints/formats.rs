@@ -5,7 +5,8 @@ use std::path::Path;
 
 use farline::{Schema, Type};
 use farline_protocol::map::Configuration;
-use farline_protocol::model::stop::{Bequest, Saved};
+use farline_protocol::model::job::Saved;
+use farline_protocol::model::stop::Bequest;
 
 use crate::common::{Sandbox, export, json, succeed};
 use crate::lab::Lab;

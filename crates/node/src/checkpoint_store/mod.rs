@@ -22,9 +22,8 @@ use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saving, ScanCommand, StateId, UNKNOWN_JOB,
+    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId, UNKNOWN_JOB,
 };
-use farline_protocol::model::stop::Saved;
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
 use folders::DataDirectory;

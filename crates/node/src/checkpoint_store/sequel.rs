@@ -5,7 +5,7 @@
 use super::folders::{private, sync};
 use super::format::{SEQUEL, SEQUEL_DRAFT};
 use anyhow::{Context, Result};
-use farline_protocol::model::stop::Saved;
+use farline_protocol::model::job::Saved;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;

@@ -3,8 +3,9 @@
 use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
 use crate::model::ids::{Epoch, NodeId, ShardId};
+use crate::model::job::Saved;
 use crate::model::metadata::Cut;
-use crate::model::stop::{Bequest, Resumption, Saved};
+use crate::model::stop::{Bequest, Resumption};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::sync::Arc;

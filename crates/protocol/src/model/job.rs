@@ -3,7 +3,6 @@
 //! An RPC must get its response at once, so a client starts a job and then asks how it is going.
 
 use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
-use crate::model::stop::Saved;
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -123,6 +122,15 @@ impl FromStr for StateId {
         };
         parse().ok_or_else(|| format!("{text:?} is not the name of a checkpoint"))
     }
+}
+
+/// What a restore should find. The configuration store has it, since disks cannot say that they are not all there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saved {
+    /// This checkpoint, or a later one that was confirmed while the store was away.
+    Checkpoint(StateId),
+    /// Nothing, since all tables had been dropped when the cluster was stopped.
+    NoTables,
 }
 
 /// The state that a cluster is in.

@@ -4,7 +4,7 @@
 //! The decision to end is in the metadata too, so the nodes carry it out whatever becomes of the command.
 
 use crate::model::ids::{CutNumber, Epoch, JobId};
-use crate::model::job::StateId;
+use crate::model::job::{Saved, StateId};
 use serde::{Deserialize, Serialize};
 
 /// Why updates are refused.
@@ -74,13 +74,4 @@ pub struct Resumption {
     pub is_over: bool,
     /// Why the last try failed that did.
     pub failure: Option<String>,
-}
-
-/// What a restore should find. The configuration store has it, since disks cannot say that they are not all there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Saved {
-    /// This checkpoint, or a later one that was confirmed while the store was away.
-    Checkpoint(StateId),
-    /// Nothing, since all tables had been dropped when the cluster was stopped.
-    NoTables,
 }

@@ -158,8 +158,9 @@ fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stal
     }
 }
 
+/// A checkpoint with a damaged table replaces none from before the damage.
 #[test]
-fn no_checkpoint_is_taken_after_a_salvage_that_may_have_lost_tables_of_which_nobody_knows() {
+fn a_checkpoint_counts_as_damaged_after_a_salvage_that_may_have_lost_tables_of_which_nobody_knows() {
     let mut rig = Rig::new(4);
     rig.freeze(3);
     rig.run_until(2000, |rig| !rig.is_active(3));
@@ -171,9 +172,9 @@ fn no_checkpoint_is_taken_after_a_salvage_that_may_have_lost_tables_of_which_nob
     rig.run(1000);
     let Command::Scan(scan) = super::scans::SCAN else { unreachable!("it scans") };
     rig.command(Command::Scan(ScanCommand { save: true, ..scan }));
-    assert!(rig.host(3).scans.is_empty());
-    rig.command(Command::Scan(ScanCommand { save: false, job: scan.job.next(), ..scan }));
-    assert_eq!(rig.host(3).scans.len(), 1);
+    let [scan] = &rig.host(3).scans[..] else { panic!("one scan was ordered") };
+    let damaged = Vec::from_iter(scan.damaged.iter().map(|entry| &entry.spec.name));
+    assert_eq!(damaged, [farline_protocol::model::metadata::UNKNOWN_TABLES]);
 }
 
 /// Every operation waits for the shards that it has to serve alone, and for no others.
