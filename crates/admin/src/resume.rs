@@ -134,16 +134,19 @@ impl Awaited {
 
 /// What the cluster's tables wait for, if they are due back.
 pub fn awaited(client: &mut Client) -> Result<Option<Awaited>> {
-    let (description, mut stored) = (client.description(), None);
-    let is_restoring =
-        description.tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_some());
-    if is_restoring || is_untouched(description) {
-        match client.command(Command::DescribeWhole) {
-            Err(Error::Invalid(_)) => stored = Some(status::stored(client).unwrap_or_default()),
-            other => _ = other.map_err(Error::harmless)?,
-        }
-    }
+    let stored = is_due(client)?.then(|| status::stored(client).unwrap_or_default());
     Ok(stored.map(|stored| Awaited::of(&stored, client.description()).unwrap_or_default()))
+}
+
+/// Whether the sequencer says that tables are due back. It is not asked if the client knows of a whole one.
+pub(crate) fn is_due(client: &mut Client) -> Result<bool> {
+    if client.description().tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_none()) {
+        return Ok(false);
+    }
+    match client.command(Command::DescribeWhole) {
+        Err(Error::Invalid(_)) => Ok(true),
+        other => other.map(|_| false).map_err(Error::harmless),
+    }
 }
 
 /// Whether a cluster has never had a table, but for the unfinished ones of a restore that nobody has asked for.

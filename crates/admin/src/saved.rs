@@ -1,8 +1,10 @@
 //! Records in the configuration store what was saved last, so that a restore can tell when the disks with it are away.
 
+use crate::restore::read_configuration;
 use crate::surveyed::Surveyed;
 use farline::Client;
 use farline::rpc::Rpc;
+use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::model::job::{Present, Saved, StateId};
 use std::sync::Arc;
@@ -28,15 +30,16 @@ pub(crate) fn record_restore(client: &mut Client, state: StateId) {
     record(client, move |stored| stored.saved = Some(Saved::Checkpoint(state)));
 }
 
-/// Records that a cluster is being stopped with no tables. One that began empty has not dropped those of its forerunner.
+/// Records that a cluster is being stopped with no tables.
 pub(crate) fn record_no_tables(client: &mut Client, present: Present) {
-    record(client, move |stored| {
-        let is_anothers =
-            matches!(stored.saved, Some(Saved::Checkpoint(it)) if !it.is_of_cluster(present.state.history));
-        if present.restored_from.is_some() || !is_anothers {
-            stored.saved = Some(Saved::NoTables);
-        }
-    });
+    record(client, move |stored| stored.saved = once_emptied(stored.saved, present));
+}
+
+/// What follows `saved` when a cluster has no tables left. One that began empty has not dropped those of its forerunner.
+pub(crate) fn once_emptied(saved: Option<Saved>, present: Present) -> Option<Saved> {
+    let is_anothers =
+        matches!(saved, Some(Saved::Checkpoint(it)) if !it.is_of_cluster(present.state.history));
+    if is_anothers && present.restored_from.is_none() { saved } else { Some(Saved::NoTables) }
 }
 
 /// Makes a `note` in the store, if that answers in time and still holds the client's cluster.
@@ -52,4 +55,9 @@ fn record(client: &mut Client, note: impl Fn(&mut Configuration) + Send + 'stati
     while recording.as_ref().is_ok_and(|it| !it.is_finished()) && started.elapsed() < STORE_WAIT {
         thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Whether the configuration store says that the last stop found no tables, so that a plain restore is refused.
+pub fn has_nothing_to_restore(cluster: &ClusterName) -> bool {
+    read_configuration(&mut cluster.config_store()).is_ok_and(|(_, it)| it.saved == Some(Saved::NoTables))
 }

@@ -10,7 +10,7 @@ use farline::{Client, Error, Result};
 use farline_config::ClusterName;
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, StateId};
+use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
 use farline_protocol::wire::message::{Command, Request, Response};
@@ -72,7 +72,7 @@ fn carry_out(
             let _ = order(&mut renewer, StopStep::Renew);
         }
     })?;
-    let (checkpoint, saved) = order(client, StopStep::Begin)
+    let (checkpoint, present @ Present { state: saved, .. }) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
         .and_then(|()| save(client, keep, observe))
         // Should this fail too, the lease runs out.
@@ -93,7 +93,7 @@ fn carry_out(
     let members = map.members.iter().map(|member| member.address);
     let nodes = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining).count();
     let bequest = Bequest { checkpoint: checkpoint.as_ref().map(|it| it.name.clone()), nodes };
-    let clearing = clear_map(client, &map, bequest);
+    let clearing = clear_map(client, &map, bequest, present);
     // No cut has recorded the stop, and a node that has fallen silent may only be cut off.
     if let Err(error) = &clearing
         && !map.makes_cuts()
@@ -116,17 +116,18 @@ fn save(
     client: &mut Client,
     keep: NonZeroUsize,
     observe: &mut dyn FnMut(Progress),
-) -> Result<(Option<Checkpoint>, StateId)> {
+) -> Result<(Option<Checkpoint>, Present)> {
     let listing = uncounted::list(client)?;
     let present = listing.present.ok_or_else(|| Error::Failed("no member answers".into()))?;
     let is_empty = client.tables()?.is_empty();
-    if resume::is_untouched(client.description()) {
-        return Ok((None, present.state));
+    // A user's table may have any name, so the sequencer must say that these are a restore's.
+    if (is_empty || resume::is_due(client)?) && resume::is_untouched(client.description()) {
+        return Ok((None, present));
     } else if is_empty {
         saved::record_no_tables(client, present);
         let note = Job::NoteNoTables(listing.ancestors());
         jobs::try_jobs(client, "tidying", listing.disks.keys().map(|&node| (node, note.clone())), observe)?;
-        return Ok((None, present.state));
+        return Ok((None, present));
     }
     let started = Instant::now();
     loop {
@@ -145,7 +146,20 @@ fn save(
                     taken.name
                 )));
             }
-            Ok(taken) => return taken.name.parse().map(|state| (Some(taken), state)).map_err(Error::Failed),
+            Ok(taken) if taken.copies == 0 => {
+                return Err(Error::Partial(format!(
+                    "checkpoint {} was taken, but no node was ended, since it has some shards only on nodes that are draining: \
+                     wait until they have handed those over",
+                    taken.name
+                )));
+            }
+            Ok(taken) => {
+                return taken
+                    .name
+                    .parse()
+                    .map(|state| (Some(taken), Present { state, ..present }))
+                    .map_err(Error::Failed);
+            }
         }
     }
 }
@@ -200,17 +214,21 @@ fn dismiss(
 
 /// Lets the nodes that are started next found a cluster, on whichever machines. If there is a checkpoint, that cluster
 /// takes no other tables in place of the restore's.
-fn clear_map(client: &Client, last: &Map, bequest: Bequest) -> Result<()> {
+fn clear_map(client: &Client, last: &Map, bequest: Bequest, present: Present) -> Result<()> {
     // The nodes may have set one another aside as they ended. But without cuts, only those that were reached know of the stop.
     let surveyed = if last.makes_cuts() { Surveyed::History(last) } else { Surveyed::Map(last) };
-    let is_untouched = resume::is_untouched(client.description());
+    let is_untouched = bequest.checkpoint.is_none() && resume::is_untouched(client.description());
     bootstrap::clear(&mut client.config_store(), surveyed, &mut false, |before, next| {
         // A cluster that is stopped before it has been restored passes on what it was left.
         let inherited = before.stopped.filter(|it| is_untouched && it.checkpoint.is_some());
         next.is_for_restore = next.stopped.insert(inherited.unwrap_or(bequest.clone())).checkpoint.is_some()
             || (is_untouched && before.is_for_restore);
-        // The store may have been away when the checkpoint was confirmed.
-        next.saved = bequest.saved().filter(|_| bequest.checkpoint.is_some()).or(before.saved);
+        // The store may have been away until now.
+        next.saved = match bequest.checkpoint {
+            Some(_) => bequest.saved(),
+            None if is_untouched => before.saved,
+            None => saved::once_emptied(before.saved, present),
+        };
         Ok(())
     })
 }

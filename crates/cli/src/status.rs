@@ -61,12 +61,15 @@ pub fn run(arguments: Reporting) -> Result<()> {
         if is_current || started.elapsed() > TIMEOUT {
             let awaited = farline_admin::awaited(&mut client)?;
             client.set_timeout(RUNS_TIMEOUT);
+            let may_restore = status.checkpoint.last.is_some() && !status.checkpoint.is_own;
             let runs = Run::list(&mut client);
             return print(
                 if is_current { status } else { survey()? },
                 runs,
                 awaited,
-                client.description().tables.is_empty(),
+                client.description().tables.is_empty()
+                    && may_restore
+                    && !farline_admin::has_nothing_to_restore(client.cluster()),
             );
         }
     }

@@ -37,7 +37,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let cluster = LocalCluster::start(&this_program()?, cluster.directory()?, plan)?;
     println!("{nodes} nodes are serving at {0}; `farline down --cluster {0}` stops them", cluster.name());
-    if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty() {
+    if !ClusterDirectory::new(cluster.name().as_ref()).checkpoints()?.is_empty()
+        && !farline_admin::has_nothing_to_restore(&cluster.name().parse()?)
+    {
         println!(
             "it has no tables; `farline restore --cluster {}` brings back its checkpoint",
             cluster.name()

@@ -1,9 +1,33 @@
 //! Which checkpoint a restore takes if none is named: the newest, if it is certain that the operator means that one.
 
+use crate::surveyed;
 use farline::{Error, Result};
+use farline_config::ConfigStore;
 use farline_protocol::model::job::{Folder, Saved, StateId};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+
+/// What the configuration store knows.
+#[derive(Clone, Copy, Default)]
+pub struct Known {
+    saved: Option<Saved>,
+    /// Its clusters that may have confirmed a checkpoint while it was away. A stop would have made up for that.
+    clusters: [Option<u64>; 2],
+}
+
+impl Known {
+    pub fn read(store: &mut ConfigStore) -> Known {
+        let stored = super::read_configuration(store).map(|(_, it)| it).unwrap_or_default();
+        let forerunner = surveyed::forerunner(&stored).filter(|_| stored.stopped.is_none());
+        Known { saved: stored.saved, clusters: [stored.map().map(|map| map.cluster), forerunner] }
+    }
+
+    /// Whether `state` is of one of its clusters, and its record is from before that cluster.
+    fn has_missed(self, state: StateId) -> bool {
+        self.clusters.into_iter().flatten().any(|it| state.is_of_cluster(it))
+            && !matches!(self.saved, Some(Saved::Checkpoint(it)) if it > state || it.is_of_cluster(state.history))
+    }
+}
 
 /// The folders on the disks, each with the node that has found it.
 #[derive(Clone, Copy)]
@@ -50,11 +74,11 @@ impl Found<'_> {
         eligible.iter().copied().max_by_key(|&state| (is_last(state), state))
     }
 
-    /// The newest of `eligible`. The store says that the cluster has last `saved` this.
+    /// The newest of `eligible`.
     pub fn choose(
         self,
         eligible: &BTreeSet<StateId>,
-        saved: Option<Saved>,
+        known: Known,
         is_for_one_table: bool,
     ) -> Result<StateId> {
         let newest = self
@@ -64,8 +88,11 @@ impl Found<'_> {
         // A new store knows nothing, but a folder may know that it is not the last.
         let last = self.newest(&confirmed);
         let noted = || self.0.iter().filter(|(_, it)| Some(it.state) == last).find_map(|(_, it)| it.sequel);
+        let missed =
+            last.filter(|&it| known.has_missed(it)).map(|it| noted().unwrap_or(Saved::Checkpoint(it)));
         // A table that was dropped is just what the restore of one table is for.
-        let saved = saved.or_else(noted).filter(|&it| !is_for_one_table || it != Saved::NoTables);
+        let saved =
+            missed.or(known.saved).or_else(noted).filter(|&it| !is_for_one_table || it != Saved::NoTables);
         let advice = format!(
             "say which you want (--checkpoint); the nodes have found {}, and `farline checkpoint list` shows their tables",
             names(&confirmed)
@@ -94,7 +121,7 @@ impl Found<'_> {
             |last| self.has_come_of(last, newest) || (newest < last && self.share_a_disk(last, newest));
         match saved {
             Some(Saved::NoTables) => {
-                Some("has only tables that were dropped before the cluster was stopped".into())
+                Some("is from before a stop with no tables, so its own may have been dropped before the cluster was stopped".into())
             }
             Some(Saved::Checkpoint(last))
                 if !newest.is_of_cluster(last.history) && !is_forerunner_of(last) =>

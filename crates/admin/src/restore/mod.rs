@@ -21,6 +21,7 @@ use crate::jobs::{self, Progress};
 use crate::surveyed::{self, Surveyed};
 use crate::{damaged, saved, schedule};
 use census::Finding;
+use choice::Known;
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::{ClusterName, ConfigStore};
@@ -58,11 +59,7 @@ pub struct Restore {
 impl Restore {
     fn wanted(&self, store: &mut ConfigStore) -> Result<Wanted<'static>> {
         let named = self.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-        Ok(Wanted {
-            named,
-            saved: read_configuration(store).ok().and_then(|(_, it)| it.saved),
-            ..Wanted::default()
-        })
+        Ok(Wanted { named, known: Known::read(store), ..Wanted::default() })
     }
 }
 

@@ -1,12 +1,12 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
 use super::census;
-use super::choice::{Found, names};
+use super::choice::{Found, Known, names};
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
-use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Saved, StateId};
+use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
 use farline_protocol::model::listing::listed;
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,14 +41,14 @@ pub struct Wanted<'a> {
     /// The checkpoints that are known not to have that.
     pub lacking: &'a [StateId],
     /// What the configuration store says that it should find.
-    pub saved: Option<Saved>,
+    pub known: Known,
 }
 
 /// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still the one to choose and is there.
 pub fn find(
     client: &mut Client,
     nodes: &[SocketAddr],
-    Wanted { named: wanted, table, lacking, saved }: Wanted<'_>,
+    Wanted { named: wanted, table, lacking, known }: Wanted<'_>,
     from: &[PathBuf],
     checked: Option<Sources>,
     observe: &mut dyn FnMut(Progress),
@@ -68,7 +68,7 @@ pub fn find(
         if let Some(table) = table.filter(|_| eligible.is_empty()) {
             return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
         }
-        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, saved, table.is_some()), Ok)?;
+        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, known, table.is_some()), Ok)?;
         if let Some(path) = level_off.filter(|_| wanted.is_none()) {
             return Err(wrong_path(&path));
         }

@@ -3,7 +3,7 @@
 //! The nodes load it under a passing name. Only when it is whole does it take its real one, in the cut that drops any
 //! table which had that.
 
-use super::{Reservation, Restored, load, sources};
+use super::{Known, Reservation, Restored, load, sources};
 use crate::jobs::Progress;
 use crate::{catalogue, schedule};
 use farline::rpc::{Rpc, draw_random};
@@ -68,10 +68,8 @@ fn carry_out(
     listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
     let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
     // It works while the store is away.
-    let stored =
-        named.is_none().then(|| super::read_configuration(&mut client.config_store()).ok()).flatten();
-    let saved = stored.and_then(|(_, it)| it.saved);
-    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking, saved };
+    let known = if named.is_none() { Known::read(&mut client.config_store()) } else { Known::default() };
+    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking, known };
     named.map(|state| reservation.take(client, &nodes, state)).transpose()?;
     let checked = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
     reservation.take(client, &nodes, checked.state)?;

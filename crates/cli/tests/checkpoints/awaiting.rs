@@ -4,6 +4,9 @@ use std::process::Child;
 use std::time::Duration;
 
 use farline::{Client, Error};
+use farline_config::ClusterName;
+use farline_protocol::map::Configuration;
+use farline_protocol::model::job::Saved;
 
 use crate::common::{Sandbox, fail, json, succeed, wait_until};
 use crate::lab::Lab;
@@ -89,4 +92,56 @@ fn the_command_that_is_printed_after_a_power_cut_without_a_checkpoint_works() {
     succeed(&mut lab.sandbox.farline(status.lines().find_map(|it| it.strip_prefix("  farline ")).unwrap()));
     fail(&mut lab.farline("get graph 7"), "there is no table");
     succeed(&mut lab.farline("table create graph --records 9 label:u64"));
+}
+
+#[test]
+fn a_stop_saves_a_users_table_that_is_named_like_a_restores() {
+    let (lab, _nodes) = serving();
+    succeed(&mut lab.farline("table rename graph unfinished-restore-0000000000000001-0"));
+    assert!(json(&mut lab.farline("stop"))["checkpoint"]["name"].is_string());
+}
+
+/// Makes it as if the store had been away ever since it recorded this checkpoint.
+fn turn_the_record_back(lab: &Lab, checkpoint: &str) {
+    let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
+    wait_until("it is written", || {
+        let (version, bytes) = store.read_proven().unwrap();
+        let mut stored = Configuration::from_stored(&bytes.unwrap()).unwrap();
+        stored.saved = Some(Saved::Checkpoint(checkpoint.parse().unwrap()));
+        store.swap_sealed(version, &stored.to_stored()).unwrap().is_some()
+    });
+}
+
+#[test]
+fn a_restored_clusters_checkpoint_is_its_own_though_the_store_has_missed_it() {
+    let (lab, mut nodes) = serving();
+    let first = json(&mut lab.farline("stop"))["checkpoint"]["name"].take();
+    let hosts = farline_lab::Hosts::loopback(3).hosts;
+    nodes.extend(spawn_nodes(&lab.sandbox, "lab", |it| {
+        format!("--data data-{it} --listen {}:7410", hosts[it])
+    }));
+    for command in ["restore", "update graph 7.label=43", "checkpoint"] {
+        succeed(&mut lab.farline(command));
+    }
+    turn_the_record_back(&lab, first.as_str().unwrap());
+    cut_power_and_restart(&lab, &mut nodes);
+    succeed(&mut lab.farline("restore"));
+    assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
+}
+
+#[test]
+fn dropped_tables_are_neither_restored_nor_offered_though_the_store_missed_the_start_of_the_stop() {
+    let (lab, mut nodes) = serving();
+    let name = json(&mut lab.farline("checkpoint"))["name"].take();
+    succeed(&mut lab.farline("table drop graph"));
+    let forget = |progress: farline_admin::Progress| {
+        if progress.stage == "ending" {
+            turn_the_record_back(&lab, name.as_str().unwrap());
+        }
+    };
+    farline_admin::stop(&lab.name(), farline_admin::KEEP, forget).unwrap();
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    let is_offered = succeed(&mut lab.farline("status")).contains("farline restore");
+    let is_restored = lab.farline("restore").output().unwrap().status.success();
+    assert_eq!((is_offered, is_restored), (false, false));
 }

@@ -29,3 +29,14 @@ fn a_drain_says_that_checkpoints_stay_behind() {
     let printed = succeed(&mut lab.farline(&format!("drain {}", member(&lab, 0).address)));
     assert!(printed.contains("keep its --data until you have taken a new checkpoint"), "{printed}");
 }
+
+#[test]
+fn a_stop_ends_no_node_while_a_shard_is_only_on_machines_that_leave() {
+    let lab = Lab::new(3);
+    let newcomers = Vec::from_iter((3..6).map(|node| restart(&lab, node, "--memory 64KiB")));
+    wait_until("they have joined", || calm_map(&lab.name()).members.len() == 6);
+    (0..3).for_each(|node| lab.client().drain(member(&lab, node).address).unwrap());
+    crate::common::fail_midway(&mut lab.farline("stop"), "only on nodes that are draining");
+    assert_eq!(lab.sandbox.processes().len(), 6);
+    crate::giving_up::end(&lab, newcomers);
+}

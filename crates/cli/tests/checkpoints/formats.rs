@@ -47,6 +47,18 @@ fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint(
     assert!(stored.is_for_restore && stored.saved == Some(Saved::Checkpoint(name.parse().unwrap())));
 }
 
+#[test]
+fn so_it_does_once_a_node_of_that_release_has_started_and_founded_nothing() {
+    let mut stored: serde_json::Value =
+        serde_json::from_slice(include_bytes!("format-2/stopped.json")).unwrap();
+    let read = |stored: &serde_json::Value| Configuration::from_stored(stored.to_string().as_bytes()).ok();
+    let vacant = read(&stored);
+    stored.as_object_mut().unwrap().remove("vacancy").unwrap();
+    assert!(vacant.is_some() && read(&stored) == vacant);
+    stored["configuration"]["opened"] = serde_json::json!({});
+    assert_eq!(read(&stored), None);
+}
+
 fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/checkpoints").join(sample);
     let disks = Vec::from_iter((0..5).map(|node| kept.join(format!("data/node-{node}"))));

@@ -306,3 +306,28 @@ fn a_named_checkpoint_is_restored_without_a_data_directory_that_cannot_be_listed
     assert!(restored.damage.iter().any(|line| line.contains("listing failed")), "{restored:?}");
     assert!(lab.contents() == before);
 }
+
+#[test]
+fn a_smaller_node_keeps_room_for_the_checkpoint_through_a_change_of_map() {
+    let lab = Lab { sandbox: crate::common::Sandbox::new() };
+    succeed(&mut lab.farline("up --nodes 5 --memory 100MiB --history 1MiB"));
+    let add = |machine: &str, memory: &str, count| {
+        let mut node = lab.farline(&format!("node --agent-threads 1 --machine {machine} --memory {memory}"));
+        let node = node.args(["--history", "1MiB", "--data", machine]).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("it has joined", || lab.map().members.len() == count);
+        calm_map(&lab.name());
+        node
+    };
+    let small = add("small", "20MiB", 6);
+    for command in [
+        "table create graph --records 1000000 v:u64",
+        "checkpoint",
+        "table create result --records 1000 v:u64",
+        "table drop graph",
+    ] {
+        succeed(&mut lab.farline(command));
+    }
+    let large = add("large", "100MiB", 7);
+    assert_eq!(json(&mut lab.farline("restore --force"))["tables"][0], "graph");
+    crate::giving_up::end(&lab, vec![small, large]);
+}

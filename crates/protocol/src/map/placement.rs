@@ -29,6 +29,8 @@ pub struct Succession<'a> {
     pub late: Vec<NodeId>,
     /// The memory that one replica of one shard takes, over all tables.
     pub shard_bytes: u64,
+    /// The most that one has taken in a checkpoint.
+    pub saved_shard_bytes: u64,
     /// No shard needs its log up to this cut.
     pub floor: CutNumber,
     /// What it says of the witnesses of earlier maps.
@@ -72,7 +74,7 @@ impl Succession<'_> {
         let positions: Vec<_> = old.members.iter().map(position).collect();
         map.shards = old.shard_ids().map(|shard| self.carry_over(&map, &positions, shard)).collect();
 
-        let mut loads = Loads::new(&map, self.shard_bytes);
+        let mut loads = Loads::new(&map, self.shard_bytes, self.saved_shard_bytes);
         for member in self.late.iter().filter_map(|&node| map.index_of(node)) {
             loads.members[member.index()].is_late = true;
         }
@@ -209,7 +211,7 @@ impl Map {
             losses: Vec::new(),
             unsealed: Vec::new(),
         };
-        let mut loads = Loads::new(&map, 0);
+        let mut loads = Loads::new(&map, 0, 0);
         for shard in map.shard_ids() {
             loads.add_copies(&mut map, shard);
             // There is nothing to copy yet.
@@ -225,7 +227,7 @@ impl Map {
     pub(crate) fn can_relieve(&self, late: &[NodeId], shard_bytes: u64) -> bool {
         let mut loads = None;
         self.shard_ids().filter(|&shard| self.rests_on(shard, late)).any(|shard| {
-            loads.get_or_insert_with(|| Loads::new(self, shard_bytes)).relief(self, shard, late).is_some()
+            loads.get_or_insert_with(|| Loads::new(self, shard_bytes, 0)).relief(self, shard, late).is_some()
         })
     }
 
@@ -330,7 +332,7 @@ struct Loads {
 }
 
 impl Loads {
-    fn new(map: &Map, shard_bytes: u64) -> Loads {
+    fn new(map: &Map, shard_bytes: u64, saved_shard_bytes: u64) -> Loads {
         let load = |member: &Member| Load {
             room: member.memory_bytes.checked_div(shard_bytes).unwrap_or(u64::MAX),
             moves_left: (MOVED_BYTES_MAX / shard_bytes.max(1)).max(1),
@@ -345,7 +347,10 @@ impl Loads {
         let mut total = COPIES * map.shards.len();
         // Tables are admitted only where the shards already are. So while there are none, the shards go where the
         // largest will fit: a member counts as holding those which it cannot take, and the largest member can.
-        if shard_bytes == 0 {
+        // So they do if the tables have shrunk, and even shares would leave no room to restore the larger ones.
+        let even_bytes = saved_shard_bytes.saturating_mul(total.div_ceil(staying.len().max(1)) as u64);
+        let is_too_small = |member: &MemberIndex| map.members[member.index()].memory_bytes < even_bytes;
+        if shard_bytes == 0 || (shard_bytes < saved_shard_bytes && staying.iter().any(is_too_small)) {
             let shares = shares::by_memory(map, &staying);
             let largest = shares.iter().copied().max().unwrap_or(0);
             for (member, share) in staying.iter().zip(shares) {

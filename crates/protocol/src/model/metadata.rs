@@ -194,6 +194,8 @@ pub struct Metadata {
     pub pinned: BTreeMap<TableId, LastPins>,
     /// The last scan that was asked for. Its client may ask again after a change of map.
     pub last_scan: Option<JobId>,
+    /// The most [`shard_bytes`](Self::shard_bytes) that have been saved or restored.
+    pub saved_shard_bytes: u64,
     /// The orders that were carried out last.
     pub orders: RecentOrders,
     /// The records among the map's losses that were saved. A salvage sets them, as its epoch begins.
@@ -218,6 +220,7 @@ impl Metadata {
             last_restore: None,
             pinned: BTreeMap::new(),
             last_scan: None,
+            saved_shard_bytes: 0,
             orders: RecentOrders::default(),
             rescued: Rescued::default(),
             stop: None,
@@ -349,6 +352,9 @@ impl Metadata {
 
     /// Records one event of the next cut.
     pub fn record(&mut self, event: &Event) {
+        if matches!(event, Event::Scan(ScanCommand { save: true, .. }) | Event::Restored(..)) {
+            self.saved_shard_bytes = self.saved_shard_bytes.max(self.shard_bytes());
+        }
         match event {
             &Event::Join(writer_id, incarnation) => {
                 let before = self.sessions.insert(writer_id, (incarnation, SessionOutcome::default()));

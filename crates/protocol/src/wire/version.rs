@@ -56,6 +56,28 @@ struct Vacancy {
     epoch: u32,
 }
 
+/// What shows that a stop has been followed by no cluster, though some nodes have started. These fields keep their names.
+#[derive(Deserialize)]
+struct Unfounded {
+    #[serde(rename = "opened")]
+    _no_map: (),
+    #[serde(rename = "displaced")]
+    _no_other_map: (),
+    stopped: Bequest,
+    proposed: u32,
+}
+
+impl Vacancy {
+    /// Nodes of the earlier build that only wait for a first map hold no records, so they are no obstacle.
+    fn find(bytes: &[u8]) -> Option<Vacancy> {
+        serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes).ok()?.vacancy.or_else(|| {
+            let Unfounded { stopped, proposed, .. } =
+                serde_json::from_slice::<Stored<_>>(bytes).ok()?.configuration;
+            Some(Vacancy { bequest: stopped, epoch: proposed })
+        })
+    }
+}
+
 impl Map {
     fn stored_name(&self) -> String {
         format!("{:016x}", self.digest())
@@ -95,8 +117,8 @@ impl Configuration {
     pub fn from_stored(bytes: &[u8]) -> Result<Configuration, Unusable> {
         match serde_json::from_slice(bytes)? {
             OURS => Ok(serde_json::from_slice::<Stored<Configuration>>(bytes)?.configuration),
-            others => match serde_json::from_slice::<Stored<serde::de::IgnoredAny>>(bytes) {
-                Ok(Stored { vacancy: Some(Vacancy { bequest, epoch }), .. }) => Ok(Configuration {
+            others => match Vacancy::find(bytes) {
+                Some(Vacancy { bequest, epoch }) => Ok(Configuration {
                     proposed: Epoch(epoch),
                     is_for_restore: bequest.checkpoint.is_some(),
                     saved: bequest.saved(),

@@ -105,6 +105,7 @@ fn follow_with(
         members: roll.into_iter().map(standing).collect(),
         late: Vec::new(),
         shard_bytes,
+        saved_shard_bytes: 0,
         floor: old.began,
     };
     let map = succession.draw();

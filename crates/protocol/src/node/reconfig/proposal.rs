@@ -386,6 +386,7 @@ impl Pass<'_> {
             members: Vec::new(),
             late: view.late(chosen),
             shard_bytes: metadata.shard_bytes(),
+            saved_shard_bytes: metadata.saved_shard_bytes,
             floor: view.floor,
             unsealed: view.unsealed_after(chosen),
             witnesses: cast.as_ref().map(|cast| cast.witnesses),
