@@ -17,4 +17,4 @@ To weigh the shares by memory always would move shards and load in every cluster
 - Start it again with more `--memory`.
 - Drop every table, and restart any one node.
 
-**Test.** `checks/known/restore-after-shares-change.py` is expected to fail. With `--control` no node is restarted, and the restore succeeds.
+It was fixed later, as [bug 153](bug-153-smaller-node-refuses-the-checkpoint.md).

@@ -34,6 +34,8 @@ A stop of a cluster whose records have yet to come back passes them on to the ne
 - Commit c9ab56fb gave every machine a turn, 10 s after the next higher address. A large checkpoint takes minutes to check, so
   nearly all would have checked it at once.
 - To answer `NotNow` would have needed no loop in the client. But a client takes that for a sign that the map is changing.
+- The stop first told a restore's tables by their names alone, and so did not save a user's table with such a name. It now asks
+  the sequencer.
 - A supervisor could end whenever it finds its cluster stopped. One that has slept would learn that only at the next start, after
   it had told the user that it runs.
 

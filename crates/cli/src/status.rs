@@ -69,7 +69,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
                 awaited,
                 client.description().tables.is_empty()
                     && may_restore
-                    && !farline_admin::has_nothing_to_restore(client.cluster()),
+                    && !farline_admin::has_nothing_to_restore(arguments.cluster.required()?),
             );
         }
     }
