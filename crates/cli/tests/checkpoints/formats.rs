@@ -5,7 +5,8 @@ use std::path::Path;
 
 use farline::{Schema, Type};
 use farline_protocol::map::Configuration;
-use farline_protocol::model::stop::{Bequest, Saved};
+use farline_protocol::model::job::Saved;
+use farline_protocol::model::stop::Bequest;
 
 use crate::common::{Sandbox, export, json, succeed};
 use crate::lab::Lab;
@@ -44,6 +45,18 @@ fn what_a_stop_of_the_second_release_has_left_in_the_store_names_its_checkpoint(
     let name = "1799485738931-c672150b0370a469-1-625";
     assert_eq!(stored.stopped, Some(Bequest { checkpoint: Some(name.into()), nodes: 5 }));
     assert!(stored.is_for_restore && stored.saved == Some(Saved::Checkpoint(name.parse().unwrap())));
+}
+
+#[test]
+fn so_it_does_once_a_node_of_that_release_has_started_and_founded_nothing() {
+    let mut stored: serde_json::Value =
+        serde_json::from_slice(include_bytes!("format-2/stopped.json")).unwrap();
+    let read = |stored: &serde_json::Value| Configuration::from_stored(stored.to_string().as_bytes()).ok();
+    let vacant = read(&stored);
+    stored.as_object_mut().unwrap().remove("vacancy").unwrap();
+    assert!(vacant.is_some() && read(&stored) == vacant);
+    stored["configuration"]["opened"] = serde_json::json!({});
+    assert_eq!(read(&stored), None);
 }
 
 fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
