@@ -18,6 +18,7 @@ So a node finds out whether it has had a *break* (C11). Each member of etcd give
 1. A map that leaves out members with a replica of every shard is sent to the store only after a check that found no break. It is opened only after another, since a swap can be on its way for any time.
 2. After a break, a node asks the members afresh. An answer counts from when its probe was sent.
 3. If it needs a new map, and those that could have gone on do not answer, it puts the map in doubt. From there C10 applies, with its message, its leap and `farline repair --confirm-ended`.
+4. A restarted member's successor speaks for it, unless the note that each node leaves beside the secret names a later map.
 
 No time is assumed, and the sizes of the sides play no part. No limit of the simulator and no older story has changed.
 
@@ -32,8 +33,8 @@ No time is assumed, and the sizes of the sides play no part. No limit of the sim
 
 ## What remains
 
-- **A successor still speaks for the process at its address.** That is wrong if the process had first gone on alone and handed over to new nodes, and if those reach neither etcd nor the old members after the restore.
-  Without it, the reboot of a machine that has one node of three and the only member of etcd would need an operator.
+- **A successor that has lost its disk still speaks for the process at its address.** That is wrong if the process had first gone on alone and handed over to new nodes, and if those reach neither etcd nor the old members after the restore.
+  Without it, the reboot of a machine that has one node of three and the only member of etcd would need an operator whenever its home is not kept, as in a container. And an old copy of a disk has a note that looks right.
 - An etcd that is loaded from a snapshot with its memory has had no restart. Behind a proxy that keeps `/metrics` back, a gap of 3 s stands in for one. The manual names both.
 - A coordinator opens its map before the second check if another member has read it from the store and tells it so within those few milliseconds.
 

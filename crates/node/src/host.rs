@@ -5,6 +5,7 @@ use crate::checkpoint_store::{CheckpointStore, Scheduling};
 use crate::config_client::ConfigClient;
 use crate::directions::Guide;
 use crate::lookout::Lookout;
+use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
 use crate::thread_pool::Threads;
@@ -135,6 +136,10 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     endpoint.take_ferries_at(&agent);
+    // No later process will have a port that the kernel has chosen.
+    let has_fixed_port = options.advertise.unwrap_or(options.listen).port() != 0;
+    let map_note = has_fixed_port.then(|| MapNote::start(cluster.name(), address)).transpose()?;
+    settings.predecessors_map = map_note.as_ref().and_then(|note| note.found);
     let continuity = Arc::default();
     let host = Host {
         agent,
@@ -146,6 +151,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         memory_bytes: me.memory_bytes,
         metrics,
         lookout: Lookout::start(cluster.clone(), Arc::clone(&continuity), waker.clone())?,
+        map_note,
         guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, continuity, waker)?,
@@ -189,6 +195,7 @@ struct Host {
     controls: Controls,
     config_client: ConfigClient,
     lookout: Lookout,
+    map_note: Option<MapNote>,
     guide: Guide,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
@@ -231,6 +238,7 @@ impl Host {
                     fail_stop::wait_if_refused_memory();
                 }
                 self.guide.follow(map);
+                self.map_note.iter().for_each(|note| note.follow(map));
                 self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }

@@ -11,6 +11,7 @@ mod fail_stop;
 mod host;
 mod log_queue;
 mod lookout;
+mod map_note;
 mod metrics;
 mod predecessor;
 mod prefaulter;

@@ -155,6 +155,39 @@ fn a_lone_member_waits_for_the_others_after_etcd_has_been_restored_to_its_very_m
 }
 
 #[test]
+fn a_restarted_member_ends_the_doubt_unless_it_has_left_word_of_a_later_map() {
+    let mut lab = Lab::start(3);
+    let third = |lab: &Lab| map(&lab.name).members.iter().find(|it| it.pid == lab.nodes[2].id()).cloned();
+    let address = third(&lab).unwrap().address;
+    let restart_third = |lab: &mut Lab| {
+        lab.nodes[2].kill().and_then(|()| lab.nodes[2].wait()).unwrap();
+        let mut command = lab.farline(&format!("node --agent-threads 1 --machine m2 --listen {address}"));
+        lab.nodes[2] = command.stderr(Stdio::null()).spawn().unwrap();
+    };
+    restart_third(&mut lab);
+    wait_until("it has joined", || third(&lab).is_some());
+    let before = wait_until_whole(&lab.name, 3);
+    let note = lab.sandbox.path(&format!(".config/farline/lab.secret.map-at-{address}"));
+    let word = |epoch: u32| format!("lab\n{}\n{epoch}\n", before.cluster);
+    wait_until("it has left word", || {
+        fs::read_to_string(&note).is_ok_and(|it| it == word(map(&lab.name).epoch.0))
+    });
+
+    lab.etcd.silence();
+    stop(lab.nodes[2].id());
+    fs::write(&note, word(before.epoch.0 + 100)).unwrap();
+    lab.etcd.restart();
+    lab.await_trouble("farline repair --confirm-ended");
+    restart_third(&mut lab);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!json(&mut lab.farline("repair"))["store_trouble"].is_null());
+    stop(lab.nodes[2].id());
+    fs::write(&note, word(before.epoch.0)).unwrap();
+    restart_third(&mut lab);
+    lab.assert_has_the_record();
+}
+
+#[test]
 fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
     let mut lab = Lab::start(3);
     let first = map(&lab.name);

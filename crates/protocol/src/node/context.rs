@@ -83,6 +83,8 @@ pub struct Settings {
     /// Whether a cluster may be running that the configuration store has forgotten. The first map then waits a moment
     /// for that to put its own back.
     pub may_have_forerunner: bool,
+    /// C10: the cluster and the epoch of the latest map that an earlier process at its address is known to have had.
+    pub predecessors_map: Option<(u64, Epoch)>,
     /// The room for every older version, which sets how long an ordinary read may take.
     pub recent_history_bytes: u64,
     /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
@@ -120,6 +122,7 @@ impl Default for Settings {
         Settings {
             founders: 5,
             may_have_forerunner: false,
+            predecessors_map: None,
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,

@@ -510,8 +510,9 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
-    /// Whether the configuration store may be about to tell it that a map of its own has been recorded.
-    pub is_recording: bool,
+    /// Whether a later map may be its own, of which the configuration store has yet to tell it, or was that of the last
+    /// process at its address.
+    pub cannot_vouch: bool,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.

@@ -171,7 +171,7 @@ impl View<'_> {
             2 * map.machines_of(map.indexes().filter(|it| self.is_heard(it.index())))
                 > map.machines_of(map.indexes())
         };
-        (self.is_heard(member.index()) && self.statuses[member.index()].is_some_and(|it| !it.is_recording))
+        (self.is_heard(member.index()) && self.statuses[member.index()].is_some_and(|it| !it.cannot_vouch))
             || (self.has_ended(member.index())
                 && (map.members.len()..nodes.len()).any(is_successor)
                 && (successors == Successors::SpeakForAll || are_most_heard()))

@@ -61,6 +61,7 @@ pub struct Reconfiguration {
     store: ConfigStore,
     custody: Custody,
     continuity: Continuity,
+    predecessors_map: Option<(u64, Epoch)>,
     lease: Lease,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
@@ -103,6 +104,7 @@ impl Reconfiguration {
             store: ConfigStore::default(),
             custody: Custody::default(),
             continuity: Continuity::default(),
+            predecessors_map: settings.predecessors_map,
             lease: Lease::default(),
             casting: Casting::default(),
             forgotten: None,

@@ -111,7 +111,7 @@ pub struct Rig {
     pub delivered: Vec<(u16, Request)>,
     is_held: Box<dyn Fn(&Message) -> bool>,
     client_outbox: Outbox,
-    settings: Settings,
+    pub settings: Settings,
 }
 
 impl Rig {

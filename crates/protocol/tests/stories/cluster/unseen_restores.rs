@@ -236,10 +236,20 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
 }
 
 #[test]
-#[ignore = "it is a known issue: a new process knows nothing of the one before it"]
 fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
+    restart_after_a_handover(true);
+}
+
+#[test]
+#[ignore = "it is a known issue: a new process with an old or empty disk knows nothing of the one before it"]
+fn nor_does_a_successor_that_has_lost_its_disk() {
+    restart_after_a_handover(false);
+}
+
+fn restart_after_a_handover(keeps_disk: bool) {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
     go_on_with(&mut rig, table, &[3, 4, 5]);
+    rig.settings.predecessors_map = keeps_disk.then(|| (rig.map().cluster, rig.map().epoch));
     restore(&mut rig, backup);
     stay_with(&mut rig, &[1, 2, 3]);
     give_the_store_to(&mut rig, &[1, 2, 3]);
