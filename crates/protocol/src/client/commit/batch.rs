@@ -6,6 +6,7 @@ use super::queues::Queues;
 use super::request::{Kind, Sender};
 use crate::Time;
 use crate::client::context::{Shared, purpose};
+use crate::client::lateness::Lateness;
 use crate::client::operation::{Failure, PREFETCH_AHEAD};
 use crate::model::activity::Statistics;
 use crate::model::bounded::Guard;
@@ -50,7 +51,7 @@ pub struct Batch {
     refused: u64,
     vouchers: SmallVec<[Voucher; 3]>,
     /// What the sequencer has said, as one of those.
-    closed: Option<CutNumber>,
+    closed: Option<[u64; 2]>,
     /// The updates that it takes to the combiner.
     pub forwarding: Vec<u64>,
     pub petitioning: Petitioning,
@@ -134,7 +135,8 @@ impl Batch {
             self.posts.post(member, writer_id, self.number, &mut request);
         }
         if voucher.is_some() {
-            request.read(CONTROL, 1, [control::CLOSED]);
+            const _: () = assert!(control::READABLE_UNTIL == control::CLOSED + 8);
+            request.read(CONTROL, 2, [control::CLOSED]);
         }
     }
 
@@ -143,14 +145,23 @@ impl Batch {
         self.unanswered -= 1;
         let position = self.vouchers.iter().position(|voucher| voucher.member == member);
         if position.is_some_and(|position| self.vouchers.remove(position).is_sequencer) {
-            self.closed = words.last().copied().map(CutNumber);
+            self.closed = words.last_chunk().copied();
         }
     }
 
     /// L5: once, when every witness has answered under the writer's key, a cut that has closed. The session and its epoch
-    /// then still stood after the updates of this batch, and of all before it, had been decided.
-    pub fn take_vouched(&mut self) -> Option<CutNumber> {
-        self.closed.take_if(|_| self.vouchers.is_empty() || !Rule::L5.holds())
+    /// then still stood after the updates of this batch, and of all before it, had been decided. Like a read, it needs
+    /// the witnesses' lease too (C12).
+    pub fn take_vouched(&mut self, lateness: &mut Lateness) -> Option<CutNumber> {
+        let is_vouched = |&mut [closed, readable_until]: &mut [u64; 2]| {
+            let until = lateness.assure(self.started, CutNumber(closed), readable_until).until;
+            (self.vouchers.is_empty() && (self.started < until || !Rule::C12.holds())) || !Rule::L5.holds()
+        };
+        self.closed.take_if(is_vouched).map(|[closed, _]| CutNumber(closed))
+    }
+
+    pub fn awaits_vouchers(&self) -> bool {
+        !self.vouchers.is_empty()
     }
 
     /// Reports the refusals that rest on no later cut than `closed`, which has been vouched for.

@@ -5,6 +5,7 @@ use super::acknowledgement::Work;
 use super::batch::Batch;
 use super::request::Sender;
 use crate::client::context::{Shared, View};
+use crate::client::lateness::Lateness;
 use crate::client::pauses::Pauses;
 use crate::wire::inbox::Session;
 use farline_verbs::rules::Rule;
@@ -12,7 +13,7 @@ use farline_verbs::{Fault, Outbox};
 
 impl Writer {
     /// Reports the batches whose cuts have closed and the refusals that need none, and sizes the window by how they fared.
-    pub(super) fn take_acknowledgements(&mut self, shared: &mut Shared) {
+    pub(super) fn take_acknowledgements(&mut self, shared: &mut Shared, lateness: &mut Lateness) {
         while let Some(mut batch) = self.batches.pop_front_if(|batch| {
             batch.number <= self.acknowledgements.closed && !batch.petitioning.lacks_ruling()
         }) {
@@ -26,7 +27,7 @@ impl Writer {
         }
         let mut vouched = None;
         for batch in self.batches.iter_mut().rev() {
-            vouched = vouched.max(batch.take_vouched());
+            vouched = vouched.max(batch.take_vouched(lateness));
             vouched.inspect(|&closed| batch.report_refusals(shared, &mut self.queues, closed));
         }
         if let Some(sent) = self.acknowledgements.pulse.queued_since() {

@@ -52,6 +52,9 @@ impl Writer {
         }
         (self.last_batch, batch.load_bytes) = (batch.number, portion.bytes());
         batch.post(shared, sender, &self.changes);
+        if batch.awaits_vouchers() && !lateness.has_comparison() {
+            lateness.compare_clocks(shared, sender.view, sender.outbox);
+        }
         self.acknowledgements.occupancy.note(batch.number, &batch.posts);
         self.steps_begun.push(CommitStep::Post);
         self.batches.push_back(batch);

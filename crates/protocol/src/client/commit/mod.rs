@@ -228,7 +228,7 @@ impl Writer {
             lateness.learn(moment);
             lateness.forget_if_outrun(shared.now);
         }
-        self.take_acknowledgements(shared);
+        self.take_acknowledgements(shared, lateness);
         let sender = &mut Sender { view, outbox, session };
         self.repeat_broken(sender);
         self.ask_for_rulings(sender);

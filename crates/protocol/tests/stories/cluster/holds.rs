@@ -301,4 +301,15 @@ stories! {
     L3: a_lock_that_has_been_let_go_is_not_used_again,
     L4: an_update_that_has_missed_one_lock_keeps_no_other,
     L5: no_refusal_tells_of_a_cut_that_has_yet_to_close,
+    C12: no_refusal_comes_from_witnesses_whose_lease_has_run_out,
+}
+
+/// The member that they miss may have gone on by a salvage.
+fn no_refusal_comes_from_witnesses_whose_lease_has_run_out() {
+    let mut story = story_of(5, RECORDS);
+    story.rig.cut_off_from_store = (1..=5).collect();
+    story.rig.freeze(story.others[0]);
+    story.rig.run(FAILOVER_MS);
+    story.submit(&[(story.elsewhere(), EQUALS, 7)]);
+    assert_eq!(story.outcome_within(1000), None);
 }
