@@ -164,14 +164,15 @@ impl View<'_> {
     /// Whether a member knows of no later map. If it has been restarted, its successor may speak for it.
     pub fn vouches(&self, member: MemberIndex, successors: Successors) -> bool {
         let (map, nodes) = (self.map(), &self.detector.nodes);
-        let is_successor = |node: usize| {
-            nodes[node].member.address == map.members[member.index()].address && self.is_heard(node)
-        };
+        let is_sure =
+            |node: usize| self.is_heard(node) && self.statuses[node].is_some_and(|it| !it.cannot_vouch);
+        let is_successor =
+            |node: usize| nodes[node].member.address == map.members[member.index()].address && is_sure(node);
         let are_most_heard = || {
             2 * map.machines_of(map.indexes().filter(|it| self.is_heard(it.index())))
                 > map.machines_of(map.indexes())
         };
-        (self.is_heard(member.index()) && self.statuses[member.index()].is_some_and(|it| !it.cannot_vouch))
+        is_sure(member.index())
             || (self.has_ended(member.index())
                 && (map.members.len()..nodes.len()).any(is_successor)
                 && (successors == Successors::SpeakForAll || are_most_heard()))
