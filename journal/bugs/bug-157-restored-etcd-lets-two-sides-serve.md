@@ -41,7 +41,7 @@ No time is assumed, and the sizes of the sides play no part. No limit of the sim
 ## The tests
 
 `model/restore.pml` finds two sides that serve, and an epoch that is used twice, under the old rule. Under the new it finds nothing in 4.6 million states with one restore or emptying, and in 21.7 million with two. It fails without any one of three clauses.
-Six stories in `stories/cluster/unseen_restores.rs` fail without C11, and five more hold it to its costs. `config/tests/store/continuity.rs` and a test in `cli/tests/failover/forgetful_store.rs` use a real etcd.
+Six stories in `stories/cluster/unseen_restores.rs` fail without C11, and others hold it to its costs. `config/tests/store/continuity.rs` and a test in `cli/tests/failover/forgetful_store.rs` use a real etcd.
 
 ## Failed tries and wrong guesses
 
@@ -54,3 +54,5 @@ Six stories in `stories/cluster/unseen_restores.rs` fail without C11, and five m
 - **Spin refuted the first rule twice, and C10 with it.** A coordinator vouched for its old map while the store's answer about its new one was on its way, and then opened that. So did one that was withholding its map. Neither vouches now.
 - At first a coordinator that found late that it needed a check waited for its next poll, and a rival overtook it. An older story showed it.
 - The first test with a real etcd passed without C11. Its stopped node found the later map waiting in its socket.
+- **Even shards were taken to mean that no two machines of five have every shard.** A model that tested the fix found otherwise. When two machines join together, each shard moves one replica to them, and their crash during a restart of etcd then called an operator.
+  A move that only evens things out now leaves the last shard that a pair lacks alone (`map/pairs.rs`). A pair can still have every shard if the machines' memories differ much, or if a drain or a rebuild leaves it so.

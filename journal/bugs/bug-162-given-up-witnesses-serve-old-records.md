@@ -11,6 +11,9 @@ A member that gives up all the witnesses waits until 5 s after its last answer. 
 
 **Test.** `witnesses_that_were_given_up_serve_no_read_once_the_others_have_gone_on` in `stories/cluster/mistaken_salvages.rs` fails without C12.
 
+**That was not enough.** A model that tested the fix was still told that a condition was false. A refusal under the record's lock needed only the witnesses' answers (L5). It now needs their lease too, or else waits for its cut.
+`no_refusal_comes_from_witnesses_whose_lease_has_run_out` shows it.
+
 **Cost.**
 
 - If an active member is silent and no map can follow, reads now stop after 5 s even though no update is under way. That is so when etcd is down too, and after a third crash.

@@ -12,6 +12,7 @@ mod difference;
 mod keepers;
 mod lineage;
 mod loss;
+mod pairs;
 mod placement;
 mod roles;
 mod salvage;

@@ -536,7 +536,9 @@ impl Loads {
         let suits = |member: &Member, load: Load| {
             // The fair share is rounded down, and what is left over must be spread too.
             let evens = !load.is_late && load.replicas <= fair_share && load.replicas + 1 < held;
-            !member.draining && load.moves_left > 0 && (evens || must_go)
+            !member.draining
+                && load.moves_left > 0
+                && (must_go || (evens && !map.would_give_two_machines_every_shard(shard, member)))
         };
         if let Some(to) = self.copier(map, shard, &others, suits) {
             self.plan_move(map, shard, from, to);

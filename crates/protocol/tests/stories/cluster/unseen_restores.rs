@@ -258,3 +258,17 @@ fn restart_after_a_handover(keeps_disk: bool) {
     rig.run(FAILOVER_MS);
     assert_no_read_ends(&mut rig, table);
 }
+
+#[test]
+fn two_machines_that_have_joined_together_may_crash_during_a_break_of_the_store() {
+    for founders in [3, 4] {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(founders));
+        let newcomers = [founders + 1, founders + 2];
+        newcomers.into_iter().for_each(|node| rig.start(node));
+        rig.run(FAILOVER_MS);
+        rig.run_until_calm();
+        rig.store_restarts += 1;
+        newcomers.into_iter().for_each(|node| rig.crash(node));
+        rig.add(table);
+    }
+}
