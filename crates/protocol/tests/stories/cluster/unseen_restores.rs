@@ -236,10 +236,20 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
 }
 
 #[test]
-#[ignore = "it is a known issue: a new process knows nothing of the one before it"]
 fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
+    restart_after_a_handover(true);
+}
+
+#[test]
+#[ignore = "it is a known issue: a new process with an old or empty disk knows nothing of the one before it"]
+fn nor_does_a_successor_that_has_lost_its_disk() {
+    restart_after_a_handover(false);
+}
+
+fn restart_after_a_handover(keeps_disk: bool) {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
     go_on_with(&mut rig, table, &[3, 4, 5]);
+    rig.settings.predecessors_map = keeps_disk.then(|| (rig.map().cluster, rig.map().epoch));
     restore(&mut rig, backup);
     stay_with(&mut rig, &[1, 2, 3]);
     give_the_store_to(&mut rig, &[1, 2, 3]);
@@ -247,4 +257,18 @@ fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
     rig.start(3);
     rig.run(FAILOVER_MS);
     assert_no_read_ends(&mut rig, table);
+}
+
+#[test]
+fn two_machines_that_have_joined_together_may_crash_during_a_break_of_the_store() {
+    for founders in [3, 4] {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(founders));
+        let newcomers = [founders + 1, founders + 2];
+        newcomers.into_iter().for_each(|node| rig.start(node));
+        rig.run(FAILOVER_MS);
+        rig.run_until_calm();
+        rig.store_restarts += 1;
+        newcomers.into_iter().for_each(|node| rig.crash(node));
+        rig.add(table);
+    }
 }
