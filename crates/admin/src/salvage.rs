@@ -41,7 +41,7 @@ pub struct Shortfall {
 pub struct StrandedShard {
     /// Its number.
     pub shard: u16,
-    /// The members that were being sent it, and may have a part.
+    /// The members that have a part of it, or a copy that may have missed an update.
     pub partial: Vec<SocketAddr>,
 }
 

@@ -120,7 +120,10 @@ fn print_shortfall(shortfall: &Shortfall) {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");
         } else {
-            println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
+            println!(
+                "  shard {shard}: some or all may be lost; its copy is partial or may be behind on {}",
+                list(partial)
+            );
         }
     }
     if !shards.is_empty() {

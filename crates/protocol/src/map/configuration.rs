@@ -2,11 +2,12 @@
 
 use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
-use crate::model::ids::{Epoch, NodeId, ShardId};
+use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::metadata::Cut;
 use crate::model::stop::{Bequest, Resumption, Saved};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The events of a last cut are left out if they take more than this, since etcd limits a value to 1.5 MiB.
@@ -44,6 +45,8 @@ pub struct Ending {
     pub last: Option<Cut>,
     /// Whether its events are left out. A member that comes back is given the metadata that they add up to.
     pub is_abridged: bool,
+    /// From the last cut that changed a record, to the last of all. That is a part of every shard's log.
+    pub unchanged: Range<CutNumber>,
     /// The shards that were salvaged.
     pub stand_ins: Vec<(ShardId, StandIn)>,
 }
@@ -51,11 +54,11 @@ pub struct Ending {
 impl Ending {
     /// If the `next` map has fewer than three machines, they may all crash. A member that trails then has
     /// nobody to get the metadata from, so only in that case are the events kept.
-    pub(crate) fn new(epoch: Epoch, mut last: Option<Cut>, next: &Map) -> Ending {
+    pub(crate) fn new(epoch: Epoch, mut last: Option<Cut>, last_change: CutNumber, next: &Map) -> Ending {
         let abridged =
             last.as_mut().filter(|cut| !cut.events.is_empty() && (next.makes_cuts() || !cut.fits_in_store()));
         let is_abridged = abridged.map(|cut| cut.events.clear()).is_some();
-        Ending { epoch, last, is_abridged, stand_ins: Vec::new() }
+        Ending { epoch, last, is_abridged, unchanged: last_change..next.began, stand_ins: Vec::new() }
     }
 
     /// Its last cut, if that changed no record.

@@ -68,8 +68,8 @@ pub struct Inventory {
     pub copies: Vec<CopyReport>,
     /// By rising shard.
     pub log: Vec<Stretch>,
-    /// Cuts that it knows to have changed no record of any shard.
-    pub empty_cuts: Vec<CutNumber>,
+    /// From which cuts to which it knows that no record of any shard has changed.
+    pub unchanged: Vec<Range<CutNumber>>,
 }
 
 /// Up to which cut each shard's log is no longer needed.
@@ -105,15 +105,15 @@ pub struct Survey<'a> {
     pub inventories: Vec<Option<&'a Inventory>>,
     /// The last cut of the epoch, or [`CutNumber::END`] while that is not known.
     pub last: CutNumber,
-    /// Whether that is known to have changed no record, so that no replica needs a log of it.
-    pub is_last_empty: bool,
+    /// No record has changed after this cut, so no replica needs a log of the later ones.
+    pub last_change: CutNumber,
 }
 
 impl<'a> Survey<'a> {
     /// For an epoch that has not ended.
     pub fn new(map: &'a Map, inventories: Vec<Option<&'a Inventory>>) -> Survey<'a> {
         let last = if map.makes_cuts() { CutNumber::END } else { map.began };
-        Survey { map, inventories, last, is_last_empty: false }
+        Survey { map, inventories, last, last_change: CutNumber::END }
     }
 
     /// What a replica of `shard` has, if its member takes part.
@@ -165,7 +165,7 @@ impl<'a> Survey<'a> {
     }
 
     fn last_with_changes(&self) -> CutNumber {
-        CutNumber(self.last.0 - u64::from(self.is_last_empty))
+        self.last.min(self.last_change)
     }
 
     fn has_log(&self, shard: ShardId, cuts: Range<CutNumber>, counts: fn(&&Stretch) -> bool) -> bool {
@@ -184,12 +184,12 @@ impl<'a> Survey<'a> {
         cut: CutNumber,
         counts: fn(&&Stretch) -> bool,
     ) -> Option<CutNumber> {
-        self.inventories.iter().flatten().find_map(|Inventory { log, empty_cuts, .. }| {
+        self.inventories.iter().flatten().find_map(|Inventory { log, unchanged, .. }| {
             let later = &log[log.partition_point(|stretch| stretch.shard < shard)..];
             let mut stretches = later.iter().take_while(|stretch| stretch.shard == shard).filter(counts);
             let stretch = stretches.find(|stretch| (stretch.after..stretch.through).contains(&cut));
-            let past_an_empty_cut = || Some(cut.next()).filter(|next| empty_cuts.contains(next));
-            stretch.map(|stretch| stretch.through).or_else(past_an_empty_cut)
+            let past_empty_cuts = || unchanged.iter().find(|cuts| cuts.contains(&cut)).map(|cuts| cuts.end);
+            stretch.map(|stretch| stretch.through).or_else(past_empty_cuts)
         })
     }
 

@@ -176,6 +176,8 @@ pub struct Metadata {
     pub cut: CutNumber,
     /// The tables that exist.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
+    /// The last cut that had a batch. No record has changed since.
+    pub last_change: CutNumber,
     /// How many times tables have been created, dropped, grown or renamed.
     pub table_changes: u64,
     /// The id of the next table.
@@ -208,6 +210,7 @@ impl Metadata {
         Metadata {
             cut: CutNumber(0),
             tables: BTreeMap::new(),
+            last_change: CutNumber(0),
             table_changes: 0,
             // So that a table opened on one cluster is not taken for a table of another.
             next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
@@ -241,8 +244,10 @@ impl Metadata {
     /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
     /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
     pub(crate) fn after_unknown_cuts(&self, known: CutNumber, shard_bits: u8) -> Option<Metadata> {
+        let cut = CutNumber(known.0 + CUTS_LEAPT);
         let mut metadata = Metadata {
-            cut: CutNumber(known.0 + CUTS_LEAPT),
+            cut,
+            last_change: cut,
             // Nobody can say any more what became of a writer's updates.
             sessions: BTreeMap::new(),
             departed: Departed::default(),
@@ -304,7 +309,9 @@ impl Metadata {
     pub fn advance(&mut self, advance: Advance) {
         let (_, session_outcome) =
             self.sessions.get_mut(&advance.writer_id).expect("only a writer with a session has batches");
-        session_outcome.last_batch = advance.batch;
+        if std::mem::replace(&mut session_outcome.last_batch, advance.batch) < advance.batch {
+            self.last_change = self.cut.next();
+        }
         let taken = advance
             .outcomes_taken
             .saturating_sub(session_outcome.outcomes_taken)

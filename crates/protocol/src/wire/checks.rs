@@ -62,6 +62,7 @@ impl Opened {
     /// Whether every epoch before its map ended before that began.
     pub(crate) fn is_sound(&self) -> bool {
         self.endings.iter().flat_map(|ending| &ending.last).all(|cut| cut.number <= self.map.began)
+            && self.endings.iter().all(|ending| ending.unchanged.end <= self.map.began)
     }
 }
 
@@ -109,9 +110,14 @@ impl Shape {
 }
 
 /// Whether this can be the response to a request for the log of `shards`.
-pub fn is_sound_log(LogResponse { tables, pieces }: &LogResponse, map: &Map, cursors: usize) -> bool {
+pub fn is_sound_log(
+    LogResponse { tables, metadata, pieces }: &LogResponse,
+    map: &Map,
+    cursors: usize,
+) -> bool {
     let mut shapes = tables.iter().flat_map(|(_, shapes)| shapes);
     pieces.len() == cursors
+        && metadata.iter().all(|it| it.cut == map.began && it.suits(map))
         && pieces.iter().flatten().all(|piece| piece.end.after < CutNumber(COUNT_MAX))
         && shapes.all(|shape| shape.is_sound() && shape.shard_bits == map.shard_bits())
 }

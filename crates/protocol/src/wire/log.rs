@@ -14,6 +14,8 @@
 use crate::map::Position;
 use crate::model::ids::{CutNumber, Epoch, ShardId, TableId};
 use crate::model::metadata::LastPins;
+use crate::model::metadata::Metadata;
+use crate::model::rescued::Edition;
 use crate::model::rescued::SlotId;
 use crate::model::table::Shape;
 use farline_verbs::LINE_BYTES;
@@ -59,6 +61,8 @@ pub struct LogRequest {
     pub until: CutNumber,
     /// If it trails, how many changes of tables it knows of. Active members learn of them from the cuts.
     pub table_changes: Option<u64>,
+    /// If it lacks the metadata under a map that makes no cuts, the names of rescued records that it has.
+    pub wants_metadata: Option<Edition>,
     /// What it wants.
     pub cursors: Vec<Cursor>,
     /// For these it wants no chunks, but only to know whether the member has them.
@@ -83,6 +87,8 @@ pub struct Piece {
 pub struct LogResponse {
     /// The count of changes and the tables, if the follower asked and is out of date.
     pub tables: Option<(u64, Vec<Shape>)>,
+    /// If the follower wants it, and has the names that go with it.
+    pub metadata: Option<Box<Metadata>>,
     /// One for each cursor and then for each inquiry, unless the member lacks the cut that follows it.
     pub pieces: Vec<Option<Piece>>,
 }

@@ -63,7 +63,7 @@ fn inventory(map: &Map, member: MemberIndex, has_finished: impl Fn(ShardId) -> b
     Inventory {
         copies: map.shard_ids().filter_map(report).collect(),
         log: log.collect(),
-        empty_cuts: Vec::new(),
+        unchanged: Vec::new(),
     }
 }
 

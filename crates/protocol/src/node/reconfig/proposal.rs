@@ -315,8 +315,8 @@ impl Pass<'_> {
         requests: &mut Requests,
     ) -> ControlFlow<Stage, Stage> {
         let (view, metadata) = (&self.view, &last.metadata);
-        let is_last_empty = last.cut.as_ref().is_some_and(|cut| cut.advances.is_empty());
-        let survey = Survey { last: metadata.cut, is_last_empty, ..view.survey(&self.chosen) };
+        let survey =
+            Survey { last: metadata.cut, last_change: metadata.last_change, ..view.survey(&self.chosen) };
         let newcomers = self.chosen().filter(|&node| node >= survey.map.members.len());
         let newcomers = Vec::from_iter(newcomers.map(|node| &view.detector.nodes[node].member));
         let (mut salvaged, remains) = survey.salvage(metadata, &newcomers);
@@ -403,7 +403,8 @@ impl Pass<'_> {
                 .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
         }
         let map = succession.draw();
-        let ending = Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), &map) };
+        let ending =
+            Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), metadata.last_change, &map) };
         self.base.followed_by(map, ending)
     }
 }

@@ -11,7 +11,7 @@ use crate::wire::message::Status;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), empty_cuts: Vec::new() };
+static NOTHING: Inventory = Inventory { copies: Vec::new(), log: Vec::new(), unchanged: Vec::new() };
 
 /// How gladly a node would be made active, from most to least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

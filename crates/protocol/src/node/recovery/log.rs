@@ -12,7 +12,8 @@ use crate::model::ids::{CutNumber, ShardId};
 use crate::node::context::Role;
 use crate::node::store::Tables;
 use crate::wire::log::{Chunk, Cursor, Piece};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// What a chunk costs besides its entries.
 const CHUNK_OVERHEAD_BYTES: u64 = 64;
@@ -49,7 +50,8 @@ impl ShardLog {
 #[derive(Debug, Default)]
 pub struct Log {
     shards: BTreeMap<ShardId, ShardLog>,
-    empty_cuts: BTreeSet<CutNumber>,
+    /// From each of these cuts, no record changed up to the other.
+    unchanged: BTreeMap<CutNumber, CutNumber>,
     pub bytes: u64,
 }
 
@@ -91,13 +93,16 @@ impl Log {
         }
     }
 
-    /// Notes a cut that changed no record, and so belongs to the log of every shard.
-    pub fn note_empty(&mut self, cut: CutNumber) {
-        self.empty_cuts.insert(cut);
+    /// Notes that no record changed from one cut to another, which belongs to the log of every shard.
+    pub fn note_unchanged(&mut self, cuts: &Range<CutNumber>) {
+        if !cuts.is_empty() {
+            let through = self.unchanged.entry(cuts.start).or_default();
+            *through = cuts.end.max(*through);
+        }
     }
 
     pub fn trim(&mut self, role: &Role, floors: &Floors) {
-        self.empty_cuts.retain(|&cut| cut > floors.lowest());
+        self.unchanged.retain(|_, through| *through > floors.lowest());
         self.shards.retain(|&shard, log| {
             let floor = floors.of(shard);
             self.bytes -= log.drop_edits(floor, role.duty(shard).logs);
@@ -157,8 +162,8 @@ impl Log {
         let growing = stretches.last().filter(|_| role.duty(shard).logs);
         let covering = stretches.iter().find(|stretch| (stretch.after..stretch.through).contains(&after));
         let (Some(log), Some(stretch)) = (log, covering.or(growing.filter(|it| it.after <= after))) else {
-            let next = after.0.checked_add(1).map(CutNumber).filter(|next| self.empty_cuts.contains(next))?;
-            let end = Cursor { after: next.min(until).max(after), chunks: 0, bytes: 0, ..cursor };
+            let (_, &through) = self.unchanged.range(..=after).rfind(|&(_, &through)| through > after)?;
+            let end = Cursor { after: through.min(until).max(after), chunks: 0, bytes: 0, ..cursor };
             return Some(Piece { chunks: Vec::new(), images: Vec::new(), end, is_all: false });
         };
         let through = stretch.through.min(until).max(after);
@@ -203,7 +208,7 @@ impl Log {
                 growing.through = CutNumber::END;
             }
         }
-        inventory.empty_cuts.extend(&self.empty_cuts);
+        inventory.unchanged.extend(self.unchanged.iter().map(|(&after, &through)| after..through));
     }
 
     pub fn chunks(&self, shard: ShardId) -> impl Iterator<Item = &Chunk> {

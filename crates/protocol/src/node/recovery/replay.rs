@@ -4,6 +4,7 @@ use super::follower::Followers;
 use super::install::install;
 use crate::Time;
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
+use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared, purpose};
@@ -70,11 +71,18 @@ impl Replayer {
             self.fetches.extract_if(.., |_, it| it.response.is_some())
         {
             let is_sound = |response: &LogResponse| checks::is_sound_log(response, &role.map, cursors.len());
-            let response = response.flatten().filter(is_sound);
+            let mut response = response.flatten().filter(is_sound);
             if let Some((changes, shapes)) =
                 response.as_ref().and_then(|it| it.tables.as_ref()).filter(|_| !role.is_active)
             {
                 applier.tables.follow(shared, role, *changes, shapes)?;
+            }
+            if let Some(mut metadata) = response.as_mut().and_then(|it| it.metadata.take())
+                && wants_metadata(role, &applier.metadata)
+                && metadata.rescued.complete_from(&applier.metadata.rescued)
+            {
+                applier.metadata = *metadata;
+                applier.tables.follow_metadata(shared, role, &applier.metadata)?;
             }
             let mut pieces = response.map(|response| response.pieces.into_iter());
             let mut has_more = false;
@@ -160,6 +168,7 @@ impl Replayer {
                 // An active member must not meet a table before the cut that creates it.
                 until: if role.is_active { metadata.cut } else { CutNumber::END },
                 table_changes: (!role.is_active).then_some(tables.changes),
+                wants_metadata: wants_metadata(role, metadata).then(|| metadata.rescued.edition()),
                 cursors,
                 inquiries,
             });
@@ -167,6 +176,11 @@ impl Replayer {
             outbox.priority_rpc(role.peer(member), tag, &message::encode(&request));
         }
     }
+}
+
+/// Under a map that makes no cuts, all the active members may crash. One that trails can go on alone if it has the metadata.
+fn wants_metadata(role: &Role, metadata: &Metadata) -> bool {
+    !role.is_active && !role.map.makes_cuts() && metadata.cut < role.map.began
 }
 
 /// Installs those of a spare's images that are newer than the follower's slots.

@@ -197,7 +197,7 @@ impl Replica {
             // No cut can pin this state, and nothing changes it in this epoch.
             applier.metadata.pin_all();
         }
-        endings.iter().filter_map(Ending::empty_cut).for_each(|cut| log.note_empty(cut.number));
+        endings.iter().for_each(|ending| log.note_unchanged(&ending.unchanged));
         log.begin(&role);
         applier.tables.follow_metadata(shared, &role, &applier.metadata)?;
         let was_read = |shard| old_role.as_ref().is_some_and(|old| old.duty(shard).is_read);

@@ -314,7 +314,10 @@ impl Replica {
             piece.or_else(|| log.condensed_piece((images, tables), cursor, until, room_bytes))
         };
         let fetched = request.cursors.iter().map(|&cursor| piece(cursor, &mut room_bytes));
+        let (metadata, names) = (&applier.metadata, applier.metadata.rescued.edition());
+        let can_use = |edition: &_| metadata.cut == role.map.began && (names == *edition || names.pages == 0);
         Response::Log(LogResponse {
+            metadata: request.wants_metadata.filter(can_use).map(|_| metadata.clone().into()),
             tables: is_news.then(|| (tables.changes, tables.shapes().collect())),
             pieces: fetched.chain(request.inquiries.iter().map(|&cursor| piece(cursor, &mut 0))).collect(),
         })

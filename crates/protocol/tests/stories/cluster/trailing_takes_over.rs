@@ -124,6 +124,64 @@ fn a_member_is_heard_again_after_another_process_has_answered_at_its_address() {
     rig.assert_reads(table, 1);
 }
 
+/// Cuts have been made without node 3, and two machines are left to be active before it catches up.
+#[test]
+fn a_member_that_has_caught_up_under_a_map_of_two_goes_on_alone() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(4);
+    rig.freeze(3);
+    rig.add(table);
+    let later = rig.create(4);
+    rig.add(later);
+    rig.crash(4);
+    rig.run_until(3000, |rig| !rig.is_active(4));
+    rig.run(10);
+    rig.cut_off_from_store = vec![1, 2, 3];
+    rig.thaw(3);
+    rig.run(500);
+    assert!(!rig.is_active(3));
+    restart(&mut rig, [1, 2]);
+    rig.cut_off_from_store.clear();
+    [table, later].into_iter().for_each(|it| rig.assert_reads(it, 1));
+    rig.add(later);
+    rig.assert_reads(later, 2);
+}
+
+/// The log of some of its shards has gone with their other holders. The sequencer knows whether there was anything in it.
+#[test]
+fn a_salvage_keeps_the_shards_of_a_member_that_trails_only_if_it_has_missed_no_update() {
+    for is_updated in [false, true] {
+        let mut rig = Rig::with_many_shards(5);
+        let table = rig.create(256);
+        rig.add(table);
+        let sequencer = rig.map().members[rig.map().sequencer().index()].address.port();
+        let trailing = (1..=5).find(|it| !rig.witnesses().contains(it)).expect("there are three");
+        let is_on = |rig: &Rig, node, id| super::lagging::holders(rig, table, id).contains(&node);
+        let held = Vec::from_iter((0..256).filter(|&id| is_on(&rig, trailing, id)));
+        rig.freeze(trailing);
+        rig.run_until(2000, |rig| !rig.is_active(trailing));
+        let unwritten = rig.create(256);
+        if is_updated {
+            rig.add(table);
+        }
+        rig.run(200);
+        let alone = Vec::from_iter(held.into_iter().filter(|&id| !is_on(&rig, sequencer, id)));
+        (1..=5).filter(|it| ![sequencer, trailing].contains(it)).for_each(|node| rig.crash(node));
+        rig.thaw(trailing);
+        rig.run(4000);
+        rig.give_up_the_missing(sequencer);
+        rig.start(6);
+        rig.run_until_calm();
+        assert!(alone.len() > 20);
+        for &id in &alone {
+            let expected = if is_updated { Err(Failure::Lost(table.table, id)) } else { Ok(vec![1]) };
+            assert_eq!(rig.read_at(table, [id], None), expected);
+        }
+        let description = rig.describe();
+        assert_eq!(description.losses().lost_count(unwritten), description.losses().lost_count(table));
+    }
+}
+
 /// Node 3 cannot tell whether it has missed an update, so it can vouch for no record.
 #[test]
 fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stale() {
