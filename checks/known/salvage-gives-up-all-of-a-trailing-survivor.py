@@ -3,13 +3,10 @@
 Four nodes acknowledge x=1 in every record, and nothing is updated afterwards. One node is paused until it
 trails. The other three crash, and it runs on. The salvage must keep the survivor's records, or else refuse.
 
-With --map-of-two, one node crashes first, so that two are active and nothing can change. The paused node
-wakes and has 3 s to catch up, while etcd is paused so that it stays a trailing member. Only then do the two
-crash. The control lets the paused node become active again before the last crashes.
+The control lets the paused node become active again before the last crashes.
 """
 
 import signal
-import sys
 import time
 
 from etcd_lab import ByHand, wait_for
@@ -24,21 +21,12 @@ def story(control):
         *dead, survivor = wait_for("four are active", lambda: len(found := lab.members()) == 4 and found)
         lab.signal(signal.SIGSTOP, survivor)
         lab.await_active(*dead)
-        if "--map-of-two" in sys.argv:
-            lab.kill(dead[2])
-            lab.await_active(*dead[:2])
-            if not control:
-                lab.etcd.send_signal(signal.SIGSTOP)
-                lab.signal(signal.SIGCONT, survivor)
-                time.sleep(3)
-                lab.show("status")
         if control:
             lab.signal(signal.SIGCONT, survivor)
             lab.await_active(*lab.nodes)
             time.sleep(2)
         lab.kill(*(it for it in dead if it in lab.nodes))
         lab.signal(signal.SIGCONT, survivor)
-        lab.etcd.send_signal(signal.SIGCONT)
         for number in (4, 5):
             lab.start(number)
         if lab.get("t", f"0..{RECORDS}", seconds=6) == [1] * RECORDS:

@@ -14,3 +14,6 @@ The command printed "the cluster is serving again". Of 128 updates that followed
 **Cost.** The line that says that updates wait has new words. The JSON has the same fields. What is said holds for that map: a log that fills later can still make updates wait.
 
 **Checked by a tester who did not write it.** In six salvages, two of them with closed shards, the message matched what updates then did.
+
+**A second cause.** The list of tables may overtake the first cut of an epoch, so the command also said so while updates waited for a replica to catch up.
+It now waits for a cut to close, and says why updates wait if none does in time. The test is `a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up`.

@@ -28,3 +28,13 @@ by the spread and by a slack of 50 ms for each cut. Taking the slack away had a 
 The slack now shrinks as the spread grows.
 
 **Cost.** Every commit waits for the slowest active member again.
+These are three runs of 8b3a9ec8 and of b6f6917b in turn, on one machine of 32 cores. The 32 nodes were offered 150,000 moves a second, and kept up in every run.
+
+| | before | after |
+|---|---|---|
+| 5 calm nodes, M moves a second | 3.03, 3.25, 3.08 | 2.94, 3.03, 2.93 |
+| 32 calm nodes, median move in ms | 4.8, 4.6, 4.9 | 5.9, 5.5, 7.9 |
+| its p99 | 8.3, 8.0, 8.7 | 10.6, 9.7, 14.5 |
+| 32 nodes that keep being stopped, median move | 9.2, 8.2, 9.0 | 14.7, 14.7, 19.3 |
+| its p99 | 28.0, 23.5, 28.8 | 40.6, 40.1, 49.8 |
+| p99 of their reads | 8.0, 7.4, 7.9 | 8.7, 6.7, 21.4 |

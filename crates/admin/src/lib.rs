@@ -18,6 +18,7 @@ pub mod local;
 
 mod catalogue;
 mod checkpoint;
+mod checksum;
 mod damaged;
 mod drain;
 mod etcd;
@@ -40,6 +41,7 @@ mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
+pub use checksum::verify_perhaps_old;
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;

@@ -2,6 +2,7 @@
 //!
 //! Which records the salvage can vouch for is known only afterwards. So all are written first, and those are taken out then.
 
+use crate::checksum;
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result, Schema, Type};
 use farline_protocol::map::Position;
@@ -25,7 +26,7 @@ use std::path::{Path, PathBuf};
 pub struct PerhapsOld {
     /// The table's name.
     pub table: String,
-    /// A CSV file with a column for the id, and one for each field.
+    /// A CSV file with a column for the id, and one for each field. Its checksum is beside it.
     pub file: PathBuf,
     /// How many rows it has.
     pub records: u64,
@@ -45,10 +46,23 @@ fn sync(writer: csv::Writer<File>) -> io::Result<()> {
     writer.into_inner().map_err(csv::IntoInnerError::into_error)?.sync_all()
 }
 
+fn remove(file: &Path) -> io::Result<()> {
+    fs::remove_file(file).map(|()| _ = checksum::remove(file))
+}
+
 /// Any name may be a table's, but not a file's.
 fn file_name(table: TableId, name: &str) -> String {
     let is_plain = name.len() <= 200 && name.chars().all(|it| it.is_alphanumeric() || "-_".contains(it));
     if is_plain { format!("{name}.perhaps-old.csv") } else { format!("table.{table}.perhaps-old.csv") }
+}
+
+/// A NaN other than the usual one is followed by its bits.
+fn write_exactly(kind: Type, value: &[u8], text: &mut String) {
+    kind.write_text(value, text);
+    if text == "NaN" && value != f32::NAN.to_le_bytes() && value != f64::NAN.to_le_bytes() {
+        text.push(':');
+        Type::Bytes(value.len() as u16).write_text(&Vec::from_iter(value.iter().rev().copied()), text);
+    }
 }
 
 impl Files {
@@ -96,7 +110,7 @@ impl Files {
                     let value =
                         record.get(offset..offset + field.kind.bytes()).ok_or(io::ErrorKind::InvalidData)?;
                     text.clear();
-                    field.kind.write_text(value, &mut text);
+                    write_exactly(field.kind, value, &mut text);
                     writer.write_field(&text)?;
                 }
                 self.tables.entry(at.table).and_modify(|it| it.records += 1);
@@ -105,6 +119,7 @@ impl Files {
             open.map_or(Ok(()), |(.., mut writer)| writer.flush())?;
         }
         let files = self.tables.values().map(|it| it.file.as_path());
+        files.clone().try_for_each(checksum::write)?;
         let folders = self.folder.ancestors().take(2).filter(|_| !self.tables.is_empty());
         Ok(files.chain(folders).try_for_each(|path| File::open(path)?.sync_all())?)
     }
@@ -131,7 +146,7 @@ impl Files {
 
     /// For when nothing has been given up.
     pub fn remove(self) {
-        self.tables.values().for_each(|it| _ = fs::remove_file(&it.file));
+        self.tables.values().for_each(|it| _ = remove(&it.file));
         let _ = fs::remove_dir(&self.folder);
     }
 
@@ -143,7 +158,7 @@ impl Files {
                     |id| id >= entry.shape.record_count || after.losses().is_lost(entry.shape.place(id));
                 kept.records = keep_rows(&kept.file, is_lost).unwrap_or(kept.records);
             }
-            kept.records > 0 || fs::remove_file(&kept.file).is_err()
+            kept.records > 0 || remove(&kept.file).is_err()
         });
         // That works only if it is empty.
         let _ = fs::remove_dir(&self.folder);
@@ -164,7 +179,12 @@ fn keep_rows(file: &Path, stays: impl Fn(u64) -> bool) -> io::Result<u64> {
                 count += 1;
             }
         }
-        sync(writer).and_then(|()| fs::rename(&draft, file)).map(|()| count)
+        sync(writer)?;
+        // A file with no checksum can be loaded, and one with a stale checksum cannot.
+        checksum::remove(file)?;
+        let renamed = fs::rename(&draft, file);
+        checksum::write(file).unwrap_or_else(|_| _ = checksum::remove(file));
+        renamed.map(|()| count)
     };
     write().inspect_err(|_| _ = fs::remove_file(&draft))
 }

@@ -72,6 +72,7 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
 
     let mut hashes = VecDeque::new();
     let mut check = || {
+        farline_admin::verify_perhaps_old(&file)?;
         let doubts = read_aside(format, &file, &target.wanted, &interrupted, |piece| {
             hashes.push_back(XxHash3_128::oneshot(&piece));
             let ids = target.rows(bar.position(), &piece).map(|(id, _)| id);

@@ -39,6 +39,10 @@ pub fn parse_type(text: &str) -> Result<Type> {
 /// Fills `value`, which has the size of `kind`.
 #[allow(clippy::unnecessary_cast, reason = "the same code serves every type")]
 pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
+    if let Some(bits) = text.strip_prefix("NaN:") {
+        return parse_nan(kind, bits, value)
+            .with_context(|| format!("{text:?} is not a number of type {kind}"));
+    }
     by_type!(
         kind,
         Number => {
@@ -52,6 +56,15 @@ pub fn parse(kind: Type, text: &str, value: &mut [u8]) -> Result<()> {
         hex::decode_to_slice(text, value)
             .map_err(|_| anyhow!("{text:?} is not {} hexadecimal digits", 2 * kind.bytes()))
     )
+}
+
+/// A salvage writes an unusual NaN with its `bits`.
+fn parse_nan(kind: Type, bits: &str, value: &mut [u8]) -> Option<()> {
+    hex::decode_to_slice(bits, value).ok()?;
+    value.reverse();
+    let mut text = String::new();
+    write(kind, value, &mut text);
+    (text == "NaN").then_some(())
 }
 
 /// A fraction such as 0.1 has to become the nearest float. But no number may become infinite or zero, and an

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use farline::{Schema, Type};
 use farline_admin::local::{LocalCluster, Plan};
 use farline_protocol::map::Member;
 use rustix::process::Signal;
@@ -65,7 +66,10 @@ fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up(
     let (shape, shards) = (tally.table.shape(), BTreeSet::from_iter(whole.shards_of(survivor)));
     assert!(ids.iter().copied().eq((0..600_001).filter(|&id| shards.contains(&shape.place(id).shard()))));
     let folder = fs::read_dir(std::path::Path::new(&file).parent().unwrap()).unwrap();
-    let unwritten = folder.map(|it| it.unwrap().path()).find(|it| *it != *file).unwrap();
+    let unwritten = folder
+        .map(|it| it.unwrap().path())
+        .find(|it| *it != *file && it.extension().unwrap() == "csv")
+        .unwrap();
     assert_eq!(fs::read_to_string(unwritten).unwrap().lines().count(), 1 + shards.len());
 
     replenish(&mut cluster, 3);
@@ -117,4 +121,50 @@ fn an_update_that_only_a_former_spare_has_is_in_the_file() {
     for id in updated.into_iter().map(|id| id as usize) {
         assert_eq!(mended[96 * id + 88..][..8], totals[id].to_le_bytes(), "record {id}");
     }
+}
+
+#[test]
+fn the_file_keeps_every_bit_and_is_refused_if_it_has_changed() {
+    const RECORDS: u64 = 256;
+    let mut cluster = cluster_with(Plan { nodes: 4, ..Plan::default() });
+    let mut client = patient_client(&cluster);
+    let schema =
+        Schema::new().plain("double", Type::F64).plain("single", Type::F32).plain("usual", Type::F32);
+    let table = client.create_table("floats", &schema, RECORDS).unwrap();
+    let record = |id: u64| [(id % 2) << 63 | 0x7ff0 << 48 | id, 0x7fc0_0000_ff80_0000 | id];
+    let bytes = Vec::from_iter((0..RECORDS).flat_map(record).flat_map(u64::to_le_bytes));
+    client.load(&table, 0, &bytes).unwrap();
+    let whole = wait_until_whole(cluster.name(), 4);
+    let (survivor, mut gone) = (whole.indexes().last().unwrap(), whole.members.clone());
+    let pid = gone.pop().unwrap().pid;
+    stop(pid);
+    wait_until("it trails", || !map(cluster.name()).is_active(survivor));
+    client.load(&table, 0, &bytes).unwrap();
+    kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+    signal(pid, Signal::CONT);
+    let kept = &give_up(&cluster, &gone, &["--confirm-ended"])["perhaps_old"][0];
+    let file = kept["file"].as_str().unwrap();
+
+    replenish(&mut cluster, 3);
+    let mut client = patient_client(&cluster);
+    let mended = client.create_table("mended", &schema, RECORDS).unwrap();
+    let load = ["load", "--by-id", "mended", file];
+    succeed(farline(&cluster).args(load));
+    let loaded = export(&mut client, &mended);
+    let exact = loaded.chunks(16).zip(bytes.chunks(16)).filter(|(one, other)| one == other).count();
+    assert!(exact > 100 && kept["records"] == exact, "{exact} records are exact, of {kept}");
+
+    let text = fs::read_to_string(file).unwrap();
+    let without_last_row = &text[..=text.trim_end().rfind('\n').unwrap()];
+    for damaged in [&text.replacen("ff80", "ff81", 1), without_last_row] {
+        fs::write(file, damaged).unwrap();
+        fail(farline(&cluster).args(load), "not as the salvage wrote it");
+    }
+    assert_eq!(export(&mut client, &mended), loaded);
+
+    // As earlier releases wrote it.
+    fs::remove_file(format!("{file}.b3")).unwrap();
+    fs::write(file, "id,double,single,usual\n0,1.5,NaN,NaN\n").unwrap();
+    succeed(farline(&cluster).args(load));
+    assert_eq!(export(&mut client, &mended)[..8], 1.5f64.to_le_bytes());
 }

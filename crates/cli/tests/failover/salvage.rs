@@ -287,6 +287,34 @@ fn a_salvage_does_not_say_that_updates_go_on_while_some_shards_have_no_room_for_
 }
 
 #[test]
+fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
+    let throttle = Throttle::default();
+    let mut cluster = cluster_behind(&vec![throttle.clone(); 5], Plan { nodes: 5, ..Plan::default() });
+    let mut client = patient_client(&cluster);
+    let table = Tally::create(&mut client, 400_000).table;
+    let whole = wait_until_whole(cluster.name(), 5);
+    let mut gone = whole.members.clone();
+    gone.remove(whole.sequencer().index());
+    let trailing = gone.pop().unwrap();
+    stop(trailing.pid);
+    wait_until("it trails", || cause(&map(cluster.name()), trailing.pid).is_some());
+    let mut bytes = vec![0; 96 * 400_000];
+    fastrand::fill(&mut bytes);
+    client.load(&table, 0, &bytes).unwrap();
+    kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+    throttle.set(true);
+    signal(trailing.pid, Signal::CONT);
+    cluster.add_node_at(throttle.site()).unwrap();
+
+    let report = give_up(&cluster, &gone, &["--confirm-ended"]);
+    let salvaged = map(cluster.name());
+    let member = salvaged.index_of(trailing.id).unwrap();
+    let copies = Wire::to(&cluster.name().parse().unwrap()).inventory(trailing.address, &salvaged).copies;
+    let is_awaited = copies.iter().any(|copy| salvaged.placement(copy.shard).serving() == [member]);
+    assert!(!is_awaited || report["takes_updates"] == false);
+}
+
+#[test]
 fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_and_failovers() {
     let mut scene = Rebuilding::catch(4);
     let reported = scene.lose_the_last();

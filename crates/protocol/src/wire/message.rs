@@ -363,6 +363,8 @@ pub enum Response {
     PagesHeld(Edition, u64),
     /// The writer cannot join, since the cluster is being stopped. This is what became of its previous incarnation.
     Stopping(Option<SessionOutcome>),
+    /// The same, under a map that takes no updates. What has happened is on too few machines to be acknowledged.
+    StoppingShort(Option<SessionOutcome>),
     /// See [`Request::Remnants`].
     Remnants(Remnants),
     /// The tables that there were after this cut.

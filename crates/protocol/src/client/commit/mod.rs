@@ -220,7 +220,7 @@ impl Writer {
                 shared.trouble = why_no_updates(view.map());
                 shared.is_view_stale = true;
             }
-            return;
+            return self.join(shared, view, outbox);
         }
         let Some(session) = self.session else { return self.join(shared, view, outbox) };
         // Only a session that still stands is sure to be of the epoch whose clock `lateness` knows.

@@ -47,6 +47,10 @@ impl Writer {
             shared.call(view, outbox, view.map().sequencer(), tags::tag(purpose::JOIN, serial, 0), call);
             let waited = shared.now - *self.joining_since.get_or_insert(shared.now);
             self.next_join = shared.now + retry_interval(waited, CLIENT_RETRY_INTERVAL);
+            if !view.takes_updates {
+                // It asks only in order to learn of a stop.
+                (self.next_join, self.joining_since) = (shared.now + RETRY_INTERVAL_MAX, None);
+            }
         }
     }
 
@@ -58,8 +62,11 @@ impl Writer {
     ) -> Option<ClientMetadata> {
         let (_, asked, held) = self.joining.take_if(|(serial, ..)| *serial == label.serial)?;
         let response = rpcs::parse(shared, result)?.in_full(held);
-        if let Response::Stopping(session_outcome) = response {
-            self.settle(shared, session_outcome);
+        let may_acknowledge = matches!(response, Response::Stopping(_));
+        if let Response::Stopping(session_outcome) | Response::StoppingShort(session_outcome) = response {
+            if may_acknowledge || session_outcome.as_ref().is_some_and(|it| self.has_nothing_in(it)) {
+                self.settle(shared, session_outcome);
+            }
             self.queues.retain_unsent(|pending| {
                 pending.fail(shared, |_| Failure::Stopping);
                 false
@@ -93,6 +100,12 @@ impl Writer {
         self.acknowledgements = self.acknowledgements.renewed(shared);
         self.epoch = metadata.map.epoch;
         Some(metadata)
+    }
+
+    /// Whether none of the updates under way has been in a cut.
+    fn has_nothing_in(&self, session_outcome: &SessionOutcome) -> bool {
+        self.batches.iter().all(|batch| batch.number > session_outcome.last_batch)
+            && (self.queues.forwarded.is_empty() || session_outcome.outcomes.is_empty())
     }
 
     /// The locks that the last incarnation may have. They are stale once the next has joined (R8), and are given back ahead

@@ -178,7 +178,8 @@ fn a_salvage_keeps_the_shards_of_a_member_that_trails_only_if_it_has_missed_no_u
             assert_eq!(rig.read_at(table, [id], None), expected);
         }
         let description = rig.describe();
-        assert_eq!(description.losses().lost_count(unwritten), description.losses().lost_count(table));
+        let kept = Vec::from_iter((0..256).filter(|&id| !description.losses().is_lost(unwritten.place(id))));
+        assert_eq!(rig.read_at(unwritten, kept.iter().copied(), None), Ok(vec![0; kept.len()]));
     }
 }
 

@@ -80,6 +80,13 @@ impl Commands {
             {
                 return Err(Response::Rejected(Rejection::Stopping).into());
             }
+            Command::Join { cluster, previous, .. }
+                if !role.takes_updates
+                    && cluster == role.map.cluster
+                    && self.stopping.is_under_way(shared.now, draft) =>
+            {
+                return Ok(Some(Owed::Account(previous)));
+            }
             // Joining tells a writer the outcome of its last updates, which acknowledges them.
             Command::Create(_)
             | Command::Grow(..)

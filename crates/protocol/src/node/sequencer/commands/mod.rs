@@ -67,7 +67,8 @@ impl Owed {
             Owed::Rejection(rejection) => Response::Rejected(rejection),
             Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
             Owed::Account(previous) => {
-                Response::Stopping(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
+                let response = if role.takes_updates { Response::Stopping } else { Response::StoppingShort };
+                response(previous.and_then(|previous| metadata.departed.session_outcome(previous)))
             }
             Owed::WriterId { session: Session { writer_id, incarnation }, previous } => {
                 Response::Joined {

@@ -9,8 +9,9 @@ use crate::model::stop::{Stop, StopStep};
 use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
-use crate::timing::STOP_LEASE;
+use crate::timing::{RETRY_INTERVAL_MAX, STOP_LEASE};
 use crate::wire::message::Rejection;
+use std::ops::Range;
 
 const OVERTAKEN: &str = "updates were let in again, or another stop has taken over";
 
@@ -18,9 +19,16 @@ const OVERTAKEN: &str = "updates were let in again, or another stop has taken ov
 pub struct Stopping {
     /// When its command was last heard.
     renewed: Option<Time>,
+    /// Under a map that makes no cuts, from when to when the writers are told of it.
+    unrecorded: Option<Range<Time>>,
 }
 
 impl Stopping {
+    pub fn is_under_way(&self, now: Time, draft: &Draft) -> bool {
+        draft.metadata.stop.is_some_and(|stop| stop.is_final || self.renewed.is_some())
+            || self.unrecorded.as_ref().is_some_and(|time| time.contains(&now))
+    }
+
     /// Returns whether the step is done. If not, it must wait for a later cut.
     pub fn take_step(
         &mut self,
@@ -40,7 +48,15 @@ impl Stopping {
                 return Err(Rejection::Invalid(OVERTAKEN.into()));
             }
             // Nothing can be recorded, and nothing changes. Each node decides for itself whether it may end.
-            _ if !role.map.makes_cuts() => {}
+            StopStep::CallOff if !role.map.makes_cuts() => self.unrecorded = None,
+            StopStep::Renew if !role.map.makes_cuts() && self.unrecorded.is_none() => {}
+            _ if !role.map.makes_cuts() => {
+                let earlier = self.unrecorded.take().filter(|time| time.contains(&shared.now));
+                let began = earlier.map_or(shared.now, |time| time.start);
+                self.unrecorded = Some(began..shared.now + STOP_LEASE);
+                // No eviction tells the waiting writers, so they get the time to ask again.
+                return Ok(shared.is_due(began + 3 * RETRY_INTERVAL_MAX));
+            }
             StopStep::Begin => {
                 sessions.evict_all(shared, draft, Eviction::Stopping);
                 if stop != own {
