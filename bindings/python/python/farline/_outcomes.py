@@ -39,6 +39,10 @@ def outcome_of(code: int) -> Outcome:
     return Outcome(True) if code == COMMITTED else Outcome(False, code)
 
 
+def late_outcome_of(code: int) -> Outcome | None:
+    return None if code == DID_NOT_HAPPEN else outcome_of(code)
+
+
 def outcomes_of(codes: Array) -> Array:
     outcomes = np.zeros(len(codes), OUTCOME)
     outcomes["committed"] = codes == COMMITTED
@@ -87,6 +91,8 @@ class PendingUpdates(Pending):
             failure = self._array.failure()
             if failure is None:
                 return self._outcomes()
+            if not self._array.has_begun():
+                raise failure
             error = self._incomplete(f"the first failure was: {failure}")
         except BaseException as raised:
             self._account_for(raised)
