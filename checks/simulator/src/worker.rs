@@ -504,8 +504,8 @@ impl Worker {
                 ("update: lapsed after a hidden pause", Reply::Nothing)
             }
             // No node is left that could rule a hidden pause out, which counts as one.
-            (_, Done::Update(_, Err(Failure::Paused))) if self.is_forgotten(&open) => {
-                ("update: lapsed in a salvage that lost every record", Reply::Nothing)
+            (_, Done::Update(_, Err(Failure::Paused))) if has_salvage_left_none(maps, open.sent) => {
+                ("update: lapsed in a salvage that left no node of its time", Reply::Nothing)
             }
             (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.is_forgotten(&open) => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });
@@ -563,6 +563,13 @@ impl Worker {
         diary.add("session: evicted with updates under way", counters.evictions);
         diary.add("session: late write rejected", counters.late_writes_rejected);
     }
+}
+
+/// Whether records have been given up, and with them the last of the nodes that were members until that `moment`.
+fn has_salvage_left_none(maps: &[(Time, Arc<Map>)], moment: Time) -> bool {
+    let mut former = maps.iter().filter(|(opened, _)| *opened <= moment).flat_map(|(_, map)| &map.members);
+    maps.last()
+        .is_some_and(|(_, map)| !map.losses.is_empty() && former.all(|it| map.index_of(it.id).is_none()))
 }
 
 fn decided(outcome: Outcome) -> (&'static str, Reply) {
