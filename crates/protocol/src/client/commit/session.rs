@@ -12,7 +12,7 @@ use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::slot::Lock;
 use crate::model::table::Place;
-use crate::timing::{CLIENT_RETRY_INTERVAL, retry_interval};
+use crate::timing::{CLIENT_RETRY_INTERVAL, RETRY_INTERVAL_MAX, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::message::{ClientMetadata, Response};
 use crate::wire::passing::Call;
