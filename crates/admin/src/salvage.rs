@@ -9,7 +9,9 @@ use farline_config::ConfigStore;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::timing::SILENCE_LIMIT;
-use farline_protocol::wire::message::{ClientMetadata, MAP_IS_CHANGING, Rejection, Request, Response};
+use farline_protocol::wire::message::{
+    ClientMetadata, Command, MAP_IS_CHANGING, Rejection, Request, Response,
+};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -240,6 +242,16 @@ pub fn salvage_into(
             Err(error)
         }
     }
+}
+
+/// Waits for the replicas that have to catch up after a salvage, and says why any updates still wait.
+pub fn why_updates_wait(client: &mut Client) -> Option<String> {
+    // A description may overtake the first cut of an epoch, which this command does not.
+    let answer = client.command(Command::DescribeWhole).map_err(Error::harmless);
+    let catching_up =
+        matches!(answer, Err(Error::TimedOut(_))).then(|| "a replica has yet to catch up".into());
+    // This map is the sequencer's. A single node may still have the one before.
+    client.description().why_updates_wait().or(catching_up)
 }
 
 fn give_up(client: &mut Client, mut survey: Survey, given_up: &[SocketAddr], fate: Fate) -> Result<()> {

@@ -5,10 +5,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farline::rpc::Rpc;
 use farline::{Client, Error};
 use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard};
-use farline_protocol::wire::message::Command;
 use farline_workers::println;
 use serde::Serialize;
 
@@ -90,14 +88,7 @@ fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<
     for table in client.tables()? {
         lost_records.entry(table.name().to_owned()).or_insert(0);
     }
-    // A description may overtake the first cut of an epoch, which this command does not.
-    let is_catching_up =
-        matches!(client.command(Command::DescribeWhole).map_err(Error::harmless), Err(Error::TimedOut(_)));
-    // This is the map under which the tables were just listed. A single node may still have the one before.
-    let why_updates_wait = client
-        .description()
-        .why_updates_wait()
-        .or_else(|| is_catching_up.then(|| "a replica has yet to catch up".into()));
+    let why_updates_wait = farline_admin::why_updates_wait(&mut client);
     Ok(Salvaged { lost_records, perhaps_old, takes_updates: why_updates_wait.is_none(), why_updates_wait })
 }
 
