@@ -53,7 +53,7 @@ pub use restore::{Restore, Restored, begin_empty, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};
-pub use salvage::{why_updates_wait, Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall};
+pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall, why_updates_wait};
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};
 pub use stop::{Parting, Stopped, is_stopped, parting, stop, withdraw};

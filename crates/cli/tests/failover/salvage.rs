@@ -291,27 +291,35 @@ fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
     let throttle = Throttle::default();
     let mut cluster = cluster_behind(&vec![throttle.clone(); 5], Plan { nodes: 5, ..Plan::default() });
     let mut client = patient_client(&cluster);
-    let table = Tally::create(&mut client, 400_000).table;
+    let table = Tally::create(&mut client, 4096).table;
     let whole = wait_until_whole(cluster.name(), 5);
     let mut gone = whole.members.clone();
     gone.remove(whole.sequencer().index());
     let trailing = gone.pop().unwrap();
     stop(trailing.pid);
     wait_until("it trails", || cause(&map(cluster.name()), trailing.pid).is_some());
-    let mut bytes = vec![0; 96 * 400_000];
-    fastrand::fill(&mut bytes);
-    client.load(&table, 0, &bytes).unwrap();
+    client.load(&table, 0, "withheld".repeat(12 * 4096).as_bytes()).unwrap();
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
-    throttle.set(true);
+    // No response gets through that has any of the log.
+    let censor = throttle.censor("withheld");
     signal(trailing.pid, Signal::CONT);
     cluster.add_node_at(throttle.site()).unwrap();
 
-    let report = give_up(&cluster, &gone, &["--confirm-ended"]);
-    let salvaged = map(cluster.name());
-    let member = salvaged.index_of(trailing.id).unwrap();
-    let copies = Wire::to(&cluster.name().parse().unwrap()).inventory(trailing.address, &salvaged).copies;
-    let is_awaited = copies.iter().any(|copy| salvaged.placement(copy.shard).serving() == [member]);
-    assert!(!is_awaited || report["takes_updates"] == false);
+    wait_until_missed(&cluster, gone.len());
+    let (name, mut order) = (cluster.name(), order_to_give_up(&cluster, &gone));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("the salvage has opened its map", || !map(name).losses.is_empty());
+            std::thread::sleep(Duration::from_secs(2));
+            censor.spares_new_links.store(true, std::sync::atomic::Ordering::SeqCst);
+        });
+        let report = json(order.arg("--confirm-ended"));
+        let salvaged = map(cluster.name());
+        let member = salvaged.index_of(trailing.id).unwrap();
+        let copies = Wire::to(&cluster.name().parse().unwrap()).inventory(trailing.address, &salvaged).copies;
+        let is_awaited = copies.iter().any(|copy| salvaged.placement(copy.shard).serving() == [member]);
+        assert!(!is_awaited || report["takes_updates"] == false);
+    });
 }
 
 #[test]

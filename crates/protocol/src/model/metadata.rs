@@ -260,7 +260,7 @@ impl Metadata {
         };
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
-            let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: 0 };
+            let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: cut.0 };
             let shape = Shape::new(TableId(metadata.next_table.0 - 1), 1, shard_bits, 1);
             metadata.tables.insert(shape.table, Arc::new(TableEntry { spec, shape, since: metadata.cut }));
         }
