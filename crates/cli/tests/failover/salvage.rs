@@ -293,9 +293,10 @@ fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
     let mut client = patient_client(&cluster);
     let table = Tally::create(&mut client, 4096).table;
     let whole = wait_until_whole(cluster.name(), 5);
-    let mut gone = whole.members.clone();
-    gone.remove(whole.sequencer().index());
-    let trailing = gone.pop().unwrap();
+    let other = whole.indexes().find(|it| !whole.witnesses().contains(it)).unwrap();
+    let gone = whole.indexes().filter(|it| ![whole.sequencer(), other].contains(it));
+    let gone = Vec::from_iter(gone.map(|it| whole.members[it.index()].clone()));
+    let trailing = &whole.members[other.index()];
     stop(trailing.pid);
     wait_until("it trails", || cause(&map(cluster.name()), trailing.pid).is_some());
     client.load(&table, 0, "withheld".repeat(12 * 4096).as_bytes()).unwrap();
