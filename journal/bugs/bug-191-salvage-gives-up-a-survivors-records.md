@@ -17,7 +17,7 @@ an active survivor, endings of several cuts, settling, the floors of refusals, a
 | Delay only the acknowledgement, or only the reads | `model/lagging/salvage.pml` has a counter-example to each. |
 | Wait only for the holders of a cut's records | Under load every cut touches every member, so it would gain only in a nearly idle cluster. The count of cuts would still have to leap, which was bug 232. This is reasoning, and it was not built. |
 | Commit the batches that the survivors have | Their order is in the lost cuts, and so are the rulings on bounded counters. |
-| Delay both, and make the next cut meanwhile | It holds in the model. See the figures below. |
+| Delay both, and make the next cut meanwhile | It holds in the model, and may be somewhat faster. Every commit would still wait for the slowest member, reads would return older states, and most of the D rules would stay. A rough build of it was given to the simulated fleet, which was ended before it had any figures. So it is unmeasured. |
 
 **Tests.** The simulator's excuse has gone. Without the fix, `a_salvage_keeps_all_that_members_which_may_have_lagged_can_vouch_for` and
 `members_that_may_have_lagged_still_have_every_update_when_all_the_others_have_crashed` then failed. The story
@@ -38,3 +38,6 @@ These are three runs of 8b3a9ec8 and of b6f6917b in turn, on one machine of 32 c
 | 32 nodes that keep being stopped, median move | 9.2, 8.2, 9.0 | 14.7, 14.7, 19.3 |
 | its p99 | 28.0, 23.5, 28.8 | 40.6, 40.1, 49.8 |
 | p99 of their reads | 8.0, 7.4, 7.9 | 8.7, 6.7, 21.4 |
+
+**Two runs of the simulator took another course.** In `7005560219.ron` the first victim had become the sequencer, so the second is now named by its number.
+In seed 426 a salvage left no node whose clock a worker had read, and its update ended as `Paused`, as the guide says. The simulator did not know of that case, and now allows just it.

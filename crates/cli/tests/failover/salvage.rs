@@ -299,12 +299,13 @@ fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
     let trailing = &whole.members[other.index()];
     stop(trailing.pid);
     wait_until("it trails", || cause(&map(cluster.name()), trailing.pid).is_some());
-    client.load(&table, 0, "withheld".repeat(12 * 4096).as_bytes()).unwrap();
+    client.load(&table, 0, &vec![b'w'; 96 * 4096]).unwrap();
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
     // No response gets through that has any of the log.
-    let censor = throttle.censor("withheld");
+    let censor = throttle.censor("wwwwwwww");
     signal(trailing.pid, Signal::CONT);
-    cluster.add_node_at(throttle.site()).unwrap();
+    // They are to be the new witnesses. One that is catching up would hold every answer up.
+    (0..2).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
 
     wait_until_missed(&cluster, gone.len());
     let (name, mut order) = (cluster.name(), order_to_give_up(&cluster, &gone));
@@ -319,6 +320,7 @@ fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
         let member = salvaged.index_of(trailing.id).unwrap();
         let copies = Wire::to(&cluster.name().parse().unwrap()).inventory(trailing.address, &salvaged).copies;
         let is_awaited = copies.iter().any(|copy| salvaged.placement(copy.shard).serving() == [member]);
+        assert!(censor.has_struck.load(std::sync::atomic::Ordering::SeqCst));
         assert!(!is_awaited || report["takes_updates"] == false);
     });
 }
