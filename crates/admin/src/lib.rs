@@ -18,6 +18,7 @@ pub mod local;
 
 mod catalogue;
 mod checkpoint;
+mod checksum;
 mod damaged;
 mod drain;
 mod etcd;
@@ -40,6 +41,7 @@ mod uncounted;
 
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
+pub use checksum::verify_perhaps_old;
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
@@ -51,7 +53,7 @@ pub use restore::{Restore, Restored, begin_empty, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};
-pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall};
+pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall, why_updates_wait};
 pub use saved::has_nothing_to_restore;
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};

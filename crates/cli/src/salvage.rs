@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use farline::Client;
-use farline::rpc::Rpc;
+use farline::{Client, Error};
 use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard};
 use farline_workers::println;
 use serde::Serialize;
@@ -66,7 +65,7 @@ pub fn run(Arguments { reporting, give_up, confirm_ended, keep_in }: Arguments) 
     let fate = if confirm_ended { Fate::Ended } else { Fate::Unknown };
     let perhaps_old = farline_admin::salvage_into(&cluster, &give_up, fate, &keep_in)?;
     let salvaged = count_losses(&cluster, perhaps_old)
-        .map_err(farline::Error::into_partial)
+        .map_err(Error::into_partial)
         .context("a new map has opened, but the lost records were not counted")?;
     reporting.print(&salvaged, |Salvaged { lost_records, perhaps_old, why_updates_wait, .. }| {
         match why_updates_wait {
@@ -89,8 +88,7 @@ fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<
     for table in client.tables()? {
         lost_records.entry(table.name().to_owned()).or_insert(0);
     }
-    // This is the map under which the tables were just listed. A single node may still have the one before.
-    let why_updates_wait = client.description().why_updates_wait();
+    let why_updates_wait = farline_admin::why_updates_wait(&mut client);
     Ok(Salvaged { lost_records, perhaps_old, takes_updates: why_updates_wait.is_none(), why_updates_wait })
 }
 
@@ -120,7 +118,10 @@ fn print_shortfall(shortfall: &Shortfall) {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");
         } else {
-            println!("  shard {shard}: some or all would be lost; it was being rebuilt on {}", list(partial));
+            println!(
+                "  shard {shard}: some or all may be lost; its copy is partial or may be behind on {}",
+                list(partial)
+            );
         }
     }
     if !shards.is_empty() {

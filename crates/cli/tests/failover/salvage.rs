@@ -287,6 +287,45 @@ fn a_salvage_does_not_say_that_updates_go_on_while_some_shards_have_no_room_for_
 }
 
 #[test]
+fn a_salvage_does_not_say_that_updates_go_on_while_a_replica_is_catching_up() {
+    let throttle = Throttle::default();
+    let mut cluster = cluster_behind(&vec![throttle.clone(); 5], Plan { nodes: 5, ..Plan::default() });
+    let mut client = patient_client(&cluster);
+    let table = Tally::create(&mut client, 4096).table;
+    let whole = wait_until_whole(cluster.name(), 5);
+    let other = whole.indexes().find(|it| !whole.witnesses().contains(it)).unwrap();
+    let gone = whole.indexes().filter(|it| ![whole.sequencer(), other].contains(it));
+    let gone = Vec::from_iter(gone.map(|it| whole.members[it.index()].clone()));
+    let trailing = &whole.members[other.index()];
+    stop(trailing.pid);
+    wait_until("it trails", || cause(&map(cluster.name()), trailing.pid).is_some());
+    client.load(&table, 0, &vec![b'w'; 96 * 4096]).unwrap();
+    kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+    // No response gets through that has any of the log.
+    let censor = throttle.censor("wwwwwwww");
+    signal(trailing.pid, Signal::CONT);
+    // They are to be the new witnesses. One that is catching up would hold every answer up.
+    (0..2).for_each(|_| _ = cluster.add_node_at(throttle.site()).unwrap());
+
+    wait_until_missed(&cluster, gone.len());
+    let (name, mut order) = (cluster.name(), order_to_give_up(&cluster, &gone));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            wait_until("the salvage has opened its map", || !map(name).losses.is_empty());
+            std::thread::sleep(Duration::from_secs(2));
+            censor.spares_new_links.store(true, std::sync::atomic::Ordering::SeqCst);
+        });
+        let report = json(order.arg("--confirm-ended"));
+        let salvaged = map(cluster.name());
+        let member = salvaged.index_of(trailing.id).unwrap();
+        let copies = Wire::to(&cluster.name().parse().unwrap()).inventory(trailing.address, &salvaged).copies;
+        let is_awaited = copies.iter().any(|copy| salvaged.placement(copy.shard).serving() == [member]);
+        assert!(censor.has_struck.load(std::sync::atomic::Ordering::SeqCst));
+        assert!(!is_awaited || report["takes_updates"] == false);
+    });
+}
+
+#[test]
 fn a_partial_replica_keeps_what_it_has_and_the_rest_stays_lost_through_rebuilds_and_failovers() {
     let mut scene = Rebuilding::catch(4);
     let reported = scene.lose_the_last();
