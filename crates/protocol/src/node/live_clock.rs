@@ -3,22 +3,14 @@
 //! A turn goes by the time at its start. But the agent serves on while the node's thread stands still, so what the node
 //! finds in its memory may have been written long after that time.
 
-use super::Node;
 use crate::Time;
 
 /// The clock by which the node is driven.
-pub struct LiveClock(Box<dyn Fn() -> Time + Send>);
+pub struct LiveClock(pub Box<dyn Fn() -> Time + Send>);
 
 impl std::fmt::Debug for LiveClock {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("LiveClock")
-    }
-}
-
-impl Node {
-    /// For a host whose agent runs during the node's turns.
-    pub fn set_live_clock(&mut self, clock: impl Fn() -> Time + Send + 'static) {
-        self.shared.live_clock = Some(LiveClock(Box::new(clock)));
     }
 }
 

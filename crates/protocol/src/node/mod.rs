@@ -178,6 +178,11 @@ impl Node {
         self.shared.prefaulting = prefaulting;
     }
 
+    /// Gives it the clock by which it is driven, as a host must whose agent runs during the node's turns.
+    pub fn set_live_clock(&mut self, clock: impl Fn() -> Time + Send + 'static) {
+        self.shared.live_clock = Some(live_clock::LiveClock(Box::new(clock)));
+    }
+
     /// Says at which members' addresses the host keeps failing to open a new link. Those that are `shut` are to blame
     /// for it, since the host can open links to others.
     pub fn set_unanswering(&mut self, addresses: Vec<SocketAddr>, shut: Vec<SocketAddr>) {
