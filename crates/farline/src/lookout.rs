@@ -50,3 +50,29 @@ impl<'a, C: Fn() -> Time> Lookout<'a, C> {
 fn switches() -> u64 {
     getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.voluntary_context_switches() as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    /// Whether a gap stays a stop, if the thread has blocked at least so often in it.
+    fn is_a_stop(length_ms: u64, blocks: u64) -> bool {
+        let (stops, now) = (Stops::default(), Cell::new(Time::ZERO));
+        Lookout::new(&stops, || now.get()).around(|| {
+            let enough = switches() + blocks;
+            while switches() < enough {
+                std::thread::sleep(Time::from_millis(1));
+            }
+            now.set(Time::from_millis(length_ms));
+        });
+        stops.since(Time::ZERO, |gaps| !gaps.is_empty())
+    }
+
+    #[test]
+    fn a_late_waking_is_a_stop_only_if_it_is_very_late_or_the_thread_was_blocked_again() {
+        assert!(is_a_stop(40, 2) && is_a_stop(300, 1));
+        // A page fault may block the thread too.
+        assert!((0..10).any(|_| !is_a_stop(200, 1)));
+    }
+}

@@ -373,6 +373,18 @@ impl ClientEngine {
         if let Some(metadata) = self.rpcs.take_learnt() {
             self.adopt(metadata, outbox);
         }
+        match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
+            Some(commit::Finding::Halt) => self.writer.end_session(),
+            Some(commit::Finding::Report) => {
+                self.hidden_pause_found_at = Some(now);
+                self.writer.lapse(&mut self.shared, Time::MAX);
+            }
+            Some(commit::Finding::Brief(since)) => {
+                self.pauses.note_hidden(since, now);
+                self.next_expiry = now;
+            }
+            None => {}
+        }
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
             if let Some(obstacle) = &self.shared.obstacle {
@@ -388,14 +400,6 @@ impl ClientEngine {
                 self.writer.lapse(&mut self.shared, lapsed_before);
             }
             self.writer.end_hopeless(&mut self.shared, &self.pauses);
-        }
-        match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
-            Some(commit::Finding::Halt) => self.writer.end_session(),
-            Some(commit::Finding::Report) => {
-                self.hidden_pause_found_at = Some(now);
-                self.writer.lapse(&mut self.shared, Time::MAX);
-            }
-            None => {}
         }
         let shared = &mut self.shared;
         if let Some(view) = &self.view {

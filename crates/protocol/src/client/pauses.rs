@@ -13,6 +13,8 @@ pub struct Pauses {
     last_seen: Time,
     /// Oldest first.
     stops: Vec<Range<Time>>,
+    /// The client has stood still briefly at some moment of this time, which its clock did not show.
+    hidden: Option<Range<Time>>,
 }
 
 /// Those of these `stops`, oldest first, that still decide anything. Whatever met an earlier one has met them too.
@@ -41,20 +43,28 @@ impl Pauses {
         self.stops = stops;
     }
 
+    /// Notes a brief stop at an unknown moment `since` another.
+    pub fn note_hidden(&mut self, since: Time, now: Time) {
+        let earlier = self.hidden.take().filter(|earlier| now < earlier.end + PROMISED_SETTLING);
+        // It took no time by this clock, so even what has only just been handed over may have met it.
+        self.hidden = Some(earlier.map_or(since, |it| it.start.min(since))..now + 2 * GAP_MIN);
+    }
+
     /// What was handed over before the result has lapsed at `moment`.
     pub fn lapsed_before(&self, moment: Time) -> Time {
         let too_early = moment.saturating_sub(READY_AGE_MAX);
-        let old_stop = self.stops.iter().rfind(|stop| stop.start < too_early);
-        old_stop.map_or(Time::ZERO, |stop| too_early.min(stop.end - GAP_MIN))
+        let old_stops = self.stops.iter().chain(&self.hidden).filter(|stop| stop.start < too_early);
+        old_stops.map(|stop| too_early.min(stop.end - GAP_MIN)).max().unwrap_or_default()
     }
 
     /// The moment from which the sequencer must count the 2 s of some updates, if their writer has stopped since the
     /// `oldest` was handed over.
     pub fn first_stop(&self, now: Time, oldest: impl FnOnce() -> Option<Time>) -> Option<Time> {
+        let stops = self.stops.iter().chain(&self.hidden);
         // Whatever met a stop that long ago has lapsed, so the updates need not be looked through.
-        self.stops.last().filter(|stop| now < stop.end + PROMISED_SETTLING)?;
+        stops.clone().rfind(|stop| now < stop.end + PROMISED_SETTLING)?;
         let handed_over = oldest()?;
-        let stop = self.stops.iter().find(|stop| stop.end > handed_over + GAP_MIN)?;
-        Some(stop.start.max(handed_over))
+        let met = stops.filter(|stop| stop.end > handed_over + GAP_MIN);
+        met.map(|stop| stop.start.max(handed_over)).min()
     }
 }

@@ -1,8 +1,8 @@
 //! Pauses that the writer's own clock does not show, as when a hypervisor stops its whole machine.
 //!
 //! A node's clock does show them: it gets further ahead of the writer's than drift explains. That does not say when
-//! the pause was, so it ends all the updates in hand. Drift wears a reading out, so even an idle client takes new ones,
-//! every minute or two.
+//! the pause was, so a long one ends all the updates in hand, and a brief one may have begun at any time since the last
+//! reading. Drift wears a reading out, so even an idle client takes new ones, every minute or two.
 //!
 //! A clock shows only the pauses since it was first read. So a writer starts batches only under a sequencer whose clock
 //! is *trusted*, which means that no pause can lie unseen between a handover and its first reading.
@@ -20,7 +20,7 @@ use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::comparison::{COMPARISON_LIFETIME, Comparison, QUESTION_INTERVAL};
 use crate::model::ids::{Epoch, MemberIndex, NodeId};
-use crate::timing::{CORE_WAIT_MAX, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
+use crate::timing::{CORE_WAIT_MAX, GAP_MIN, RETRY_INTERVAL_MAX, SILENCE_LIMIT, VIEW_STALE_AFTER};
 use crate::wire::message::{self, Response};
 use crate::wire::passing::Call;
 use crate::wire::tags::{self, Label};
@@ -38,6 +38,8 @@ pub enum Finding {
     Halt,
     /// End all the updates in hand.
     Report,
+    /// Count their 2 s from this moment, after which the writer has stood still briefly.
+    Brief(Time),
 }
 
 #[derive(Debug, Default)]
@@ -133,6 +135,7 @@ impl HiddenPauses {
     /// What follows from the responses until `now`.
     pub fn find(&mut self, now: Time) -> Option<Finding> {
         let mut is_found = self.clocks.iter().any(|clock| clock.is_outrun_by(clock.reached, now));
+        let brief_since = self.find_brief(now);
         let is_first = !self.clocks.iter().any(|clock| clock.is_trusted) || !self.has_baseline;
         for (question, shown) in std::mem::take(&mut self.answers) {
             is_found |= self.weigh(question, shown, now);
@@ -145,7 +148,23 @@ impl HiddenPauses {
             *self = HiddenPauses { sequencer, found_at: now, is_halted: true, ..HiddenPauses::default() };
             return Some(Finding::Halt);
         }
-        (self.has_baseline && std::mem::take(&mut self.is_halted)).then_some(Finding::Report)
+        (self.has_baseline && std::mem::take(&mut self.is_halted))
+            .then_some(Finding::Report)
+            .or(brief_since.map(Finding::Brief))
+    }
+
+    /// The earliest that a pause may have begun which the nodes' own clocks have newly shown.
+    fn find_brief(&mut self, now: Time) -> Option<Time> {
+        let since = |clock: &mut NodeClock| {
+            let own = self.answers.iter().filter(|(it, _)| it.about == clock.node && it.to == clock.node);
+            let shown = own.filter_map(|&(_, shown)| shown).fold(clock.reached, Time::max);
+            let comparison = clock.comparison?;
+            let lead =
+                shown.checked_sub(comparison.at_most(now)).filter(|&lead| lead > clock.lead + GAP_MIN)?;
+            clock.lead = lead;
+            Some(comparison.asked)
+        };
+        self.clocks.iter_mut().filter_map(since).min()
     }
 
     /// Whether nobody is left to wait for who could rule a pause out.
@@ -322,6 +341,8 @@ struct NodeClock {
     first_read: Option<Time>,
     /// The most that heartbeats have seen it show.
     reached: Time,
+    /// How far it has been found ahead of that comparison, by pauses that have been counted.
+    lead: Duration,
     /// Those in the present map that may yet rule out a pause by it.
     tellers: Vec<Teller>,
     /// Zero if even an idle client should ask.
@@ -338,6 +359,7 @@ impl NodeClock {
             comparison: None,
             first_read: None,
             reached: Time::ZERO,
+            lead: Duration::ZERO,
             tellers: Vec::new(),
             next_question: Time::ZERO,
             next_idle_question: Time::ZERO,
@@ -364,6 +386,7 @@ impl NodeClock {
             self.next_question = Time::ZERO;
         }
         self.first_read.get_or_insert(now);
-        self.comparison = Some(fresh.or_better(self.comparison, now));
+        let kept = *self.comparison.insert(fresh.or_better(self.comparison, now));
+        self.lead = if kept.asked == fresh.asked { Duration::ZERO } else { self.lead };
     }
 }

@@ -42,6 +42,23 @@ fn an_update_is_not_sent_again_after_a_pause_that_only_the_sequencers_clock_show
     }
 }
 
+#[test]
+fn a_brief_hidden_pause_ends_an_update_only_if_a_fault_holds_that_up() {
+    for (pause_ms, fault_ms, count) in [(50, 3000, 1), (200, 3000, 1), (200, 0, 2), (0, 3000, 2)] {
+        let mut rig = Rig::new(5);
+        let table = rig.create(4);
+        rig.add(table);
+        rig.hold(|message| message.from == rig::CLIENT);
+        rig.begin_adding(table, 0..4);
+        hide_a_pause(&mut rig, pause_ms);
+        rig.run(fault_ms);
+        rig.release();
+        assert_eq!(await_failure(&mut rig), (count == 1).then_some(Failure::Paused));
+        rig.add(table);
+        rig.assert_reads(table, count + 1);
+    }
+}
+
 /// Each pair of the witnesses, and so the sequencer with either of the others.
 #[test]
 fn a_hidden_pause_is_found_though_two_nodes_crash_in_it() {
