@@ -212,6 +212,21 @@ fn a_reader_whose_hidden_pause_ends_while_a_cut_is_held_up_waits_for_that_cut() 
     assert_waits_for_the_update(&mut rig, table, |rig| rig.cut_off_from_store.clear());
 }
 
+#[test]
+#[ignore = "it is a known issue: no clock that the reader can reach has run on"]
+fn so_does_one_that_finds_the_sequencers_thread_standing_still() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    writer_dies(&mut rig, table, |rig| rig.hold(stores_an_update));
+    rig.assert_reads(table, 1);
+    rig.host(1).is_stuck = true;
+    hide_a_pause(&mut rig, 2000);
+    assert_waits_for_the_update(&mut rig, table, |rig| {
+        rig.release();
+        rig.host(1).is_stuck = false;
+    });
+}
+
 /// By then the clocks might have drifted apart by more than this pause lasts.
 #[test]
 fn a_hidden_pause_is_found_after_a_long_idle_time() {
