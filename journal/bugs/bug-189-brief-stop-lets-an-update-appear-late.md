@@ -44,6 +44,10 @@ now has the same rule. Three tests required `Paused` once stops had added up to 
 
 **A slip.** The rests of a client in a crowd passed for stops, in an engine whose host does not watch for it. A story showed that.
 
+**A tester broke the first fix.** A program with 3 GiB of data forked, and the watcher was blocked in a page fault for up to 64 ms.
+That passed for a stop, and ended a long `update_each`. The count now allows one switch for each page fault of the watcher
+(`to_be_blocked_in_a_page_fault_is_no_stop`). So a brief stop can go unseen in the one sleep that meets or follows a fork.
+
 ## Cost
 
 A stop of 30 to 250 ms now ends an update that a failover or a queue holds up for 1.5 s. Any pause ends the rows of an

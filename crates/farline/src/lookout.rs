@@ -3,6 +3,8 @@
 //! The kernel counts how often a thread gives up its core other than by being preempted. A sleep does so once, however
 //! late it ends. A stop by a signal, a debugger or a freezer does so once more. So the [watcher](crate::attendant)
 //! counts, and takes back the short gaps in any time for which its count is right.
+//!
+//! A page fault may block it too, as one does while the program forks. That is the program's own work, so each is allowed for.
 
 use crate::stops::Stops;
 use farline_protocol::Time;
@@ -13,16 +15,16 @@ pub(crate) struct Lookout<'a, C> {
     stops: &'a Stops,
     clock: C,
     last_look: Time,
-    /// The thread's count just before that.
-    switches: u64,
+    /// The thread's counts just before that.
+    counts: Counts,
     /// From when it is known not to have been stopped.
     unstopped_since: Time,
 }
 
 impl<'a, C: Fn() -> Time> Lookout<'a, C> {
     pub fn new(stops: &'a Stops, clock: C) -> Self {
-        let (switches, now) = (switches(), clock());
-        Lookout { stops, clock, last_look: now, switches, unstopped_since: now }
+        let (counts, now) = (counts(), clock());
+        Lookout { stops, clock, last_look: now, counts, unstopped_since: now }
     }
 
     /// Notes that the process runs before and after `sleep`, which blocks only once. Returns the time.
@@ -34,21 +36,36 @@ impl<'a, C: Fn() -> Time> Lookout<'a, C> {
 
     /// A stop may begin between a count and the reading of the clock, so it is counted on both sides of that.
     fn look(&mut self, sleeps: u64) -> Time {
-        let (before, now, after) = (switches(), (self.clock)(), switches());
+        let (before, now, after) = (counts(), (self.clock)(), counts());
         self.stops.note(now);
-        // Some sandboxes count nothing, and there every gap stays a stop.
-        if after == 0 || after > self.switches + sleeps {
+        if after.may_show_a_stop(self.counts, sleeps) {
             self.unstopped_since = now;
         } else {
             self.stops.take_back(self.unstopped_since, self.last_look..=now);
         }
-        (self.last_look, self.switches) = (now, before);
+        (self.last_look, self.counts) = (now, before);
         now
     }
 }
 
-fn switches() -> u64 {
-    getrusage(UsageWho::RUSAGE_THREAD).map_or(0, |usage| usage.voluntary_context_switches() as u64)
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    switches: u64,
+    faults: u64,
+}
+
+impl Counts {
+    /// Some sandboxes count nothing, and there every gap stays a stop.
+    fn may_show_a_stop(self, earlier: Counts, sleeps: u64) -> bool {
+        self.switches == 0 || self.switches > earlier.switches + sleeps + (self.faults - earlier.faults)
+    }
+}
+
+fn counts() -> Counts {
+    getrusage(UsageWho::RUSAGE_THREAD).map_or(Counts::default(), |usage| Counts {
+        switches: usage.voluntary_context_switches() as u64,
+        faults: (usage.minor_page_faults() + usage.major_page_faults()) as u64,
+    })
 }
 
 #[cfg(test)]
@@ -60,8 +77,8 @@ mod tests {
     fn is_a_stop(length_ms: u64, blocks: u64) -> bool {
         let (stops, now) = (Stops::default(), Cell::new(Time::ZERO));
         Lookout::new(&stops, || now.get()).around(|| {
-            let enough = switches() + blocks;
-            while switches() < enough {
+            let enough = counts().switches + blocks;
+            while counts().switches < enough {
                 std::thread::sleep(Time::from_millis(1));
             }
             now.set(Time::from_millis(length_ms));
@@ -71,8 +88,16 @@ mod tests {
 
     #[test]
     fn a_late_waking_is_a_stop_only_if_it_is_very_late_or_the_thread_was_blocked_again() {
-        assert!(is_a_stop(40, 2) && is_a_stop(300, 1));
-        // A page fault may block the thread too.
-        assert!((0..10).any(|_| !is_a_stop(200, 1)));
+        assert!(is_a_stop(300, 1));
+        // A try in which a page fault falls may go either way.
+        assert!((0..10).any(|_| is_a_stop(40, 2)) && (0..10).any(|_| !is_a_stop(200, 1)));
+    }
+
+    #[test]
+    fn to_be_blocked_in_a_page_fault_is_no_stop() {
+        let shows = |switches, faults| {
+            Counts { switches, faults }.may_show_a_stop(Counts { switches: 10, faults: 5 }, 1)
+        };
+        assert_eq!([shows(11, 5), shows(12, 5), shows(12, 6), shows(13, 6)], [false, true, false, true]);
     }
 }
