@@ -47,6 +47,9 @@ now has the same rule. Three tests required `Paused` once stops had added up to 
 **A tester broke the first fix.** A program with 3 GiB of data forked, and the watcher was blocked in a page fault for up to 64 ms.
 That passed for a stop, and ended a long `update_each`. The count now allows one switch for each page fault of the watcher
 (`to_be_blocked_in_a_page_fault_is_no_stop`). So a brief stop can go unseen in the one sleep that meets or follows a fork.
+That mends it only in part. With 1 GiB both of two calls committed, but with 3 GiB three of four still ended as `Paused`. To excuse
+every count with a page fault in it left two of four, and was not kept. The suspect is that four forks in a row make a gap of over
+0.25 s, which was not measured.
 
 ## Cost
 
