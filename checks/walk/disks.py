@@ -61,10 +61,12 @@ def replace(machine: Machine, source: Path | None) -> None:
 @contextlib.contextmanager
 def full(machine: Machine, free_bytes: int) -> Iterator[None]:
     say(f"the disk of {machine} has {free_bytes} bytes left")
+    # The old options name the owner by an id that a user namespace does not have.
+    resize = f"mount {machine.disk} --options-mode ignore -o remount,size"
     # A log may grow between the count and the change, which is then refused.
     size = f"$(( $(df -B1 --output=used {machine.disk} | tail -1) + {free_bytes} ))"
-    shell(f"for try in 1 2 3 4 5 6 7 8; do mount -o remount,size={size} {machine.disk} && break; done; true")
+    shell(f"for try in $(seq 100); do {resize}={size} && exit; done; false")
     try:
         yield
     finally:
-        shell(f"mount -o remount,size=1g {machine.disk}")
+        shell(f"{resize}=1g")
