@@ -25,6 +25,7 @@ ROUGH, PLAIN = (
 )
 VENVS = f"export FARLINE_TEST_VENVS={shlex.quote(str(TARGET / 'python'))};"
 RELEASED = f"export FARLINE={shlex.quote(str(TARGET / 'plain/release/farline'))};"
+SHORT_WALK = "python3 -B checks/walk/test_judge.py && checks/walk/run 1 4 --length 4 --seconds 60"
 
 BUILD = Step("build", f"cargo test {WORKSPACE} --no-run --quiet")
 BUILD_RELEASE = Step("build-release", f"{PLAIN} cargo build --locked --quiet --release --package farline-cli")
@@ -72,6 +73,7 @@ def all_steps(only: str) -> list[Step]:
         Step("c", f"{PLAIN} {alone} bindings/c/tests/run", [build_plain, flush]),
         Step("slurm", f"{PLAIN} {alone} deploy/slurm/test", [build_plain, flush]),
         Step("known", f"{RELEASED} checks/known/run always", [build_known, BUILD_PYTHON, flush]),
+        Step("walk", f"{RELEASED} {SHORT_WALK}", [BUILD_RELEASE, flush]),
     ]
 
 
@@ -91,7 +93,9 @@ def long_steps() -> list[Step]:
     stories = (
         'checks/newcomer/run.py "$(ls -t dist/*.whl | head -1)" "$CARGO_TARGET_DIR/debug/farline-machines"'
     )
-    return [*first, known, audit, examiner, wheel, Step("newcomer", f"{PLAIN} {stories}", [wheel])]
+    newcomer = Step("newcomer", f"{PLAIN} {stories}", [wheel])
+    walk = Step("walk", f"{RELEASED} checks/walk/run 1 200", [BUILD_RELEASE], [wheel, newcomer])
+    return [*first, known, audit, examiner, wheel, newcomer, walk]
 
 
 def chosen_steps() -> tuple[list[Step], bool]:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 # The lines in which the runners sum up, and those in which they name a test that has failed.
 SUMMARY = re.compile(
-    r"^ *Summary \[.*|^\d+ (?:passed|failed).*|^\d+ of \d+ tests .*|^\d+ promises held.*", re.M
+    r"^ *Summary \[.*|^\d+ (?:passed|failed).*|^\d+ of \d+ (?:tests|walks) .*|^\d+ promises held.*", re.M
 )
 FAILURE = re.compile(r"^ *(?:FAIL|SIG[A-Z]+|ABORT|TIMEOUT) \[.*|^(?:FAILED|ERROR) .*|^stolen time .*", re.M)
 TAIL_LINES, SLOWEST_SHOWN = 25, 5
