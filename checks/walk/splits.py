@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterator
 
 import etcd
-from machines import Machine, power_off, say
+from machines import Machine, boot, power_off, say, wait_until
 from recovery import recover
 from world import World
 
@@ -19,16 +19,27 @@ def split(world: World, how: str) -> None:
     random = world.random
     few = random.sample(world.members, random.randint(1, len(world.members) // 2))
     rest = [machine for machine in world.members if machine not in few]
+    # Only three machines can acknowledge an update, so the operator adds one to a side that has two.
+    added = [machine for machine in world.machines if machine not in world.members][: len(rest) < 3]
+    boot(added)
+    rest += added
     with distinct_epochs(world):
         hosts = etcd.back_up(world.members)
         with cut(few, rest, random.choice(["7400", "7400", "1-65535"])):
-            time.sleep(random.uniform(0.2, 8))
-            if how in ETCD_FAULTS:
-                # The side that has gone on may be too late to put its map back.
-                with etcd.frozen(random.choice([rest, []]), "node"):
-                    ETCD_FAULTS[how](hosts)
-                    time.sleep(random.uniform(3, 10))
-                time.sleep(random.uniform(0, 3))
+            # The few may sleep through what etcd forgets, and the rest be too late to put their map back.
+            sleepers, late = random.choice([(few, rest), (few, rest), ([], rest), ([], [])])
+            with contextlib.ExitStack() as lateness:
+                with etcd.frozen(sleepers, "node"):
+                    for machine in added:
+                        world.cluster.join(machine)
+                        world.members.append(machine)
+                        wait_until(lambda: world.load.update(rest[0]), 10)
+                    time.sleep(random.uniform(0.2, 8))
+                    if how in ETCD_FAULTS:
+                        lateness.enter_context(etcd.frozen(late, "node"))
+                        ETCD_FAULTS[how](hosts)
+                time.sleep(random.uniform(3, 12))
+            time.sleep(random.uniform(0, 3))
         recover(world)
 
 
