@@ -314,6 +314,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 150: nothing was saved while one node lacked a disk, or one table had lost records](bugs/bug-150-one-node-or-table-blocks-every-save.md)
 - [Bug 151: after a clean stop, the next start served with no tables](bugs/bug-151-records-stay-away-after-a-stop.md)
 - [Bug 152: after a power cut before the first checkpoint, the printed command was a dead end](bugs/bug-152-power-cut-without-a-checkpoint.md)
+- [Bug 153: a cluster with a smaller node refused its own checkpoint](bugs/bug-153-smaller-node-refuses-the-checkpoint.md)
 - [Bug 154: some commands reported wrongly in corner cases](bugs/bug-154-commands-report-wrongly.md)
 - [Bug 155: a command that named one cluster was carried out on another](bugs/bug-155-name-reaches-another-cluster.md)
 - [Bug 156: drains destroyed etcd or its quorum, while status said that all was well](bugs/bug-156-drains-destroy-etcd.md)
@@ -350,7 +351,10 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 187: a load that had returned landed over another client's update](bugs/bug-187-load-lands-after-it-has-returned.md)
 - [Bug 188: a sequencer that had been replaced said that a dropped table exists](bugs/bug-188-stale-rejection.md)
 - [Bug 189: after a stop of under 0.25 s, an update could appear over 2 s later](bugs/bug-189-brief-stop-lets-an-update-appear-late.md)
+- [Bug 190: hidden pauses and a stalled draft let updates appear late](bugs/bug-190-hidden-pauses-and-two-races.md)
 - [Bug 191: a salvage gave up an active survivor's records if an update was on its way](bugs/bug-191-salvage-gives-up-a-survivors-records.md)
+- [Bug 192: a salvage gave up what a trailing survivor held, though it had missed no update](bugs/bug-192-salvage-gives-up-a-trailing-survivor.md)
+- [Bug 193: a salvage gave up what a lone trailing survivor held, and its file was not exact](bugs/bug-193-records-that-nobody-can-vouch-for.md)
 - [Bug 194: one limit ended every node, and each freed the only copies](bugs/bug-194-one-limit-ends-all-nodes.md)
 - [Bug 195: one large `submit_update_each` counted as a pause](bugs/bug-195-large-submit-counts-as-a-pause.md)
 - [Bug 196: four stops of 0.15 s, far apart, ended a transaction](bugs/bug-196-brief-stops-end-a-transaction.md)
@@ -372,6 +376,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 210: Python refused a list of ids that mixed its own integers with NumPy's](bugs/bug-210-list-of-numpy-integers-is-refused.md)
 - [Bug 210: `load` refused pandas' index in Parquet, and other ordinary files](bugs/bug-210-load-refuses-ordinary-files.md)
 - [Bug 210: An edge list with texts of two lines was refused](bugs/bug-210-texts-of-two-lines-in-a-graph.md)
+- [Bug 211: a distant client's small read of hot records starved](bugs/bug-211-distant-reader-starves.md)
 - [Bug 213: with as many updates in flight as the limits allow, over half timed out](bugs/bug-213-deep-queue-times-out.md)
 - [Bug 214: calls outlasted their timeout, some many times over, and then committed](bugs/bug-214-calls-outlast-their-timeout.md)
 - [Bug 222: a disk that refused only a sync cost all checkpoints but the newest](bugs/bug-222-late-quota.md)
@@ -409,6 +414,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 254: among more than 32 nodes, one machine that took no new connections blocked new clients](bugs/bug-254-shut-machine-in-a-crowd.md)
 - [Bug 255: a late `restore --table --force` replaced a later restore's table](bugs/bug-255-late-restore-of-a-table.md)
 - [Bug 256: among more than 32 nodes, one machine that could open no connections held a failover up](bugs/bug-256-machine-without-links-in-a-crowd.md)
+- [Bug 257: a stop with under three machines left waiting updates unanswered](bugs/bug-257-stop-of-two-machines-refuses-nothing.md)
 - [Bug 258: a signal during a Slurm job's save threw the tables away](bugs/bug-258-signal-during-the-slurm-save.md)
 - [Bug 259: the Slurm script killed a save that took over six minutes](bugs/bug-259-stop-gives-up-behind-a-long-save.md)
 - [Bug 260: a change between `commit` and `forget` skips the next stage's tasks](bugs/bug-260-skipped-forget.md)
@@ -420,7 +426,13 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 266: a member that a stop had missed locked a new secret out](bugs/bug-266-late-member-locks-a-new-secret-out.md)
 - [Bug 267: a drain that had not ended cost etcd its fifth member](bugs/bug-267-drain-costs-the-fifth-member.md)
 - [Bug 268: a restarted machine joined the other cluster of its home](bugs/bug-268-restarted-machine-joins-another-cluster.md)
+- [Bug 269: a restore called the cluster's own last checkpoint another cluster's](bugs/bug-269-own-checkpoint-called-anothers.md)
+- [Bug 270: a hiccup of etcd in a stop brought dropped tables back](bugs/bug-270-hiccup-brings-dropped-tables-back.md)
+- [Bug 271: a stop during drains left shards only on the machines that were leaving](bugs/bug-271-stop-during-drains.md)
 - [Bug 272: a checkpoint by root locked a user's local cluster out of its own map](bugs/bug-272-roots-checkpoint-locks-the-map.md)
+- [Bug 273: an early start of the old release blocked an upgrade](bugs/bug-273-early-start-blocks-an-upgrade.md)
+- [Bug 274: after an upgrade, a restore said that saved tables had been dropped](bugs/bug-274-upgrade-calls-saved-tables-dropped.md)
+- [Bug 275: `start` and `status` printed a restore that was always refused](bugs/bug-275-status-prints-a-refused-restore.md)
 - [Bug 276: a machine without a node lost etcd once all its members had moved](bugs/bug-276-head-node-loses-etcd.md)
 - [Bug 277: an awaited array timed out after 4 s of its 30](bugs/bug-277-awaited-arrays-time-out-early.md)
 - [Bug 278: one awaited array held up every other call of its `AsyncClient`](bugs/bug-278-awaited-array-blocks-all-reads.md)
@@ -430,6 +442,15 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 282: a load that named a lost record overwrote others](bugs/bug-282-load-of-a-lost-record.md)
 - [Bug 283: awaited inquiries filled the loop's default executor](bugs/bug-283-inquiries-fill-the-executor.md)
 - [Bug 284: another user could add a checkpoint to a sticky `--data`](bugs/bug-284-planted-checkpoint.md)
+- [Bug 285: a melted matrix lost its sources, and its weights became vertices](bugs/bug-285-melted-matrix.md)
+- [Bug 286: `5,0` and `5.000` were other vertices than `5`](bugs/bug-286-float-ids.md)
+- [Bug 287: an index in a plain NumPy array became the sources](bugs/bug-287-index-in-an-array.md)
+- [Bug 288: the header of NumPy's `savetxt` was passed over](bugs/bug-288-header-in-a-comment.md)
+- [Bug 289: `nan` in an array of names was a vertex](bugs/bug-289-nan-among-names.md)
+- [Bug 290: a resumed run kept another reading of its files](bugs/bug-290-resumed-with-another-reading.md)
+- [Bug 291: `load` went by the order of the rows beside shuffled ids such as `v12`](bugs/bug-291-shuffled-ids-in-other-spellings.md)
+- [Bug 292: `load` refused the parts `1-1`, `1-2`, `2-1`, and put January before November](bugs/bug-292-order-of-parts.md)
+- [Bug 293: `--out` replaced a file that was filtered into the graph](bugs/bug-293-source-of-a-pipe.md)
 - [Bug 294: some calls kept their time by rules of their own](bugs/bug-294-calls-with-clocks-of-their-own.md)
 - [Bug 295: two machines that booted from early copies of their disks ran a second etcd](bugs/bug-295-two-early-disks-run-a-second-etcd.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)

@@ -20,6 +20,11 @@ const LAST_WORDS_LIMIT: Duration = Duration::from_secs(1);
 /// since the agent would serve during the one, and its sockets would stay open during the other.
 pub fn end_process_on_panic() {
     std::panic::set_hook(Box::new(|panic| {
+        // Rust panics if a new thread is refused the memory for its signals' stack. That thread has done nothing yet,
+        // and cannot be made to ask again. To whoever started it, it is one that hangs.
+        while panic.payload_as_str().is_some_and(|text| text.contains("alternative stack")) {
+            std::thread::sleep(Duration::MAX);
+        }
         let _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(LAST_WORDS_LIMIT);
             signal_hook::low_level::exit(EXIT_STATUS)
@@ -58,6 +63,24 @@ mod tests {
     use std::time::Duration;
 
     const IN_CHILD: &str = "FARLINE_TEST_PANICKING_LANE";
+
+    #[test]
+    fn a_thread_that_is_refused_memory_as_it_starts_does_not_end_the_node() {
+        use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+        if std::env::var_os(IN_CHILD).is_some() {
+            super::end_process_on_panic();
+            super::wait_if_refused_memory();
+            // The next thread gets this one's stack.
+            std::thread::spawn(|| ()).join().unwrap();
+            setrlimit(Resource::Data, Rlimit { current: Some(1), ..getrlimit(Resource::Data) }).unwrap();
+            let _ = std::thread::Builder::new().spawn(|| ());
+            std::thread::sleep(Duration::from_millis(500));
+            signal_hook::low_level::exit(0);
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output = child.arg(std::thread::current().name().unwrap()).env(IN_CHILD, "").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
 
     /// Left to itself, the pool would catch the panic and hold it until the other lanes are done.
     #[test]

@@ -110,6 +110,7 @@ const FINGERPRINTS: &[&str] = &[
     "86bca9b6af143751",
     "fd48be165d1aaf3a",
     "71432763690fceb4",
+    "2b0a786e72e9872c",
 ];
 
 #[test]

@@ -30,7 +30,7 @@ BEGINNINGS = ContextVar[Beginnings | None]("farline_work", default=None)
 ASSIGNED = ContextVar[Beginnings | None]("farline_assigned_work", default=None)
 """The same for the work that the thread or task was given, before it took anything from a queue."""
 IS_STATED = ContextVar("farline_is_stated", default=False)
-"""Whether the program has said which work this is, so that no item of a queue changes it."""
+"""Whether the program has said which work this is, so that no wait and no queue changes it."""
 TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
 """The ids of the last items that it has taken, each behind that of its queue."""
 TAKEN_MAX = 8
@@ -150,7 +150,8 @@ def _follow_back(kind: Any, method: str) -> None:
         try:
             return plain(self, *arguments, **named)
         finally:
-            _hand_back(getattr(self, "_farline_begun", {}))
+            if not IS_STATED.get():
+                _hand_back(getattr(self, "_farline_begun", {}))
             # A job's exception holds this frame, which must not hold the job.
             del self
 

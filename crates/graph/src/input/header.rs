@@ -92,13 +92,18 @@ fn name_both_ends(one: &[u8], other: &[u8]) -> bool {
         || stems.is_some_and(|(one, other)| one.1 == other.1 && one.0.abs_diff(*other.0) == 1)
 }
 
+/// What may stand before a colon and the titles. Other words, such as `sorted by`, say something else of the columns.
+const LABELS: &str = "columns cols fields format header";
+
 /// The `comments` above the rows that have a word for each column, by any separator, from the last one up. NumPy writes
 /// its header there, just as it was given.
 fn commented<'a>(comments: &'a [u8], reading: &Reading) -> impl Iterator<Item = Row> + use<'a> {
     let (own, width) = (reading.separator, reading.body(None).first().map(|row| row.width()));
     let texts = comments.rsplit(|&byte| byte == b'\n').flat_map(|line| {
         let text = &line[line.iter().take_while(|byte| b"#% \t".contains(byte)).count()..];
-        [Some(text), line.get(1..), text.splitn(2, |&byte| byte == b':').nth(1)].into_iter().flatten()
+        let mut halves = text.splitn(2, |&byte| byte == b':');
+        let labelled = halves.next().filter(|label| is_among(label.trim_ascii(), LABELS)).and(halves.next());
+        [Some(text), line.get(1..), labelled].into_iter().flatten()
     });
     let split = move |text| {
         [own]

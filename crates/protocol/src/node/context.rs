@@ -19,6 +19,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
+/// What a node may yet need for its buffers and threads, beside its log.
+pub const SPARE_ADDRESS_BYTES: u64 = 1 << 30;
+
 /// What the tags of a node's requests and calls say they are for.
 pub mod purpose {
     pub const CUT: u8 = 1;

@@ -18,7 +18,7 @@ use crate::model::metadata::{Cut, Metadata};
 use crate::model::rescued::Rescued;
 use crate::model::table::Place;
 use crate::node::applier::Applier;
-use crate::node::context::{Role, RpcId, Settings, Shared, purpose};
+use crate::node::context::{Role, RpcId, SPARE_ADDRESS_BYTES, Settings, Shared, purpose};
 use crate::node::recovery::Recovery;
 use crate::node::recovery::foresight::Foresight;
 use crate::node::recovery::handed::Handed;
@@ -33,9 +33,6 @@ use crate::wire::tags::Label;
 use farline_verbs::{Memory, Outbox, Region};
 use std::io;
 use std::sync::Arc;
-
-/// What a node may yet need for its buffers and threads, beside its log.
-pub const SPARE_ADDRESS_BYTES: u64 = 1 << 30;
 
 /// About the most that one response has of the log. Replaying that takes a few milliseconds.
 const LOG_RESPONSE_BYTES: u64 = 1 << 20;

@@ -6,8 +6,7 @@
 use crate::Time;
 use crate::model::ids::MemberIndex;
 use crate::model::metadata::Metadata;
-use crate::node::context::{Role, RpcId, Shared, purpose};
-use crate::node::replica::SPARE_ADDRESS_BYTES;
+use crate::node::context::{Role, RpcId, SPARE_ADDRESS_BYTES, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
 use crate::wire::message::{self, Rejection, Request, Response};
 use crate::wire::tags::{self, Label};
