@@ -453,6 +453,16 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 293: `--out` replaced a file that was filtered into the graph](bugs/bug-293-source-of-a-pipe.md)
 - [Bug 294: some calls kept their time by rules of their own](bugs/bug-294-calls-with-clocks-of-their-own.md)
 - [Bug 295: two machines that booted from early copies of their disks ran a second etcd](bugs/bug-295-two-early-disks-run-a-second-etcd.md)
+- [Bug 296: a loop that keeps its place in the records loses rounds](bugs/bug-296-loop-loses-rounds.md)
+- [Bug 297: a program's own fork counts as a pause](bugs/bug-297-fork-counts-as-a-pause.md)
+- [Bug 298: a job that had named its generation passed the fence after a wait](bugs/bug-298-wait-renews-a-stated-job.md)
+- [Bug 299: a comment such as `sorted by: weight, source, target` was taken for the titles](bugs/bug-299-comment-reorders-columns.md)
+- [Bug 300: one node that cannot start a thread makes every checkpoint fail](bugs/bug-300-thread-shortage-blocks-saves.md)
+- [Bug 301: a distant client's small reads end an export](bugs/bug-301-far-reader-ends-an-export.md)
+- [Bug 302: `status` advises an empty start beside a checkpoint](bugs/bug-302-status-advises-an-empty-start.md)
+- [Bug 303: `farline start` hides a mismatch of TLS](bugs/bug-303-start-hides-a-mismatch-of-tls.md)
+- [Bug 304: some ordinary graphs are refused](bugs/bug-304-ordinary-graphs-are-refused.md)
+- [Bug 305: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -17,6 +17,11 @@ Each has a test. Three are in `crates/cli/tests/memory.rs`, and were seen to fai
 The first try asked every active member about every table. Four stories and one test on real processes then failed. A small
 table then also has to wait for the slowest member, and once nodes wait for addresses, no loss is left for that to prevent.
 
+The first fix was tested only without etcd. A model then showed that all nodes of `farline start` still ended: they start threads
+for their requests to etcd, and Rust panics if it cannot map a new thread's stack for signals. Such a thread now hangs, and
+its request times out. The panic is known only by its words, so
+`a_thread_that_is_refused_memory_as_it_starts_does_not_end_the_node` guards that, and fails without it.
+
 The review proposed that a node revoke its keys and keep its tables for a salvage. That needs memory at a moment when there
 is none, and an operator's salvage afterwards. A pause is a fault that the protocol handles already.
 

@@ -9,3 +9,6 @@ fails without the fix. The cost is that an overload on up to three machines can 
 
 The bug is left where four or more machines are shut. A fix that has not been tried is to believe a finding that lasts while the
 finders' calls to other machines are answered, which no overload explains.
+
+With 36 real nodes on five full cores, the finder's update took 7 s and succeeded, which its script still counts as too slow. It has
+not been run on idle cores.

@@ -6,3 +6,5 @@ Updates then waited for as long as the first fault lasted.
 It has the cause and the fix of [bug 254](bug-254-shut-machine-in-a-crowd.md): broken links were blamed on nodes, and not on
 machines. `one_machine_whose_links_are_down_is_set_aside_however_many_nodes_it_has` shows it, and fails without the fix. It too is
 left for four or more machines.
+
+The finder's script has not been seen to pass: its cluster did not start on the full cores that it was given.
