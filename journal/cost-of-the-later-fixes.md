@@ -1,13 +1,20 @@
 # What the fixes since 1839ed06 cost together
 
-This compares 1839ed06 with 75b30510, which has every fix so far that touches a read or a commit. They ran in turn on
-one machine of 32 cores, three times each after one run that is not counted. The command was `farline bench WORKLOAD`,
-with its default of 10 s on 10 million records.
+This compares 1839ed06 with fcb91b52. They ran in turn on one machine of 32 cores, three times each, with five local nodes.
+`farline bench` ran for 10 s on 10 million records. `louvain` read and clustered a list of 10 million edges among a million
+vertices, with four edges of five inside groups of 100.
 
-| Millions of moves a second | 1839ed06 | 75b30510 |
+| | 1839ed06 | fcb91b52 |
 |---|---|---|
-| `moves` | 3.08, 3.22, 3.23 | 3.09, 3.32, 3.28 |
-| `bounded` | 2.38, 2.45, 2.38 | 2.39, 2.46, 2.51 |
+| `moves`, millions a second | 2.94, 3.24, 3.27 | 3.00, 3.21, 3.32 |
+| `bounded`, millions a second | 2.19, 2.29, 2.41 | 2.15, 2.23, 2.43 |
+| `louvain`, seconds | 4.16, 3.90, 3.63 | 4.20, 4.06, 3.69 |
 
-So no cost shows there. These workloads add no floats, whose sums are now [done in software](bugs/bug-239-float-modes.md).
-`louvain` has not been timed. Each bug's entry has what its fix costs in other ways.
+So no cost shows on one calm machine. Two fixes do cost on several:
+
+- [TLS by default](bugs/bug-160-plain-traffic-by-default.md) takes more processor time and more bytes. A local cluster has none.
+- [Commits wait for every active member](bugs/bug-191-salvage-gives-up-a-survivors-records.md), so slow machines slow all updates.
+
+The later change by which a refusal needs the members' lease has not been timed. These workloads add no floats, whose sums are
+[done in software](bugs/bug-239-float-modes.md). An earlier comparison, with 75b30510, gave 3.08, 3.22 and 3.23 against 3.09, 3.32
+and 3.28 for `moves`. Each bug's entry has what its fix costs in other ways.

@@ -14,3 +14,6 @@ The simulator's `a_witness_that_comes_back_can_rule_a_pause_out` has five of the
 **After a short pause in a failover.** No store that keeps promise 4 can mend that. A read 2 s after the stop must either wait for
 the update or exclude it for good, and it cannot wait for one that no node has heard of. Promise 5 allows the error. The guide says
 so, and the audit no longer counts it as a fault. A load now sends such updates again.
+
+An update can still end as `Paused` with no stop, after a salvage that leaves no node from its time. The guide says so, and the
+simulator has allowed exactly that since seed 426 met it.

@@ -279,6 +279,17 @@ def test_a_job_that_has_named_its_generation_stays_in_it_after_a_wait(client, gr
         assert send(job, group.join().generation).result()
 
 
+def test_a_job_that_was_handed_its_generation_stays_in_it_after_a_wait(client, graph, group):
+    def job():
+        with executor() as send:
+            send(group.join).result()
+        return is_fenced(changes(client, graph)[0])
+
+    group.join()
+    with executor() as send:
+        assert send(job).result()
+
+
 def test_the_callback_of_a_pools_job_belongs_to_that_job(client, graph, group):
     group.join()
     with ThreadPool(1) as pool:

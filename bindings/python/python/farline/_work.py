@@ -35,7 +35,10 @@ TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
 """The ids of the last items that it has taken, each behind that of its queue."""
 TAKEN_MAX = 8
 JOB = threading.local()
-"""Its `begun` collects the work that the thread's present job has begun, for whoever waits for that."""
+"""Its `begun` collects the work that the thread's present job has begun, for whoever waits for that.
+
+Its `given` is the work that the job was handed, which no wait renews.
+"""
 
 POOL_CALLS = ["apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"]
 
@@ -75,13 +78,14 @@ def bound(function: Callable[..., T], *waiting: Beginnings) -> Callable[..., T]:
             ASSIGNED.set(beginnings),
             IS_STATED.set(False),
         ]
-        outer, JOB.begun = getattr(JOB, "begun", {}), {}
+        outer = getattr(JOB, "begun", {}), getattr(JOB, "given", {})
+        JOB.begun, JOB.given = {}, beginnings or {}
         try:
             return function(*arguments, **named)
         finally:
             for work in waiting:
                 work.update(JOB.begun)
-            JOB.begun = outer
+            JOB.begun, JOB.given = outer
             for token in tokens:
                 token.var.reset(token)
 
@@ -151,7 +155,8 @@ def _follow_back(kind: Any, method: str) -> None:
             return plain(self, *arguments, **named)
         finally:
             if not IS_STATED.get():
-                _hand_back(getattr(self, "_farline_begun", {}))
+                begun, given = getattr(self, "_farline_begun", {}), getattr(JOB, "given", {})
+                _hand_back({number: it for number, it in begun.items() if number not in given})
             # A job's exception holds this frame, which must not hold the job.
             del self
 

@@ -93,7 +93,7 @@ fn name_both_ends(one: &[u8], other: &[u8]) -> bool {
 }
 
 /// What may stand before a colon and the titles. Other words, such as `sorted by`, say something else of the columns.
-const LABELS: &str = "columns cols fields format header";
+const LABELS: &str = "columns columnnames cols colnames fields fieldnames format header headers titles";
 
 /// The `comments` above the rows that have a word for each column, by any separator, from the last one up. NumPy writes
 /// its header there, just as it was given.

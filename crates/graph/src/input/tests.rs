@@ -192,6 +192,7 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("", "# source to target\n# from -> to\n# sorted by source\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
         ("", "# columns: weight\tfrom\tto\n2 a b\n0.5 b c\n1 c a\n", WEIGHTED),
         ("", "# from to weight\n# sorted by: weight, from, to\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
+        ("", "# Column names: weight from to\n2 a b\n0.5 b c\n1 c a\n", WEIGHTED),
         ("", "# format: from to\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
         ("", "a b {'Weight': 2}\nb c {'weight': 0.5, 'Weight': 3}\nc a {}\n", WEIGHTED),
         ("", ",user,friend\n0,7,8\n0,7,9\n1,5,6\n", "5-6:1 7-8:1 7-9:1"),
