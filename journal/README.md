@@ -463,6 +463,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 303: `farline start` hides a mismatch of TLS](bugs/bug-303-start-hides-a-mismatch-of-tls.md)
 - [Bug 304: some ordinary graphs are refused](bugs/bug-304-ordinary-graphs-are-refused.md)
 - [Bug 305: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
+- [Bug 306: the witness took nodes that were cut off for out of reach](bugs/bug-306-witness-overlooks-ferries.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -94,6 +94,14 @@ impl Stage<'_> {
         Ok(newest.1)
     }
 
+    /// How many maps this node has logged in which it does not trail.
+    pub(super) fn maps_logged_as_active(&self, machine: usize) -> Result<usize> {
+        let (log, address) =
+            (fs::read_to_string(self.cluster.log(Node, machine))?, self.cluster.address(machine));
+        let maps = log.split("a map has opened").skip(1).filter_map(|rest| rest.split_once(" gone="));
+        Ok(maps.filter(|(trailing, _)| !trailing.contains(&address)).count())
+    }
+
     /// Says whether the node was set aside in time. It goes by the logs, since a silent member delays the status
     /// by 0.3 s, and the next fault must be able to come within milliseconds.
     pub(super) fn await_trailing(&self, machine: usize) -> Result<bool> {
