@@ -6,5 +6,6 @@ nodes, and two were killed. Three updates were then acknowledged, which the witn
 The test was wrong. The cut leaves the clients' links alone, so the three live nodes could reach each other through a ferry. Their logs
 show all three active, with no shard short of a replica, a second before those acknowledgements.
 
-Now a node that is away counts as within reach once its own log shows that it has been taken back. Otherwise the check is as it was.
+The first try dropped the check whenever the nodes had come back, which a model that reviewed it found too weak. Now the time in
+which nothing may be acknowledged ends when their own logs show a later map in which they are active.
 The scenes of three and of two machines make the same assumption, for a shorter time, and have not been seen to fail.

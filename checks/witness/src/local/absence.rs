@@ -80,26 +80,67 @@ impl Watcher {
     }
 }
 
+/// The epoch of the last map in a node's log, and the words that name the nodes which trail or have gone.
+fn last_logged_map(log: &std::path::Path) -> Result<Option<(u64, String)>> {
+    let log = fs::read_to_string(log)?;
+    let parse = || {
+        let (epoch, rest) = log.rsplit_once("a map has opened epoch=")?.1.split_once(' ')?;
+        Some((epoch.parse().ok()?, rest.split_once(" joined=")?.0.to_owned()))
+    };
+    Ok(parse())
+}
+
 impl Stage<'_> {
     /// Whether the newest map that any node has logged has this one trail.
     fn is_logged_as_trailing(&self, machine: usize) -> Result<bool> {
         let mut newest = (0, false);
         for logger in 0..self.cluster.machines() {
-            let log = fs::read_to_string(self.cluster.log(Node, logger))?;
-            let Some((_, line)) = log.rsplit_once("a map has opened epoch=") else { continue };
-            let Some((epoch, rest)) = line.split_once(' ') else { continue };
-            let Some((trailing, _)) = rest.split_once(" gone=") else { continue };
-            newest = newest.max((epoch.parse::<u64>()?, trailing.contains(&self.cluster.address(machine))));
+            let Some((epoch, out)) = last_logged_map(&self.cluster.log(Node, logger))? else { continue };
+            let Some((trailing, _)) = out.split_once(" gone=") else { continue };
+            newest = newest.max((epoch, trailing.contains(&self.cluster.address(machine))));
         }
         Ok(newest.1)
     }
 
-    /// How many maps this node has logged in which it does not trail.
-    pub(super) fn maps_logged_as_active(&self, machine: usize) -> Result<usize> {
-        let (log, address) =
-            (fs::read_to_string(self.cluster.log(Node, machine))?, self.cluster.address(machine));
-        let maps = log.split("a map has opened").skip(1).filter_map(|rest| rest.split_once(" gone="));
-        Ok(maps.filter(|(trailing, _)| !trailing.contains(&address)).count())
+    /// Runs `meanwhile`, and gives the last moment of it at which fewer than `needed` of these nodes had been taken
+    /// back. One that is cut off can be, through a client's ferry.
+    pub(super) fn until_taken_back(
+        &self,
+        away: &[usize],
+        needed: usize,
+        meanwhile: impl FnOnce(),
+    ) -> Result<i64> {
+        let (clock, is_over, mut set_aside_in) = (self.clock, AtomicBool::new(false), 0);
+        for logger in 0..self.cluster.machines() {
+            let newest = last_logged_map(&self.cluster.log(Node, logger))?;
+            set_aside_in = set_aside_in.max(newest.map_or(0, |(epoch, _)| epoch));
+        }
+        let nodes =
+            Vec::from_iter(away.iter().map(|&it| (self.cluster.log(Node, it), self.cluster.address(it))));
+        let mut until = clock.now();
+        let watch = || {
+            loop {
+                let (is_last, now, mut back) = (is_over.load(Relaxed), clock.now(), 0);
+                for (log, address) in &nodes {
+                    let is_back =
+                        |(epoch, out): (u64, String)| epoch > set_aside_in && !out.contains(address);
+                    back += usize::from(last_logged_map(log)?.is_some_and(is_back));
+                }
+                if back >= needed {
+                    return Ok(until);
+                } else if is_last {
+                    return Ok(now);
+                }
+                until = now;
+                rest(20);
+            }
+        };
+        std::thread::scope(|scope| {
+            let watcher = scope.spawn(watch);
+            meanwhile();
+            is_over.store(true, Relaxed);
+            watcher.join().expect("the watch does not panic")
+        })
     }
 
     /// Says whether the node was set aside in time. It goes by the logs, since a silent member delays the status

@@ -185,17 +185,16 @@ impl Stage<'_> {
             self.rest_up_to(500);
         } else {
             let all_killed = self.clock.now();
-            let before = away.iter().map(|&it| self.maps_logged_as_active(it)).collect::<Result<Vec<_>>>()?;
-            stranded = self.count_stranded(&machines[..count + 2]);
-            rest(self.random.u64(..3000));
-            // A node that is cut off can be taken back through a client's ferry.
-            let mut within_reach = machines.len() - 2 - count;
-            for (&(machine, way, _), before) in absences.away.iter().zip(before) {
-                within_reach +=
-                    usize::from(way == Way::Slow || self.maps_logged_as_active(machine)? > before);
-            }
-            if within_reach < 3 {
-                self.note("fewer than three nodes within reach", Harm::TooFew, &[], all_killed)?;
+            let (rest_ms, slow) = (self.random.u64(..3000), absences.count(Way::Slow));
+            let needed = 3usize.saturating_sub(machines.len() - 2 - count + slow);
+            let out = Vec::from_iter(absences.away.iter().filter(|it| it.1 != Way::Slow).map(|it| it.0));
+            let to = self.until_taken_back(&out, needed, || {
+                stranded = self.count_stranded(&machines[..count + 2]);
+                rest(rest_ms);
+            })?;
+            if needed > 0 {
+                let span = crate::recording::Span { from: all_killed, to };
+                self.note_span("fewer than three nodes within reach", Harm::TooFew, &[], span)?;
             }
         }
         let proof = Proof::Seen { stranded, logged_before };
