@@ -6,7 +6,7 @@ use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, Order
 use crate::model::job::{Present, ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
-use crate::model::rescued::Rescued;
+use crate::model::rescued::{Rescued, SlotId};
 use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::slot::Ring;
@@ -38,6 +38,11 @@ pub enum Pin {
 impl Pin {
     /// Every table. The sequencer narrows it to those that exist.
     pub const ALL: Pin = Pin::Before(TableId(u32::MAX));
+
+    /// The narrowest that covers these tables.
+    pub(crate) fn covering(mut tables: impl Iterator<Item = TableId>) -> Pin {
+        tables.next().filter(|&first| tables.all(|table| table == first)).map_or(Pin::ALL, Pin::Table)
+    }
 
     /// Whether `table` is among them.
     pub fn covers(self, table: TableId) -> bool {
@@ -116,6 +121,15 @@ pub enum Event {
     Rename(TableId, String),
     /// The same, for a table that has been restored beside the others.
     Installed(TableId, String),
+    /// The serving replicas save these slots in the pinned ring, as they are after this cut.
+    PinSlots(Vec<SlotId>),
+}
+
+impl Event {
+    /// The slots that it pins one by one.
+    pub(crate) fn pinned_slots(&self) -> &[SlotId] {
+        if let Event::PinSlots(slots) = self { slots } else { &[] }
+    }
 }
 
 /// How far a cut takes one writer.
@@ -149,7 +163,9 @@ impl Cut {
         let outcomes =
             |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
         let rulings = self.rulings.iter().map(Ruling::bytes).sum::<usize>() / 6;
-        self.advances.len() + rulings + self.events.iter().map(|event| 1 + outcomes(event)).sum::<usize>()
+        self.advances.len()
+            + rulings
+            + self.events.iter().map(|event| 1 + outcomes(event) + event.pinned_slots().len()).sum::<usize>()
     }
 }
 
@@ -425,6 +441,7 @@ impl Metadata {
                     *(if pin.ring() == Ring::Lasting { lasting } else { pinned }) = Some(self.cut.next());
                 }
             }
+            Event::PinSlots(_) => {}
             Event::Scan(command) => self.last_scan = Some(command.job),
             Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),

@@ -204,6 +204,7 @@ impl Metadata {
             | Event::Decided(..)
             | Event::Forget(_)
             | Event::Pin(_)
+            | Event::PinSlots(_)
             | Event::Scan(_)
             | Event::Stop(_)
             | Event::Ordered(_) => true,

@@ -7,7 +7,7 @@ use crate::model::ids::{
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::{Edition, Page, Rescued};
+use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
@@ -268,6 +268,8 @@ pub enum Command {
     },
     /// As `Describe`, but it is refused while tables are due back from a checkpoint.
     DescribeWhole,
+    /// As `Pin`, for these slots and this epoch alone, unless the answer says that their tables are pinned.
+    PinSlots(Vec<SlotId>),
 }
 
 impl Command {
@@ -279,6 +281,7 @@ impl Command {
             Command::Describe
                 | Command::DescribeWhole
                 | Command::Pin(_)
+                | Command::PinSlots(_)
                 | Command::Join { .. }
                 | Command::Stop(_, StopStep::Renew)
         )

@@ -1,6 +1,7 @@
 //! The reads of one round, the buffer that their records share, and their delivery.
 
 use super::added::Added;
+use super::pinning::few_slots;
 use super::policy::ROUND_RECORDS;
 use super::request::Read;
 use crate::Time;
@@ -55,6 +56,11 @@ impl Contents {
     /// Otherwise it is one read that needs a round of its own, and may take long by its size alone.
     pub fn is_usual_size(&self) -> bool {
         self.records() <= ROUND_RECORDS
+    }
+
+    /// Whether the reads that are left could have their slots pinned one by one.
+    pub fn has_few_slots(&self) -> bool {
+        few_slots(self.reads.iter().map(|(read, _)| read)).is_some()
     }
 
     /// Adds a read's records, if there is room for them. Each that has to be fetched goes to `fetch`, with its entry.

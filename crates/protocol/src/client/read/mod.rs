@@ -2,7 +2,7 @@
 //! writer. This file queues the reads, `pace` holds a backlog of them back, and `round` fetches them.
 //! `lateness` has them wait for an update that a fault has held up for too long, and `vigil` keeps them meanwhile.
 //! `outages` keeps those that need a member which does not serve. `replicas` says where each shard is read, and `laggards`
-//! where else. A round is made of its `contents`, its `state` and its `trip`.
+//! where else. `pinning` keeps those whose state must be pinned. A round is made of its `contents`, its `state` and its `trip`.
 
 mod added;
 mod contents;
@@ -11,6 +11,7 @@ mod laggards;
 mod outages;
 mod pace;
 mod patience;
+mod pinning;
 mod policy;
 mod replicas;
 mod request;
@@ -27,20 +28,20 @@ use super::operation::{Done, Failure, ReadOptions, Token};
 use crate::Time;
 use crate::client::rpcs;
 use crate::model::ids::CutNumber;
-use crate::model::metadata::Pin;
 use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{CLIENT_RETRY_INTERVAL, VIEW_STALE_AFTER};
-use crate::wire::message::{self, Command, Request, Response};
+use crate::wire::message::{self, Request, Response};
 use crate::wire::tags::{self, Label};
 use added::Added;
 use farline_verbs::{Fault, Outbox};
 use outages::Outages;
 use pace::Pace;
+use pinning::Pinning;
 use policy::{
     ALL_ROUNDS_IN_FLIGHT, CALM_AFTER_PAUSE, FAILING_ROUNDS_IN_FLIGHT, LINKS_WANTED_FOR, LONG_READ_WORDS,
-    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, STALLED_TRIP,
-    pause_after,
+    LONG_TRIP, ROUND_RECORDS, ROUNDS_IN_FLIGHT, SHORT_READ_RECORDS, SHORT_READ_TRIES, SLOW_TRIP,
+    STALLED_TRIP, pause_after,
 };
 use replicas::Replicas;
 use request::Read;
@@ -48,28 +49,6 @@ use round::{Progress, Round};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use vigil::Vigil;
-
-/// Reads that wait for the sequencer to pin a snapshot for them.
-#[derive(Debug)]
-struct Pinning {
-    reads: Vec<Read>,
-    /// Whether they are here only because of the map (C9). Otherwise they would outlast any other state.
-    is_shared: bool,
-    rpc: Option<u32>,
-    next_try: Time,
-}
-
-impl Pinning {
-    fn of(reads: Vec<Read>) -> Pinning {
-        Pinning { reads, is_shared: false, rpc: None, next_try: Time::ZERO }
-    }
-
-    fn pin(&self) -> Pin {
-        let mut tables = self.reads.iter().flat_map(|read| &read.places).map(|place| place.table);
-        let only = tables.next().filter(|&first| !self.is_shared && tables.all(|table| table == first));
-        only.map_or(Pin::ALL, Pin::Table)
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Reader {
@@ -244,8 +223,7 @@ impl Reader {
         {
             self.pinning[index].rpc = None;
             if let Some(Response::Pinned(snapshot)) = rpcs::parse(shared, result) {
-                let reads = self.pinning.remove(index).reads.into_iter();
-                self.waiting.extend(reads.map(|read| Read { at: Some(snapshot), ..read }));
+                self.waiting.extend(self.pinning.remove(index).into_reads_at(snapshot));
             }
         }
     }
@@ -277,12 +255,20 @@ impl Reader {
         for pinning in self.pinning.iter_mut().filter(|pinning| pinning.rpc.is_none()) {
             if shared.is_due(pinning.next_try) {
                 let serial = *pinning.rpc.insert(shared.serials.take(purpose::PIN));
-                let request = message::encode(&Request::Command(Command::Pin(pinning.pin())));
+                let request = message::encode(&Request::Command(pinning.command()));
                 outbox.rpc(view.sequencer(), tags::tag(purpose::PIN, serial, 0), &request);
                 pinning.next_try = shared.now + CLIENT_RETRY_INTERVAL;
             }
         }
         while !self.waiting.is_empty() && self.may_start_round(shared) && shared.is_due(self.paused_until) {
+            // C7: only the replicas that served in that epoch have saved the slots.
+            let has_lapsed = |read: &Read| {
+                read.has_pinned_slots() && read.at.is_some_and(|at| at.epoch < view.map().epoch)
+            };
+            if has_lapsed(&self.waiting[0]) {
+                let lapsed = self.waiting.iter_mut().filter(|read| has_lapsed(read));
+                lapsed.for_each(|read| (read.at, read.is_pinned) = (None, false));
+            }
             if self.outages.keep_from(view.map(), &self.replicas, &mut self.waiting) {
                 continue;
             }
@@ -366,6 +352,7 @@ impl Reader {
         let kind @ (at, _, selection) = self.waiting[0].kind();
         let buffer = Buffer { selection: selection.cloned(), ..shared.spare_buffers.take() };
         round.begin(shared, view, at, Assurance { closed: self.closed, until: self.lateness.until }, buffer);
+        round.state.has_pinned_slots = self.waiting[0].has_pinned_slots();
         round.wants_links = shared.now < self.links_wanted_until;
         self.added.forget();
         let fits = |read: &&Read| {
@@ -393,11 +380,19 @@ impl Reader {
             }
             Progress::TooOld => {
                 let mut starved = Vec::new();
+                // A pin of their slots costs little, and ends them in two trips however fast the records change.
+                let is_pin_quicker = (has_gone_far_back || shared.now > round.state.started + SLOW_TRIP)
+                    && round.contents.has_few_slots();
                 for (mut read, _) in round.contents.reads.drain(..) {
                     read.overtaken = read.overtaken.saturating_add(1);
                     shared.trouble = "the records changed faster than they could be read".into();
                     if read.chosen {
                         shared.done.push_back(Done::Read(read.token, Err(Failure::SnapshotTooOld)));
+                    } else if read.at.is_none() && is_pin_quicker {
+                        starved.push(read);
+                    } else if round.has_turned_back {
+                        // The next try has the links.
+                        self.waiting.push_back(read);
                     } else if read.at.is_some() || read.places.len() > SHORT_READ_RECORDS {
                         self.pinning.push(Pinning::of(vec![read]));
                     } else if has_gone_far_back || read.overtaken >= SHORT_READ_TRIES {

@@ -3,6 +3,17 @@
 use super::policy::{SLOW_TRIP, SLOW_TRIPS_MAX, UNTIMED_TRIPS};
 use crate::Time;
 use crate::timing::VERSION_CHAIN_MAX;
+use farline_verbs::gather::HOPS_MAX;
+use std::time::Duration;
+
+/// What it takes to read again, with the links or with a pin.
+const TRIPS_OF_ANOTHER_TRY: u64 = 2;
+
+/// Whether a way back through so many `cuts` would outlast a round's patience, and another try, if each request takes a `trip`.
+pub fn is_too_far(cuts: u64, trip: Duration) -> bool {
+    let trips = cuts.div_ceil(HOPS_MAX.into());
+    trips > TRIPS_OF_ANOTHER_TRY && trip.as_nanos() * u128::from(trips) > VERSION_CHAIN_MAX.as_nanos()
+}
 
 #[derive(Debug, Default)]
 pub struct Patience {

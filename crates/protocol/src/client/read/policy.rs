@@ -7,9 +7,11 @@ pub const ROUNDS_IN_FLIGHT: usize = 8;
 pub const ALL_ROUNDS_IN_FLIGHT: usize = 64;
 /// A round takes no further read once it has this many records.
 pub const ROUND_RECORDS: usize = 1 << 14;
-/// A read of no more than this tries so often before it has its state pinned, unless a try takes many trips.
+/// A read of no more than this tries so often before it has its state pinned, unless a try takes long.
 pub const SHORT_READ_RECORDS: usize = 64;
 pub const SHORT_READ_TRIES: u8 = 3;
+/// More records than a short read has are pinned one by one only if their slots come to no more than this.
+pub const PINNED_SLOTS_WORDS_MAX: usize = 1 << 14;
 /// After a read of the latest state has had a long way back, first trips fetch the links for so long.
 pub const LINKS_WANTED_FOR: Duration = Duration::from_secs(60);
 /// A read of more than this has its state pinned at once, since trying twice would take too long. Any other first

@@ -20,7 +20,7 @@ pub struct Read {
     pub at: Option<Snapshot>,
     /// Whether the caller chose the state. If not, a newer one will do when it grows too old.
     pub chosen: bool,
-    /// Whether that state is pinned for all of its tables. If so, it shares no round with a read for which it is not,
+    /// Whether that state is pinned for all of its records. If so, it shares no round with a read for which it is not,
     /// since a round fails as a whole.
     pub is_pinned: bool,
     /// When the engine was first driven after the caller chose a state.
@@ -35,6 +35,11 @@ impl Read {
     /// Reads may share a round if they agree in this.
     pub fn kind(&self) -> (Option<Snapshot>, bool, Option<&Selection>) {
         (self.at, self.is_pinned, self.selection.as_ref())
+    }
+
+    /// Whether its state is pinned for its own slots, and for no table.
+    pub fn has_pinned_slots(&self) -> bool {
+        self.is_pinned && self.at.is_some_and(|at| at.pinned.is_none())
     }
 
     /// Whether a round must ask this member for it.

@@ -20,6 +20,8 @@ pub struct State {
     pub started: Time,
     /// The state that was asked for. Otherwise the first trip finds one.
     pub at: Option<Snapshot>,
+    /// Whether that was pinned for the round's own slots.
+    pub has_pinned_slots: bool,
     /// The state, or during a first trip that finds it, a bound from above.
     pub cut: CutNumber,
     /// The state is known to be no earlier than this.
@@ -37,6 +39,7 @@ impl State {
         State {
             started: now,
             at,
+            has_pinned_slots: false,
             cut: at.map_or(CutNumber::END, |at| at.cut),
             floor: at.map_or(known.closed, |at| at.cut),
             sequencer: map.sequencer(),
@@ -56,7 +59,8 @@ impl State {
     /// The ring that has the record's older versions.
     pub fn ring(&self, place: Place) -> Ring {
         let pin = self.at.and_then(|at| at.pinned);
-        pin.filter(|pin| pin.covers(place.table)).map_or(Ring::Recent, Pin::ring)
+        let otherwise = if self.has_pinned_slots { Ring::Pinned } else { Ring::Recent };
+        pin.filter(|pin| pin.covers(place.table)).map_or(otherwise, Pin::ring)
     }
 
     /// Takes the first words of a member's control region, in the trip that finds the state.

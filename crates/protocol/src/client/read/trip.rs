@@ -31,6 +31,8 @@ pub struct Trip {
     /// What each request fetches, until it is answered.
     pub fetches: Vec<Option<Fetch>>,
     pub posted: usize,
+    /// When each of those was first posted.
+    pub posted_at: Vec<Time>,
     pub unanswered: usize,
     unanswered_words: usize,
     /// Unanswered requests whose link broke, and when to post them again.
@@ -47,6 +49,7 @@ impl Trip {
         self.fanout.clear();
         self.probes.clear();
         self.fetches.clear();
+        self.posted_at.clear();
         self.failed.clear();
         self.given_up.clear();
     }
@@ -87,6 +90,7 @@ impl Trip {
             self.posted += 1;
             self.unanswered += 1;
         }
+        self.posted_at.resize(self.posted, shared.now);
         repeats.into_iter().chain(first..self.posted)
     }
 

@@ -15,7 +15,7 @@ use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::node::context::{Effect, Settings, Shared};
 use crate::node::store::Store;
 use crate::wire::layout::{HISTORY, control};
-use farline_verbs::{LINE_BYTES, Memory, Region};
+use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use std::io;
 use std::sync::Arc;
 
@@ -169,6 +169,17 @@ impl History {
             self.save_lasting(store, offset, slot, cut);
         }
         slot::set_links(slot, links);
+    }
+
+    /// Saves the record at `offset` in the pinned ring as it stands. Its later versions inherit the link, so the way back
+    /// to this one stays short. A reader of another state finds one more true version on its way, in the right order.
+    pub fn pin(&mut self, store: &Store, offset: u64, after: CutNumber) {
+        let slot = Vec::from_iter(store.region.settled(offset, store.bounds.slot_words));
+        let saved = self.pinned.save(&self.region, &self.control, &slot, after.next());
+        let word = slot::links_word(slot.len());
+        store.region.change_line(offset + 8 * word as u64, |line| {
+            line[word % LINE_WORDS] = Ring::Pinned.linked_to(line[word % LINE_WORDS], saved);
+        });
     }
 
     /// The link is written before the slot, and read after it. So whoever finds a slot too new finds the way back.

@@ -19,11 +19,11 @@ use crate::node::store::Tables;
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, control};
 use crate::wire::log::Chunk;
-use farline_verbs::{LINE_WORDS, Memory, Region};
+use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
 use latest::Latest;
-use plan::{Batch, CutWork, Plan};
+use plan::{Batch, CutWork, Plan, lane_of};
 use std::io;
 use std::sync::Arc;
 
@@ -202,11 +202,26 @@ impl Applier {
             }
             self.tables.follow_metadata(shared, role, &self.metadata)?;
         }
+        self.pin_slots(role, &cut);
         self.start_scans(shared, role, &cut);
         self.control.store(control::APPLIED, cut.number.0);
         self.latest.applied = Some(cut);
         self.preparation = Preparation::Unplanned;
         Ok(true)
+    }
+
+    /// Saves the slots that `cut` pins one by one. A client has named them, so they may be anything.
+    fn pin_slots(&mut self, role: &Role, cut: &Cut) {
+        for &(table, offset) in cut.events.iter().flat_map(Event::pinned_slots) {
+            if let Some(store) = self.tables.get(table)
+                && offset < store.shape.reserved_bytes()
+                && offset.is_multiple_of(LINE_BYTES)
+                && store.bounds.shard_of(offset).is_some_and(|shard| role.duty(shard).serves)
+            {
+                let lane = lane_of(offset, self.lanes.len() as u64);
+                self.lanes[lane as usize].history.pin(store, offset, cut.number);
+            }
+        }
     }
 
     /// Starts the scans that `cut` asks for, of the present state.

@@ -3,13 +3,13 @@
 
 use crate::{CLUSTER, map, member};
 use farline_protocol::Time;
-use farline_protocol::client::ClientEngine;
+use farline_protocol::client::{ClientEngine, Token};
 use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
 use farline_protocol::node::{Effect, Node, RpcId, Scan, Settings, StoreCheck};
-use farline_protocol::wire::message::{self, Request};
+use farline_protocol::wire::message::{self, Command, Request};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 /// The client's number.
 pub const CLIENT: u16 = 0;
+const NEIGHBOUR: u16 = u16::MAX - 1;
 
 pub enum Body {
     Rpc(Box<Request>),
@@ -111,6 +112,8 @@ pub struct Rig {
     pub delivered: Vec<(u16, Request)>,
     is_held: Box<dyn Fn(&Message) -> bool>,
     client_outbox: Outbox,
+    /// A second client, which has no lag.
+    neighbour: Option<(ClientEngine, Outbox)>,
     pub settings: Settings,
 }
 
@@ -176,6 +179,7 @@ impl Rig {
             delivered: Vec::new(),
             is_held: Box::new(|_| false),
             client_outbox: Outbox::default(),
+            neighbour: None,
             settings: Settings { large_inboxes: 256, ..settings.with_history(32 << 20) },
         };
         for founder in map.members.iter().filter(|founder| is_alive(founder.address.port())) {
@@ -246,6 +250,18 @@ impl Rig {
                 _ => reset(message.to, message.from, message.tag),
             };
         }
+    }
+
+    /// A second client, which has no lag. It connects when it is first used.
+    pub fn neighbour(&mut self) -> &mut ClientEngine {
+        if self.neighbour.is_none() {
+            let mut engine = ClientEngine::new(NEIGHBOUR.into());
+            engine.introduce(self.configuration.addresses());
+            engine.ask(Token { serial: 0, tag: 0 }, Time::MAX, None, &Request::Command(Command::Describe));
+            self.neighbour = Some((engine, Outbox::default()));
+            self.run_until(5000, |rig| rig.neighbour().next_done().is_some());
+        }
+        &mut self.neighbour.as_mut().expect("it has connected").0
     }
 
     pub fn host(&mut self, number: u16) -> &mut Host {
@@ -362,6 +378,11 @@ impl Rig {
         }
         self.client.steps_begun().for_each(drop);
         let mut sent = take_messages(CLIENT, &mut self.client_outbox);
+        if let (now, Some((engine, outbox))) = (self.now(), &mut self.neighbour) {
+            engine.drive(now, outbox);
+            engine.steps_begun().for_each(drop);
+            sent.extend(take_messages(NEIGHBOUR, outbox));
+        }
         for number in Vec::from_iter(self.hosts.keys().copied()) {
             if !(self.host(number).is_frozen || self.host(number).is_stuck) {
                 self.serve_configuration(number);
@@ -388,6 +409,7 @@ impl Rig {
                 match host {
                     Some(host) => host.node.on_response(now, tag, result),
                     None if to == CLIENT => self.client.on_response(tag, result),
+                    None if to == NEIGHBOUR => self.neighbour().on_response(tag, result),
                     None => {}
                 }
             }

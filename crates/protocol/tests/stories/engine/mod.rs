@@ -175,6 +175,12 @@ impl Client {
                 cut: CutNumber(1 << 40),
                 pinned: Some(pin),
             }),
+            Request::Command(Command::PinSlots(_)) => Response::Pinned(Snapshot {
+                cluster: CLUSTER,
+                epoch: self.map.epoch,
+                cut: CutNumber(1 << 40),
+                pinned: None,
+            }),
             Request::ClockOf(_) => Response::clock(self.now),
             _ => Response::Described(description),
         }

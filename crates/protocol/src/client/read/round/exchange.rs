@@ -5,6 +5,7 @@ use crate::Time;
 use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::read::excerpt::{Excerpt, Extras};
+use crate::client::read::patience::is_too_far;
 use crate::client::read::policy::{GATHERED_RECORDS_MIN, PAUSE_AFTER_FAULT, STALLED_TRIP};
 use crate::client::read::trip::Fetch;
 use crate::client::read::unsettled::{Seen, Unsettled};
@@ -131,7 +132,11 @@ impl Round {
                 self.trip.repeat(index, now + retry_interval(age, least.max(PAUSE_AFTER_FAULT)));
             }
             // The node has sealed, and only a pinned snapshot is sure to outlast the epoch. There is no use in waiting for it.
-            Fault::KeyRejected if is_back && self.state.at.is_some_and(|at| at.pinned.is_none()) => {
+            Fault::KeyRejected
+                if is_back
+                    && !self.state.has_pinned_slots
+                    && self.state.at.is_some_and(|at| at.pinned.is_none()) =>
+            {
                 self.end = Some(Progress::TooOld);
             }
             _ => self.end = Some(Progress::Broken(self.trip.member(index))),
@@ -158,6 +163,7 @@ impl Round {
             self.end = Some(Progress::TooOld);
             return;
         }
+        let mut newest = 0;
         for (item, (&start, slot)) in part.items.iter().zip(slots.chunks_exact(excerpt.words)).enumerate() {
             let stamp = excerpt.unpack(slot, &mut self.contents.buffer.words[start as usize..]);
             if stamp.is_none_or(|stamp| stamp > self.state.floor.0) {
@@ -165,6 +171,7 @@ impl Round {
                     // An older version is whole before anything links to it, so this was not one.
                     self.end = Some(Progress::TooOld);
                 }
+                newest = newest.max(stamp.unwrap_or(0));
                 shared.counters.torn_reads += u64::from(stamp.is_none());
                 let place = Place { offset: part.offsets[item], ..part.place };
                 let links = if has_links_apart {
@@ -175,6 +182,24 @@ impl Round {
                 let seen = stamp.map_or(Seen::Torn, |stamp| Seen::Version { stamp, links });
                 self.unsettled.push(Unsettled { place, member: part.member, start, seen });
             }
+        }
+        if means == Means::Follow && hops[0] > 0 {
+            self.weigh_the_way_back(
+                newest.saturating_sub(self.state.cut.0),
+                shared.now - self.trip.posted_at[index],
+            );
+        }
+    }
+
+    /// Gives up the latest state at once, if a request that took a `trip` has left too many `cuts` to go, and another try
+    /// would do better without pinning a table.
+    fn weigh_the_way_back(&mut self, cuts: u64, trip: Duration) {
+        if self.state.at.is_none()
+            && is_too_far(cuts, trip)
+            && self.end.is_none()
+            && ((!self.wants_links && self.contents.is_usual_size()) || self.contents.has_few_slots())
+        {
+            (self.end, self.has_turned_back) = (Some(Progress::TooOld), true);
         }
     }
 }

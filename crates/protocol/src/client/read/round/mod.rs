@@ -54,6 +54,8 @@ pub struct Round {
     pub trip: Trip,
     /// Whether its first trip fetches the links, so that the way back can start from the version that it saw.
     pub wants_links: bool,
+    /// Whether it has given up because the way back would take too long.
+    pub has_turned_back: bool,
     patience: Patience,
     /// Whether a response has come since it last advanced.
     has_news: bool,
@@ -86,13 +88,13 @@ impl Round {
         self.state = State::new(shared.now, view.map(), at, known);
         self.trip.begin(shared);
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
-        self.delivered_at = None;
+        (self.delivered_at, self.has_turned_back) = (None, false);
         self.unsettled.clear();
         self.without_versions.clear();
     }
 
     pub fn has_gone_far_back(&self) -> bool {
-        self.patience.trips >= UNTIMED_TRIPS
+        self.has_turned_back || self.patience.trips >= UNTIMED_TRIPS
     }
 
     pub fn stage(&self) -> Stage {

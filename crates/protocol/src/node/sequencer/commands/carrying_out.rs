@@ -4,7 +4,7 @@ use super::queue::Waiter;
 use super::{Commands, Owed, is_in_use, restore, tables};
 use crate::model::activity::Eviction;
 use crate::model::ids::Incarnation;
-use crate::model::metadata::Event;
+use crate::model::metadata::{Event, Pin};
 use crate::node::context::{Role, RpcId, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
@@ -14,6 +14,17 @@ use crate::wire::message::{
 use std::sync::Arc;
 
 const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
+/// Bounds the size of a cut. Further reads have their tables pinned.
+const PINNED_SLOTS_PER_CUT: usize = 8192;
+
+fn pin_tables(role: &Role, draft: &mut Draft, pin: Pin) -> Owed {
+    let pin = pin.narrowed(draft.metadata.next_table);
+    // An epoch that makes no cuts has pinned its one state already.
+    if role.map.makes_cuts() {
+        draft.record(Event::Pin(pin));
+    }
+    Owed::Snapshot(Some(pin))
+}
 
 impl Commands {
     /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been, or its ticket has run out.
@@ -108,18 +119,19 @@ impl Commands {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
             }
             // R13: these read the state after this cut.
-            Command::Pin(_) | Command::Scan(_)
+            Command::Pin(_) | Command::PinSlots(_) | Command::Scan(_)
                 if sessions.leaves_out_an_overdue_update(shared.now, draft) =>
             {
                 return Ok(None);
             }
-            Command::Pin(pin) => {
-                let pin = pin.narrowed(draft.metadata.next_table);
-                // An epoch that makes no cuts has pinned its one state already.
-                if role.map.makes_cuts() {
-                    draft.record(Event::Pin(pin));
+            Command::Pin(pin) => return Ok(Some(pin_tables(role, draft, pin))),
+            Command::PinSlots(ref slots) => {
+                let before: usize = draft.cut.events.iter().map(|event| event.pinned_slots().len()).sum();
+                if !role.map.makes_cuts() || before + slots.len() > PINNED_SLOTS_PER_CUT {
+                    return Ok(Some(pin_tables(role, draft, Pin::covering(slots.iter().map(|slot| slot.0)))));
                 }
-                return Ok(Some(Owed::Snapshot(pin)));
+                draft.record(Event::PinSlots(slots.clone()));
+                return Ok(Some(Owed::Snapshot(None)));
             }
             // The restore has yet to begin, or has stopped. The order is refused in the next cut.
             Command::Create(_) if shared.is_for_restore && draft.metadata.table_changes == 0 => {

@@ -48,7 +48,8 @@ const COMMANDS_PER_CUT: usize = 256;
 #[derive(Debug)]
 pub enum Owed {
     ClientMetadata,
-    Snapshot(Pin),
+    /// The state after the cut, with the tables for which it is pinned.
+    Snapshot(Option<Pin>),
     WriterId {
         session: Session,
         previous: Option<Incarnation>,
@@ -65,7 +66,7 @@ impl Owed {
         match self {
             Owed::ClientMetadata => Response::Described(ClientMetadata::new(&role.map, metadata)),
             Owed::Rejection(rejection) => Response::Rejected(rejection),
-            Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, Some(pin))),
+            Owed::Snapshot(pin) => Response::Pinned(Snapshot::new(&role.map, metadata.cut, pin)),
             Owed::Account(previous) => {
                 let response = if role.takes_updates { Response::Stopping } else { Response::StoppingShort };
                 response(previous.and_then(|previous| metadata.departed.session_outcome(previous)))

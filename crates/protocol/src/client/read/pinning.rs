@@ -1,0 +1,52 @@
+//! Reads that wait for the sequencer to pin a state for them, and what they ask it to pin.
+
+use super::policy::{PINNED_SLOTS_WORDS_MAX, SHORT_READ_RECORDS};
+use super::request::Read;
+use crate::Time;
+use crate::model::metadata::Pin;
+use crate::model::rescued::SlotId;
+use crate::wire::message::Command;
+use crate::wire::snapshot::Snapshot;
+use std::collections::BTreeSet;
+
+/// The slots of these reads, if they are few enough to be pinned one by one.
+pub fn few_slots<'a>(reads: impl IntoIterator<Item = &'a Read>) -> Option<Vec<SlotId>> {
+    let (mut slots, mut words) = (BTreeSet::new(), 0);
+    for place in reads.into_iter().flat_map(|read| &read.places) {
+        words += if slots.insert((place.table, place.offset)) { place.slot_words() } else { 0 };
+        if slots.len() > SHORT_READ_RECORDS && words > PINNED_SLOTS_WORDS_MAX {
+            return None;
+        }
+    }
+    Some(Vec::from_iter(slots))
+}
+
+#[derive(Debug)]
+pub struct Pinning {
+    pub reads: Vec<Read>,
+    /// Whether they are here only because of the map (C9). Otherwise they would outlast any other state.
+    pub is_shared: bool,
+    pub rpc: Option<u32>,
+    pub next_try: Time,
+}
+
+impl Pinning {
+    pub fn of(reads: Vec<Read>) -> Pinning {
+        Pinning { reads, is_shared: false, rpc: None, next_try: Time::ZERO }
+    }
+
+    /// A table's pin has every record saved that changes afterwards, in the ring that exports need. So it is kept for many
+    /// records, and for a read whose last pin was not enough.
+    pub fn command(&self) -> Command {
+        if self.is_shared {
+            return Command::Pin(Pin::ALL);
+        }
+        let tables = self.reads.iter().flat_map(|read| &read.places).map(|place| place.table);
+        let slots = few_slots(&self.reads).filter(|_| self.reads.iter().all(|read| read.at.is_none()));
+        slots.map_or_else(|| Command::Pin(Pin::covering(tables)), Command::PinSlots)
+    }
+
+    pub fn into_reads_at(self, snapshot: Snapshot) -> impl Iterator<Item = Read> {
+        self.reads.into_iter().map(move |read| Read { at: Some(snapshot), is_pinned: true, ..read })
+    }
+}
