@@ -5,14 +5,26 @@
 
 use super::context::{Shared, purpose};
 use crate::Time;
-use crate::model::rescued::Rescued;
+use crate::model::rescued::{MESSAGE_PAGES, Page, Rescued};
 use crate::timing::VIEW_STALE_AFTER;
 use crate::wire::message::{self, ClientMetadata, Request, Response};
 use crate::wire::tags::{self, Label};
 use farline_verbs::{Fault, Outbox, Tag};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 pub const NAMES_ARE_MISSING: &str = "the names of the records that a salvage has rescued have yet to come";
+
+/// So many messages are asked at a time of a member that has sent some. Any other is asked for one.
+const MESSAGES_AT_ONCE: usize = 64;
+
+/// An RPC for the pages from the `first` on.
+#[derive(Debug)]
+struct Question {
+    serial: u32,
+    source: SocketAddr,
+    first: u64,
+}
 
 #[derive(Debug, Default)]
 pub struct Names {
@@ -22,10 +34,14 @@ pub struct Names {
     held_back: Vec<(Tag, Vec<u64>)>,
     /// Whom it asks, the last first. One that fails is left out, and with none left it gives up.
     sources: Vec<SocketAddr>,
-    /// The RPC that is under way, and when another member is asked instead.
-    asked: Option<(u32, Time)>,
+    /// The last of them that has sent pages.
+    responsive: Option<SocketAddr>,
+    /// When another member is asked, unless more pages have come.
+    until: Option<Time>,
     /// The RPCs for this edition. A slow one is of use though another member has been asked since.
-    serials: Vec<u32>,
+    questions: Vec<Question>,
+    /// Pages that have come before their turn, by the number of the first.
+    early: BTreeMap<u64, Vec<Page>>,
     /// How often a member has been too slow. The client's own link may be to blame, so each gets longer.
     timeouts: u32,
 }
@@ -66,19 +82,23 @@ impl Names {
     }
 
     pub fn on_response(&mut self, shared: &mut Shared, label: Label, result: Result<&[u64], Fault>) {
-        let Some(index) = self.serials.iter().position(|&serial| serial == label.serial) else { return };
-        self.serials.swap_remove(index);
-        let is_awaited = self.asked.take_if(|(serial, _)| *serial == label.serial).is_some();
-        match result.map(message::decode) {
-            Ok(Ok(Response::Pages(first, pages))) if first == self.rescued.pages_held() => {
-                if self.rescued.gather(first, pages) {
-                    self.asked = None;
-                } else if is_awaited {
-                    self.sources.pop();
-                }
-            }
-            _ if is_awaited => drop(self.sources.pop()),
-            _ => {}
+        let Some(index) = self.questions.iter().position(|it| it.serial == label.serial) else { return };
+        let Question { source, first, .. } = self.questions.swap_remove(index);
+        if first < self.rescued.pages_held() {
+            return;
+        }
+        let is_of_use = match result.map(message::decode) {
+            Ok(Ok(Response::Pages(number, pages))) if number == first => self.gather(first, pages),
+            _ => false,
+        };
+        if is_of_use || self.sources.last() == Some(&source) {
+            self.until = None;
+        }
+        if !is_of_use {
+            self.sources.retain(|&other| other != source);
+        } else if self.responsive.is_none() || self.sources.last() != self.responsive.as_ref() {
+            self.sources.retain(|&other| other != source);
+            self.sources.push(*self.responsive.insert(source));
         }
         if self.rescued.is_complete() {
             self.sources.clear();
@@ -88,22 +108,39 @@ impl Names {
         }
     }
 
+    /// Returns whether the pages that now have their turn are sound.
+    fn gather(&mut self, first: u64, pages: Vec<Page>) -> bool {
+        self.early.insert(first, pages);
+        while let Some((first, pages)) = self.early.remove_entry(&self.rescued.pages_held()) {
+            if !self.rescued.gather(first, pages) {
+                return false;
+            }
+        }
+        true
+    }
+
     pub fn drive(&mut self, shared: &mut Shared, outbox: &mut Outbox) {
-        if self.asked.take_if(|&mut (_, until)| shared.is_due(until)).is_some() {
+        if self.until.take_if(|&mut until| shared.is_due(until)).is_some() {
             self.sources.pop();
             self.timeouts += 1;
         }
         let Some(&source) = self.sources.last() else { return };
         shared.trouble = NAMES_ARE_MISSING.into();
-        if self.asked.is_none() {
-            let serial = shared.serials.take(purpose::NAMES);
-            let request = Request::Rescued(self.rescued.edition(), self.rescued.pages_held());
-            let peer = outbox.peer(source);
-            outbox.rpc(peer, tags::tag(purpose::NAMES, serial, 0), &message::encode(&request));
-            let until = shared.now + VIEW_STALE_AFTER * (1 << self.timeouts.min(3));
-            self.asked = Some((serial, until));
-            self.serials.push(serial);
-            shared.is_due(until);
+        let messages = if self.responsive == Some(source) { MESSAGES_AT_ONCE } else { 1 };
+        let edition = self.rescued.edition();
+        for first in (self.rescued.pages_held()..edition.pages).step_by(MESSAGE_PAGES).take(messages) {
+            if !self.early.contains_key(&first)
+                && self.questions.iter().all(|it| (it.source, it.first) != (source, first))
+            {
+                let (serial, peer) = (shared.serials.take(purpose::NAMES), outbox.peer(source));
+                outbox.rpc(
+                    peer,
+                    tags::tag(purpose::NAMES, serial, 0),
+                    &message::encode(&Request::Rescued(edition, first)),
+                );
+                self.questions.push(Question { serial, source, first });
+            }
         }
+        shared.is_due(*self.until.get_or_insert(shared.now + VIEW_STALE_AFTER * (1 << self.timeouts.min(3))));
     }
 }

@@ -179,7 +179,7 @@ impl Waits {
 }
 
 /// The rest of a ready line's last word is the heartbeat's.
-const MICROSECONDS_MAX: u64 = (1 << 48) - 1;
+const MICROSECONDS_MAX: u64 = (1 << 40) - 1;
 
 /// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -198,7 +198,7 @@ impl Statistics {
         writer: Incarnation,
         ready: BatchNumber,
         outcomes_taken: u64,
-        (heartbeat, backdating_ms): (u64, u16),
+        (heartbeat, beside): (u64, u32),
     ) -> [u64; 8] {
         let Statistics { committed, refused, lock_conflicts, commit_microseconds } = self;
         [
@@ -209,7 +209,7 @@ impl Statistics {
             committed,
             refused,
             lock_conflicts,
-            u64::from(backdating_ms) << 48 | commit_microseconds.min(MICROSECONDS_MAX),
+            u64::from(beside) << 40 | commit_microseconds.min(MICROSECONDS_MAX),
         ]
     }
 

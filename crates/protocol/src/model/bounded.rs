@@ -4,6 +4,7 @@
 //! the *ruling* on its batch says otherwise. The sequencer, the combiner and the writer all work on an update's *terms*.
 
 use crate::model::ids::{BatchNumber, TableId, WriterId};
+use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::table::Place;
 use crate::model::update::{Action, Span};
 use farline_verbs::LINE_BYTES;
@@ -15,10 +16,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 pub const BOUNDED_STEPS_MAX: usize = 1 << 16;
 /// The most values that one update fetches.
 pub const FETCHES_MAX: usize = 64;
-/// The most that the ruling on one batch may come to, and those that one writer has yet to take.
-pub const RULING_BYTES_MAX: usize = 1 << 10;
-/// See [`RULING_BYTES_MAX`].
-pub const UNTAKEN_RULING_BYTES_MAX: usize = 4 << 10;
+/// The most that the ruling on one batch may come to. The metadata always has so much room for each writer's rulings.
+pub const RULING_BYTES_MAX: usize = 4 << 10;
+/// The room that the writers share beyond that.
+pub const SHARED_RULING_BYTES: usize = 2 << 20;
+/// The most that the rulings may come to which one writer has yet to take.
+pub const UNTAKEN_RULING_BYTES_MAX: usize = BATCHES_IN_FLIGHT * RULING_BYTES_MAX;
+/// Rulings that have been taken make way for the next one. If they come to more than this, they are let go at once.
+pub const TAKEN_RULING_BYTES_MAX: usize = 2 << 10;
 
 const _: () = assert!(ruling_bytes(32, FETCHES_MAX) <= RULING_BYTES_MAX);
 

@@ -70,6 +70,11 @@ impl Departed {
         })
     }
 
+    /// Only the last batch of that.
+    pub(crate) fn last_batch(&self, writer: Incarnation) -> Option<BatchNumber> {
+        Some(self.session_outcomes[self.positions.get(&writer)?].last_batch)
+    }
+
     pub(crate) fn insert(&mut self, writer: Incarnation, session_outcome: SessionOutcome) {
         self.push(Packed {
             writer,

@@ -123,6 +123,8 @@ pub enum Event {
     Installed(TableId, String),
     /// The serving replicas save these slots in the pinned ring, as they are after this cut.
     PinSlots(Vec<SlotId>),
+    /// A writer has taken the rulings on its batches up to this one.
+    RulingsTaken(WriterId, BatchNumber),
 }
 
 impl Event {
@@ -442,6 +444,11 @@ impl Metadata {
                 }
             }
             Event::PinSlots(_) => {}
+            &Event::RulingsTaken(writer_id, batch) => {
+                self.sessions
+                    .entry(writer_id)
+                    .and_modify(|(_, it)| it.rulings.retain(|kept| kept.batch > batch));
+            }
             Event::Scan(command) => self.last_scan = Some(command.job),
             Event::Stop(stop) => self.stop = *stop,
             Event::Ordered(order) => self.orders.insert(self.cut.next(), *order),

@@ -20,7 +20,7 @@ pub type SlotId = (TableId, u64);
 /// Looking for one record unpacks up to so many.
 const PAGE_RECORDS: usize = 256;
 /// That is about 200 KiB where one record in a hundred is rescued, and never 2 MiB.
-const MESSAGE_PAGES: usize = 512;
+pub(crate) const MESSAGE_PAGES: usize = 512;
 
 /// Stands for the names that one salvage has left.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

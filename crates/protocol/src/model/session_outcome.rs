@@ -78,13 +78,18 @@ pub struct SessionOutcome {
 }
 
 impl SessionOutcome {
+    /// The most that its rulings take, up to that on `batch`.
+    pub(crate) fn ruling_bytes(&self, batch: BatchNumber) -> usize {
+        self.rulings.iter().filter(|it| it.batch <= batch).map(Ruling::bytes_max).sum()
+    }
+
     /// Keeps a ruling, in place of those that the writer has shown to have taken.
     pub(crate) fn keep(&mut self, ruling: &Ruling) {
         let oldest = ruling.batch.0.saturating_sub(ruling.unreported.into());
         self.rulings.retain(|kept| kept.batch.0 >= oldest);
         self.rulings.extend(Rule::B6.holds().then(|| ruling.clone()));
         // Only a broken writer leaves more untaken.
-        while self.rulings.iter().map(Ruling::bytes_max).sum::<usize>() > UNTAKEN_RULING_BYTES_MAX {
+        while self.ruling_bytes(BatchNumber(u64::MAX)) > UNTAKEN_RULING_BYTES_MAX {
             self.rulings.remove(0);
         }
     }

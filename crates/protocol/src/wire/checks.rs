@@ -203,6 +203,7 @@ impl Metadata {
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)
+            | Event::RulingsTaken(..)
             | Event::Pin(_)
             | Event::PinSlots(_)
             | Event::Scan(_)

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! high to low     reading of the sequencer's clock, in ms (40) | load of the ready batches, in 16 KiB (16) | count (8)
-//! and beside it   backdating, in ms (16)
+//! and beside it   backdating, in ms (16) | unreported batches (8)
 //! ```
 //!
 //! A line that bears a reading was written after that moment, by the clock of the very node that judges it. So the
@@ -26,13 +26,18 @@ pub struct Heartbeat {
     pub ready_bytes: usize,
     /// Makes each line differ from the one before.
     pub count: u8,
+    /// How many of its ready batches it has yet to report. It needs no ruling on an earlier one (B6).
+    pub unreported: u8,
 }
 
 impl Heartbeat {
-    pub fn to_words(self) -> (u64, u16) {
+    pub fn to_words(self) -> (u64, u32) {
         let load = (self.ready_bytes / LOAD_UNIT_BYTES).min(u16::MAX.into()) as u64;
         let backdating_ms = self.backdating.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX);
-        ((self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count), backdating_ms)
+        (
+            (self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count),
+            u32::from(backdating_ms) << 8 | u32::from(self.unreported),
+        )
     }
 
     pub fn from_line([_, _, _, word, .., last]: [u64; 8]) -> Heartbeat {
@@ -41,6 +46,7 @@ impl Heartbeat {
             backdating: Duration::from_millis(last >> 48),
             ready_bytes: usize::from((word >> 8) as u16) * LOAD_UNIT_BYTES,
             count: word as u8,
+            unreported: (last >> 40) as u8,
         }
     }
 }

@@ -113,8 +113,9 @@ pub mod control {
     const STAGES: u64 = ACKNOWLEDGEMENTS + WRITERS_MAX as u64 * LINE_BYTES;
     const EVICTED: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;
     const EVICTED_WORDS: u64 = 1 << 14;
+    const SCOPES: u64 = EVICTED + 8 * EVICTED_WORDS;
     /// The size of the control region.
-    pub const BYTES: u64 = EVICTED + 8 * EVICTED_WORDS;
+    pub const BYTES: u64 = SCOPES + WRITERS_MAX as u64 * LINE_BYTES;
 
     /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
     pub fn readable_until(word: u64) -> Option<Time> {
@@ -144,6 +145,11 @@ pub mod control {
     /// clears what it has taken.
     pub fn stages(writer_id: WriterId) -> u64 {
         STAGES + LINE_BYTES * u64::from(writer_id.0)
+    }
+
+    /// On the sequencer, from a writer: the tables to which it keeps in this session, if it has promised that.
+    pub fn scope(writer_id: WriterId) -> u64 {
+        SCOPES + LINE_BYTES * u64::from(writer_id.0)
     }
 
     /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer

@@ -8,6 +8,7 @@ pub mod message;
 pub(crate) mod occupancy;
 pub mod passing;
 pub mod remnants;
+pub(crate) mod scope;
 pub mod snapshot;
 pub mod version;
 

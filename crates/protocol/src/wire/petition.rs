@@ -209,6 +209,11 @@ impl Petition {
         self.runs.iter().map(|run| run.updates as usize * per_update(run)).fold(0, usize::saturating_add)
     }
 
+    /// The most that a ruling on it takes.
+    pub fn ruling_bytes(&self) -> usize {
+        ruling_bytes(self.total(Run::guard_bits), self.asked.len())
+    }
+
     /// Whether it only changes counters, and so gets no ruling.
     pub fn is_blind(&self) -> bool {
         self.asked.is_empty() && self.runs.iter().all(|run| run.guard_bits() == 0)
@@ -231,7 +236,7 @@ impl Petition {
         let is_sound = petition.runs.iter().all(Run::is_sound)
             && petition.asked.iter().all(|counter| is_sound_span(counter.span))
             && petition.steps() <= STEPS_MAX
-            && ruling_bytes(petition.total(Run::guard_bits), petition.asked.len()) <= RULING_BYTES_MAX;
+            && petition.ruling_bytes() <= RULING_BYTES_MAX;
         is_sound.then_some(petition)
     }
 }

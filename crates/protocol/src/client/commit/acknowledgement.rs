@@ -14,14 +14,17 @@ use super::step::CommitStep;
 use crate::Time;
 use crate::client::context::{Shared, View, purpose};
 use crate::model::activity::Statistics;
+use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::FORWARDED_MAX;
 use crate::model::session_outcome::RequestOutcome;
 use crate::model::stages::StageTimes;
 use crate::timing::{RETRY_INTERVAL_MAX, VIEW_STALE_AFTER, retry_interval};
+use crate::wire::heartbeat::Heartbeat;
 use crate::wire::inbox::Session;
 use crate::wire::layout::{self, CONTROL, OUTCOMES, control};
 use crate::wire::occupancy::Occupancy;
+use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
 use farline_verbs::{Key, Outbox, Peer};
@@ -54,6 +57,12 @@ pub struct Acknowledgements {
     pub ready_bytes: usize,
     /// The last batch whose cut has closed.
     pub closed: BatchNumber,
+    /// The last whose updates have been reported.
+    pub reported: BatchNumber,
+    /// What the rulings come to that it has taken since the last ready line.
+    pub untold_ruling_bytes: usize,
+    /// It goes with each ready line.
+    pub scope: Option<Scope>,
     pub occupancy: Occupancy,
     pub statistics: Statistics,
     outcomes_issued: u64,
@@ -187,7 +196,7 @@ impl Acknowledgements {
         } else {
             self.outcomes_taken > self.told_outcomes_taken
         };
-        if newly_ready || is_due {
+        if newly_ready || is_due || self.untold_ruling_bytes > TAKEN_RULING_BYTES_MAX {
             self.tell(shared, view, outbox, key, session, first_stop());
         }
         if newly_ready {
@@ -230,6 +239,9 @@ impl Acknowledgements {
         let tag = if way == Way::Detour && is_one_of_a_crowd { tags::apart(tag) } else { tag };
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
+        self.untold_ruling_bytes = 0;
+        let heartbeat =
+            Heartbeat { unreported: self.ready.0.saturating_sub(self.reported.0) as u8, ..heartbeat };
         let line = self.statistics.ready_line(
             session.incarnation,
             self.ready,
@@ -237,6 +249,9 @@ impl Acknowledgements {
             heartbeat.to_words(),
         );
         let mut request = outbox.request(sequencer, key, tag);
+        if let Some(scope) = self.scope {
+            request.write(CONTROL, control::scope(session.writer_id), &scope.to_line(session.incarnation));
+        }
         if shared.now >= self.told_stages.0 + STAGES_INTERVAL {
             let (_, told) = std::mem::replace(&mut self.told_stages, (shared.now, shared.stage_times));
             request.write(

@@ -7,6 +7,7 @@ use super::request::Sender;
 use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::pauses::Pauses;
+use crate::model::bounded::Ruling;
 use crate::wire::inbox::Session;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
@@ -22,6 +23,9 @@ impl Writer {
             self.usual_commit.note(shared.now - batch.started);
             let under_way_bytes = batch.load_bytes + self.under_way_bytes();
             self.window.note_commit(batch.started, batch.load_bytes, under_way_bytes);
+            self.acknowledgements.reported = batch.number;
+            self.acknowledgements.untold_ruling_bytes +=
+                batch.petitioning.ruling.as_ref().map_or(0, Ruling::bytes_max);
             batch.report(shared, &mut self.queues);
             self.spare_batches.push(batch);
         }

@@ -5,7 +5,7 @@
 //! through the `acknowledgement`, which is the exchange with the sequencer and has the `pulse` in it. `petitioning` is a batch's part in bounded counters.
 //!
 //! `hot` says which locks are not worth trying, `stale` which may be freed, and `window` how much may be under way. `session` outlives evictions,
-//! `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
+//! `scope` keeps it from drops, `deadlines` ends what is overdue, and `hidden` finds the pauses that only the nodes' clocks show.
 
 mod acknowledgement;
 mod batch;
@@ -27,6 +27,7 @@ mod queues;
 mod releases;
 mod request;
 mod reservations;
+mod scope;
 mod session;
 mod stale;
 mod step;
@@ -46,7 +47,7 @@ use crate::model::form::Filled;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
-use crate::timing::{HEARTBEAT_INTERVAL, PATIENCE};
+use crate::timing::{HEARTBEAT_INTERVAL, READY_AGE_MAX};
 use crate::wire::inbox::{Changes, Session};
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
 use crate::wire::tags::Label;
@@ -92,6 +93,10 @@ pub struct Writer {
     last_decided: Time,
     /// Whether the last batch left updates over because its ruling had no more room.
     was_ruling_full: bool,
+    /// How often the tables had changed when it last joined.
+    table_changes: u64,
+    /// Whether some update waits for a session with another scope.
+    has_outgrown_scope: bool,
     decider: Decider,
     /// Those of the batch that is being formed.
     changes: Changes,
@@ -120,7 +125,8 @@ impl Writer {
     pub fn submit(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
         self.next_look = self.next_look.min(time.end);
         self.busy_since = self.busy_since.min(time.start);
-        self.queues.waiting.push_back(self.queues.spare.fill(token, time, update, guard));
+        let pending = self.queues.spare.fill(token, time, update, guard);
+        self.enqueue(pending);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -161,7 +167,7 @@ impl Writer {
     /// Why its updates cannot commit, if its heartbeats take so long that it keeps being evicted.
     pub fn obstacle(&self) -> Option<String> {
         let trip = self.acknowledgements.pulse.detour_trip?;
-        (trip + HEARTBEAT_INTERVAL >= PATIENCE && !self.is_idle()).then(|| {
+        (trip + HEARTBEAT_INTERVAL >= READY_AGE_MAX && !self.is_idle()).then(|| {
             format!("the link to the sequencer is too slow for updates: a heartbeat took {trip:.1?}")
         })
     }
@@ -215,6 +221,7 @@ impl Writer {
         let is_busy = self.session.is_some() && !self.is_idle();
         self.hidden_pauses.compare_clocks(shared, view, outbox, is_busy);
         self.fail_unusable(shared, view);
+        self.leave_outgrown_scope();
         if !view.takes_updates {
             if !self.is_idle() {
                 shared.trouble = why_no_updates(view.map());
@@ -239,7 +246,7 @@ impl Writer {
             self.advance_updates(shared, sender, lateness);
         }
         self.locking.tidy_up(shared, sender, &self.stale, &mut self.queues.hot);
-        if !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
+        if view.has_closed_shards && !self.queues.parked.is_empty() && shared.trouble != SHARDS_ARE_CLOSED {
             shared.trouble = SHARDS_ARE_CLOSED.into();
         }
         self.declare_ready();

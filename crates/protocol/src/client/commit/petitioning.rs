@@ -10,6 +10,9 @@ use crate::model::update::{Action, Outcome, Step};
 use crate::wire::inbox::Posted;
 use crate::wire::petition::{OpenRuns, Petition};
 
+/// A petition is heard whole, so this bounds the time that its guarded updates add to a cut.
+const GUARD_BITS_MAX: usize = 8000;
+
 #[derive(Debug, Default)]
 pub struct Petitioning {
     petition: Petition,
@@ -36,11 +39,9 @@ impl Petitioning {
     #[inline]
     pub fn has_room_for(&self, form: &Form) -> bool {
         let part = form.bounded();
-        part.steps.is_empty()
-            || ruling_bytes(
-                self.bits + guard_bits(part.bounds.len()),
-                self.petition.asked.len() + part.fetches,
-            ) <= RULING_BYTES_MAX
+        let (bits, values) =
+            (self.bits + guard_bits(part.bounds.len()), self.petition.asked.len() + part.fetches);
+        part.steps.is_empty() || (bits <= GUARD_BITS_MAX && ruling_bytes(bits, values) <= RULING_BYTES_MAX)
     }
 
     /// Takes an update whose conditions on plain fields hold.

@@ -31,7 +31,9 @@ impl Writer {
 
     /// A new epoch has evicted every writer that did not join in it.
     pub fn restart(&mut self, epoch: Epoch) {
-        self.queues.unpark();
+        if !self.has_outgrown_scope {
+            self.queues.unpark();
+        }
         if self.epoch < epoch {
             self.session = None;
             (self.joining, self.next_join) = (None, Time::ZERO);
@@ -87,6 +89,11 @@ impl Writer {
         let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
         self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
+        let (epoch, table_changes) = metadata.version;
+        let have_tables_changed = std::mem::replace(&mut self.table_changes, table_changes) < table_changes;
+        let was_in_vain = self.under_way_bytes() > 0
+            && session_outcome.as_ref().is_some_and(|it| it.last_batch == BatchNumber(0));
+        let needs_scope = was_in_vain && have_tables_changed && epoch == self.epoch;
         let left_behind = self.locks_left_behind(session_outcome.as_ref());
         self.settle(shared, session_outcome);
         left_behind.into_iter().for_each(|(place, lock)| self.locking.releases.add(place, lock));
@@ -98,6 +105,10 @@ impl Writer {
         self.just_joined = true;
         (self.next_join, self.joining_since) = (Time::ZERO, None);
         self.acknowledgements = self.acknowledgements.renewed(shared);
+        self.acknowledgements.scope = needs_scope.then(|| self.narrowest_scope()).flatten();
+        if std::mem::take(&mut self.has_outgrown_scope) {
+            self.queues.unpark();
+        }
         self.epoch = metadata.map.epoch;
         Some(metadata)
     }

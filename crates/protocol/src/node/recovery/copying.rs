@@ -16,7 +16,7 @@ use crate::map::{Base, Losses, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
 use crate::model::metadata::Metadata;
 use crate::model::slot;
-use crate::model::table::Place;
+use crate::model::table::{Place, Shape};
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
 use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT};
@@ -33,14 +33,22 @@ const INTERLUDE_INTERVAL: Duration = Duration::from_millis(500);
 const SLOTS: usize = 0;
 const SCOUT: usize = 1;
 
-/// The consecutive slots that are being copied.
+/// So many slots of one table, at each of these offsets.
+#[derive(Debug)]
+struct Stretch {
+    shape: Shape,
+    slots_each: u64,
+    offsets: Vec<u64>,
+}
+
+/// The next slots of a shard, which are being copied. They may lie in several extents and tables, or each of those would
+/// cost a trip, however small it was.
 #[derive(Debug)]
 struct Run {
     /// Where the copy will have reached when they are all here.
     end: Position,
-    /// What is to be read: so many slots at each of these offsets. First all of them, and then those that were torn.
-    slots_each: u64,
-    offsets: Vec<u64>,
+    /// What is to be read. First all of them, and then those that were torn.
+    stretches: Vec<Stretch>,
 }
 
 #[derive(Debug)]
@@ -179,22 +187,24 @@ impl Copier {
             return;
         }
         self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
-        let Some(Run { end, slots_each, offsets }) = &self.run else { return self.restart() };
+        let Some(Run { end, stretches }) = &self.run else { return self.restart() };
         self.waiting_since.get_or_insert((shared.now, self.failures));
-        let Some(store) = tables.get(end.table) else {
+        if stretches.iter().any(|stretch| tables.get(stretch.shape.table).is_none()) {
             self.run = None;
             shared.wake = shared.now;
             return;
-        };
+        }
         self.source = source_in_turn(role, end.shard, self.turn);
         (self.sent_at, self.scouted_at) = (shared.clock.now, shared.clock.now);
         let (peer, key) = (role.peer(self.source), role.map.member_key());
         let serial = *self.serial.insert(shared.serials.take(purpose::COPY));
         outbox.request(peer, key, tags::tag(purpose::COPY, serial, SCOUT)).flush(CONTROL);
-        let words = (slots_each * store.shape.slot_bytes() / 8) as usize;
         let mut request = outbox.request(peer, key, tags::tag(purpose::COPY, serial, SLOTS));
         request.read(CONTROL, 1, [control::APPLIED]).fence();
-        request.read(layout::table_region(end.table), words, offsets.iter().copied());
+        for Stretch { shape, slots_each, offsets } in stretches {
+            let words = (slots_each * shape.slot_bytes() / 8) as usize;
+            request.read(layout::table_region(shape.table), words, offsets.iter().copied());
+        }
     }
 
     /// Begins the interludes if they are due, and returns whether any goes on.
@@ -221,12 +231,20 @@ impl Copier {
         let turn = |shard| self.postponed.iter().position(|&other| other == shard);
         let (shard, follower) =
             partial.min_by_key(|&(shard, follower)| (turn(shard), follower.has_yet_to_begin()))?;
-        let (Store { shape, .. }, range) = follower.uncopied(tables).next()?;
-        let slots_each =
-            self.run_slots.min((range.end - range.start).min(self.pace.bytes).div_ceil(shape.slot_bytes()));
-        let end =
-            Position { shard, table: shape.table, offset: range.start + slots_each * shape.slot_bytes() };
-        Some(Run { end, slots_each, offsets: vec![range.start] })
+        let (mut slots_left, mut bytes_left) = (self.run_slots, self.pace.bytes);
+        let mut run = Run { end: Position::start_of(shard), stretches: Vec::new() };
+        for (&Store { shape, .. }, range) in follower.uncopied(tables) {
+            let slots_each =
+                slots_left.min((range.end - range.start).min(bytes_left).div_ceil(shape.slot_bytes()));
+            if slots_each == 0 {
+                break;
+            }
+            let bytes = slots_each * shape.slot_bytes();
+            (slots_left, bytes_left) = (slots_left - slots_each, bytes_left.saturating_sub(bytes));
+            run.end = Position { shard, table: shape.table, offset: range.start + bytes };
+            run.stretches.push(Stretch { shape, slots_each, offsets: vec![range.start] });
+        }
+        (!run.stretches.is_empty()).then_some(run)
     }
 
     /// Installs what has come. `None` means that it is of no use.
@@ -238,29 +256,32 @@ impl Copier {
         (tables, in_place): (&Tables, &InPlace),
         mut response: Option<Vec<u64>>,
     ) -> Option<()> {
-        let Run { end, slots_each, offsets } = self.run.take()?;
-        let (&mut source_applied, slots) = response.as_mut()?.split_first_mut()?;
+        let Run { end, stretches } = self.run.take()?;
+        let (&mut source_applied, mut slots) = response.as_mut()?.split_first_mut()?;
         let follower =
             followers.get_mut(&end.shard).filter(|follower| follower.applied.0 <= source_applied)?;
-        let store @ Store { shape, .. } = tables.get(end.table)?;
-        let each = |start| (0..slots_each).map(move |index| start + index * shape.slot_bytes());
-        let mut torn = Vec::new();
         shared.totals.bytes_copied += 8 * slots.len() as u64;
-        for (slot, offset) in
-            slots.chunks_exact_mut(shape.slot_bytes() as usize / 8).zip(offsets.into_iter().flat_map(each))
-        {
-            // C8: an image is up to date, and what was read may not be.
-            if in_place.present(end.shard).is_some_and(|term| term.has((end.table, offset))) {
-                continue;
+        let mut again = Vec::new();
+        for Stretch { shape, slots_each, offsets } in stretches {
+            let (table, mut torn) = (shape.table, Vec::new());
+            let store = tables.get(table)?;
+            let each = |start| (0..slots_each).map(move |index| start + index * shape.slot_bytes());
+            for offset in offsets.into_iter().flat_map(each) {
+                let slot = slots.split_off_mut(..shape.slot_bytes() as usize / 8)?;
+                // C8: an image is up to date, and what was read may not be.
+                if in_place.present(end.shard).is_some_and(|term| term.has((table, offset))) {
+                    continue;
+                }
+                if let Some(stamp) = slot::stamp(slot) {
+                    install(tables, store, offset, stamp, slot);
+                } else if !losses.is_lost(Place { offset, table, shard: end.shard, record_bytes: 0 }) {
+                    torn.push(offset);
+                }
             }
-            if let Some(stamp) = slot::stamp(slot) {
-                install(tables, store, offset, stamp, slot);
-            } else if !losses.is_lost(Place { offset, table: end.table, shard: end.shard, record_bytes: 0 }) {
-                torn.push(offset);
-            }
+            again.extend((!torn.is_empty()).then_some(Stretch { shape, slots_each: 1, offsets: torn }));
         }
-        if !torn.is_empty() {
-            self.run = Some(Run { end, slots_each: 1, offsets: torn });
+        if !again.is_empty() {
+            self.run = Some(Run { end, stretches: again });
         } else if let Base::Partial { reached, .. } = &mut follower.base {
             *reached = end;
         }

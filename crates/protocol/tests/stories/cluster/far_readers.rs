@@ -79,7 +79,7 @@ fn a_first_read_of_hot_records_takes_a_few_trips_however_long_those_are() {
     // With many other records, the recent ring comes round within a trip.
     for (trip_ms, records, others) in [(1000, HOT, 0), (1000, 5000, 0), (600, HOT, 800), (600, 1000, 800)] {
         let mut story = Story::new(others);
-        story.rig.client_lag_ms = trip_ms;
+        story.rig.client_lag_ms = trip_ms + 10;
         let took_ms = story.read(records, |_| {});
         assert!(took_ms < 5 * trip_ms, "{records} records beside {others} took {took_ms} ms");
     }
@@ -90,7 +90,7 @@ fn a_first_read_of_hot_records_takes_a_few_trips_however_long_those_are() {
 fn an_export_outlasts_a_distant_clients_reads_of_hot_records() {
     let mut story = Story::new(800);
     let export = Some(story.rig.pin(Pin::ALL));
-    story.rig.client_lag_ms = 600;
+    story.rig.client_lag_ms = 610;
     (0..10).for_each(|_| _ = story.read(HOT, |_| {}));
     story.rig.release();
     assert_eq!(story.rig.read_at(story.table, 30_000..40_000, export), Ok(vec![0; 10_000]));
@@ -99,7 +99,7 @@ fn an_export_outlasts_a_distant_clients_reads_of_hot_records() {
 #[test]
 fn a_read_whose_slots_were_pinned_under_an_earlier_map_begins_again() {
     let mut story = Story::new(0);
-    story.rig.client_lag_ms = 1000;
+    story.rig.client_lag_ms = 1010;
     let (mut seen, mut crash_ms) = (0, None);
     story.read(HOT, |rig| {
         let is_pin = |(_, request): &(_, Request)| matches!(request, Request::Command(Command::PinSlots(_)));

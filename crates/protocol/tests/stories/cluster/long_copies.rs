@@ -102,3 +102,19 @@ fn a_copy_leaves_a_late_source_and_asks_for_more_at_a_time_if_both_are_late() {
     assert!(copying_ms(&[1]).max(copying_ms(&[2])) < 300);
     assert!(copying_ms(&[1, 2]) < 2500);
 }
+
+#[test]
+fn a_copy_takes_no_trip_for_each_small_table_or_each_time_that_one_has_grown() {
+    let mut rig = Rig::new(4);
+    let grown = |_| {
+        let table = rig.create(1).table;
+        rig.command(farline_protocol::wire::message::Command::Grow(table, 100));
+        let shape = rig.describe().tables.last().expect("it exists").shape;
+        rig.add(shape);
+        shape
+    };
+    let tables = Vec::from_iter((0..30).map(grown));
+    rig.hosts.values_mut().for_each(|host| host.lag_ms = 10);
+    rig.crash(3);
+    rig.run_until(1500, |rig| tables.iter().all(|&table| rig.count_on(4, table) == Some(1)));
+}

@@ -127,3 +127,21 @@ fn the_names_go_with_their_last_table() {
     rig.command(Command::Drop(table.table));
     assert_eq!(rig.describe().rescued.edition().pages, 0);
 }
+
+#[test]
+fn a_distant_client_gets_several_messages_of_names_in_one_trip() {
+    let (mut rig, table) = rebuilding(6, 540_000, &[3]);
+    for first in (0..table.record_count).step_by(60_000) {
+        add_to(&mut rig, table, first + 1..first + 60_000);
+    }
+    let spare = rig.witnesses()[2];
+    crash_and_salvage(&mut rig, &[1, 2], spare);
+    assert!(rig.describe().rescued.edition().pages > 4 * 512);
+    rig.client = ClientEngine::new(1);
+    rig.client.introduce(rig.configuration.addresses());
+    rig.client_lag_ms = 400;
+    rig.begin_asking(Some(spare), &Request::Describe(None));
+    rig.run_until(FAILOVER_MS, |rig| rig.wire.iter().any(is_fetching_names));
+    rig.run_until(900, |rig| rig.client.has_done());
+    assert!(matches!(rig.await_response(), Response::Described(_)));
+}

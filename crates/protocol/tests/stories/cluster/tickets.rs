@@ -115,19 +115,46 @@ fn an_order_whose_answer_was_lost_is_not_carried_out_again_by_the_next_sequencer
     assert_eq!(tables(&mut rig), []);
 }
 
+fn is_store_to_3(message: &Message) -> bool {
+    message.to == 3 && matches!(message.request(), Some(Request::Store(_)))
+}
+
 /// Node 3 keeps an earlier cut from closing, and is not set aside since it answers all else.
 #[test]
 fn an_order_that_has_waited_for_a_cut_happens_only_if_its_client_still_runs() {
     for client_runs in [false, true] {
         let mut rig = Rig::new(3);
         tables(&mut rig);
-        rig.hold(|message| message.to == 3 && matches!(message.request(), Some(Request::Store(_))));
+        rig.hold(is_store_to_3);
         rig.send_stray(1, Request::Command(Command::Describe));
         rig.run(5);
         rig.begin_asking(None, &Request::Command(create(1, 1)));
-        rig.run(2000);
-        rig.hold(move |message| message.from == CLIENT && !client_runs);
+        rig.run(10);
+        let is_of_stopped_client = move |message: &Message| message.from == CLIENT && !client_runs;
+        rig.hold(move |message| is_store_to_3(message) || is_of_stopped_client(message));
+        rig.run(1990);
+        rig.hold(is_of_stopped_client);
         rig.run(200);
         assert_eq!((rig.maps.len(), rig.activity(1).table_bytes > 0), (1, client_runs));
     }
+}
+
+/// The members are asked whether they have addresses for a table of this size, so its order needs two cuts.
+#[test]
+fn a_table_is_made_though_every_cut_outlasts_a_ticket() {
+    let mut rig = Rig::new(3);
+    tables(&mut rig);
+    for cut in 0..4 {
+        rig.hold(is_store_to_3);
+        rig.send_stray(1, Request::Command(Command::Describe));
+        rig.run(10);
+        if cut == 0 {
+            rig.begin_asking(None, &Request::Command(create(300_000, 1)));
+        }
+        rig.send_stray(1, Request::Command(Command::Describe));
+        rig.run(2200);
+        rig.release();
+        rig.run(1);
+    }
+    assert_eq!((rig.maps.len(), rig.activity(1).table_bytes > 0), (1, true));
 }

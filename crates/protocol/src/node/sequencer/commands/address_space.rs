@@ -4,7 +4,7 @@
 //! address space is usually the same everywhere, so they would all wait together.
 
 use crate::Time;
-use crate::model::ids::MemberIndex;
+use crate::model::ids::{MemberIndex, OrderId};
 use crate::model::metadata::Metadata;
 use crate::node::context::{Role, RpcId, SPARE_ADDRESS_BYTES, Shared, purpose};
 use crate::timing::RETRY_INTERVAL;
@@ -16,13 +16,20 @@ use farline_verbs::{Outbox, Region};
 /// more to spare.
 const UNASKED_BYTES: u64 = 16 << 20;
 
+/// For whom the members are asked. An order stays the same when it comes back with a new ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    Order(OrderId),
+    Rpc(RpcId),
+}
+
 /// One question is under way at a time.
 #[derive(Debug, Default)]
 pub struct AddressSpace(Option<Question>);
 
 #[derive(Debug)]
 struct Question {
-    caller: RpcId,
+    caller: Caller,
     bytes: u64,
     serial: u32,
     /// The members to which it has yet to be sent, and when.
@@ -38,7 +45,7 @@ impl AddressSpace {
         shared: &mut Shared,
         role: &Role,
         metadata: &Metadata,
-        caller: RpcId,
+        caller: Caller,
         bytes: u64,
     ) -> Result<bool, Rejection> {
         let reserved_bytes: u64 = metadata.tables.values().map(|entry| entry.shape.reserved_bytes()).sum();

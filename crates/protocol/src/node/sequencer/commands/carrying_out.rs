@@ -1,11 +1,12 @@
 //! Turns a command into the events of a cut, or says why it must wait or can never be carried out.
 
+use super::address_space::Caller;
 use super::queue::Waiter;
 use super::{Commands, Owed, is_in_use, restore, tables};
 use crate::model::activity::Eviction;
 use crate::model::ids::Incarnation;
 use crate::model::metadata::{Event, Pin};
-use crate::node::context::{Role, RpcId, Shared};
+use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
 use crate::wire::message::{
@@ -34,8 +35,9 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
-        &(caller, ref command, fence): &Waiter,
+        &(rpc, ref command, fence): &Waiter,
     ) -> Result<Option<Owed>, Box<Response>> {
+        let caller = fence.map_or(Caller::Rpc(rpc), |(fence, _)| Caller::Order(fence.order));
         let Some((fence @ Fence { order, sent_after, .. }, until)) = fence else {
             return self.carry_out(shared, role, draft, sessions, caller, command);
         };
@@ -57,7 +59,7 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
-        caller: RpcId,
+        caller: Caller,
         command: &Command,
     ) -> Result<Option<Owed>, Box<Response>> {
         // Until then any node may clear its map. Without cuts no table is made in any case.
@@ -224,7 +226,7 @@ impl Commands {
         shared: &mut Shared,
         role: &Role,
         draft: &Draft,
-        caller: RpcId,
+        caller: Caller,
         bytes: u64,
     ) -> Result<bool, Box<Response>> {
         Ok(self

@@ -1,5 +1,6 @@
 //! Dropping tables. That evicts every writer, so drops and writers take turns: otherwise a client that keeps dropping
-//! tables would keep any update from happening that takes longer than the gap between two drops.
+//! tables would keep any update from happening that takes longer than the gap between two drops. A writer whose turn was too
+//! short gives its next session a scope, and is then spared.
 
 use super::queue::Queue;
 use crate::Time;
@@ -54,15 +55,16 @@ impl Drops {
             let (before, until) = (draft.metadata.next_incarnation, shared.now + DROP_DELAY_MAX);
             self.dropping = Dropping::Yielding { before, until };
         }
+        let concerned = sessions.concerned_by_drop(draft, &tables);
         if let Dropping::Yielding { before, until } = self.dropping
-            && sessions.any_waits_for_its_turn(before)
+            && concerned.iter().any(|&writer_id| sessions.waits_for_its_turn(writer_id, before))
             && !shared.is_due(until)
         {
             return false;
         }
         // An update that only adds to counters would never notice that its table is gone.
-        if Rule::R14.holds() {
-            sessions.evict_all(shared, draft, Eviction::TableDropped);
+        for writer_id in concerned.into_iter().filter(|_| Rule::R14.holds()) {
+            sessions.evict(shared, draft, writer_id, Eviction::TableDropped);
         }
         if draft.combiner.owes(|_| true) {
             self.dropping = Dropping::Clearing;

@@ -98,6 +98,8 @@ pub struct Commands {
     control: Arc<Region>,
     waiting: Queue,
     tickets: Tickets,
+    /// No waiting order's ticket runs out before this.
+    first_expiry: Time,
     address_space: AddressSpace,
     confirmation: Confirmation,
     drops: Drops,
@@ -111,6 +113,7 @@ impl Commands {
             control: Arc::clone(&applier.control),
             waiting: Queue::new(),
             tickets: Tickets::default(),
+            first_expiry: Time::MAX,
             address_space: AddressSpace::default(),
             confirmation: Confirmation::default(),
             drops: Drops::default(),
@@ -133,12 +136,29 @@ impl Commands {
         if self.waiting.len() >= COMMANDS_MAX {
             return Some(Response::Busy(format!("the sequencer has {COMMANDS_MAX} orders waiting already")));
         }
+        self.first_expiry = self.first_expiry.min(until.unwrap_or(Time::MAX));
         self.waiting.push_back((rpc, command, fence.zip(until)));
         None
     }
 
     fn issue_ticket(&mut self, now: Time, fence: Fence) -> Response {
         self.tickets.issue(now, fence.order, self.epoch, CutNumber(self.control.load(control::CLOSED)))
+    }
+
+    /// An order whose ticket has run out goes back for another at once. If that waited for the next cut, the new ticket
+    /// could run out during that cut too.
+    fn renew_tickets(&mut self, shared: &mut Shared) {
+        if !shared.is_due(self.first_expiry) {
+            return;
+        }
+        for waiter @ (rpc, _, fence) in std::mem::take(&mut self.waiting) {
+            match fence.filter(|&(_, until)| shared.is_due(until)) {
+                Some((fence, _)) => shared.respond(rpc, &self.issue_ticket(shared.now, fence)),
+                None => self.waiting.push_back(waiter),
+            }
+        }
+        let expiries = self.waiting.iter().filter_map(|(.., fence)| fence.map(|(_, until)| until));
+        self.first_expiry = expiries.min().unwrap_or(Time::MAX);
     }
 
     pub fn drop_abandoned(&mut self, shared: &mut Shared, is_abandoned: impl Fn(RpcId) -> bool) {
@@ -165,6 +185,7 @@ impl Commands {
     }
 
     pub fn drive(&mut self, shared: &mut Shared, role: &Role, outbox: &mut Outbox) {
+        self.renew_tickets(shared);
         self.address_space.drive(shared, role, outbox);
     }
 

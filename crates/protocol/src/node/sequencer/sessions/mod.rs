@@ -14,7 +14,7 @@ use super::imaging::Imaging;
 use crate::Time;
 use crate::map::Opened;
 use crate::model::activity::Eviction;
-use crate::model::ids::{Incarnation, WriterId};
+use crate::model::ids::{BatchNumber, Incarnation, TableId, WriterId};
 use crate::model::limits::{COMBINER_ID, WRITERS_MAX};
 use crate::model::metadata::{Advance, Event};
 use crate::model::update::Outcome;
@@ -23,6 +23,7 @@ use crate::node::context::{Role, Shared};
 use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
+use crate::wire::scope::Scope;
 use evictions::Evictions;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
@@ -120,9 +121,26 @@ impl Sessions {
         self.settling.is_overdue(now, draft.metadata.sessions[&COMBINER_ID].1.last_batch)
     }
 
-    /// Whether a writer that had joined again `before` this one has yet to have an update decided.
-    pub fn any_waits_for_its_turn(&self, before: Incarnation) -> bool {
-        self.writers.values().any(|it| it.incarnation < before && it.waits_for_its_turn())
+    /// R14: the writers that must be evicted if `tables` go. One that waits for its turn is spared if its scope has none of
+    /// them, unless the arbiter or the combiner has some of its work, since those forget tables only when they are idle.
+    pub fn concerned_by_drop(&self, draft: &Draft, tables: &[TableId]) -> Vec<WriterId> {
+        let is_spared = |writer_id, it: &Watched| {
+            let scope = Scope::from_line(self.control.read_line(control::scope(writer_id)), it.incarnation);
+            scope.is_some_and(|scope| !tables.iter().any(|&table| scope.has(table)))
+                && it.waits_for_its_turn()
+                && it.docket.is_empty()
+                && !draft.combiner.has_undecided(it.incarnation)
+        };
+        self.writers
+            .iter()
+            .filter(|&(&writer_id, it)| !is_spared(writer_id, it))
+            .map(|(&writer_id, _)| writer_id)
+            .collect()
+    }
+
+    /// Whether a writer had joined again `before` this one, and has yet to have an update decided.
+    pub fn waits_for_its_turn(&self, writer_id: WriterId, before: Incarnation) -> bool {
+        self.writers.get(&writer_id).is_some_and(|it| it.incarnation < before && it.waits_for_its_turn())
     }
 
     /// Begins a cut with the batches that are ready, and evicts the writers that keep others waiting.
@@ -227,7 +245,10 @@ impl Sessions {
         draft.record(Event::Join(writer_id, incarnation));
         self.standing.insert(incarnation);
         self.free_ids.remove(&writer_id);
-        self.writers.insert(writer_id, Watched::new(now, self.running, incarnation, previous));
+        let last = previous.and_then(|previous| draft.metadata.departed.last_batch(previous));
+        let mut watched = Watched::new(now, self.running, incarnation, previous);
+        watched.may_be_far = last == Some(BatchNumber(0));
+        self.writers.insert(writer_id, watched);
         Ok(Session { writer_id, incarnation })
     }
 

@@ -2,7 +2,7 @@
 
 use super::room::Turns;
 use crate::model::activity::Totals;
-use crate::model::bounded::Ruling;
+use crate::model::bounded::{RULING_BYTES_MAX, Ruling, SHARED_RULING_BYTES};
 use crate::model::ids::BatchNumber;
 use crate::model::metadata::Metadata;
 use crate::node::arbiter::{Arbiter, Case, Heard, Obstacle};
@@ -27,17 +27,23 @@ pub struct Taken {
 /// The arbiter's time is shared out with the room for rulings: so many steps count as a byte.
 const STEPS_PER_BYTE: usize = 32;
 
+/// Whether a writer may have more rulings kept than it is sure of. If not, it must take some before the next is made.
+pub fn has_shared_room(metadata: &Metadata) -> bool {
+    let kept = metadata.sessions.values().map(|(_, it)| it.ruling_bytes(it.last_batch));
+    kept.map(|bytes| bytes.saturating_sub(RULING_BYTES_MAX)).sum::<usize>() < SHARED_RULING_BYTES
+}
+
 /// The petitions of one writer's next batches, which are ready and have had to wait.
 #[derive(Debug, Default)]
 pub struct Docket(BTreeMap<BatchNumber, Case>);
 
 impl Docket {
-    /// `turns` has the room that is left for rulings.
+    /// `turns` has the room that is left for rulings in the cut, and `has_shared_room` is that of the metadata.
     pub fn take(
         &mut self,
         draft: &mut Draft,
         inboxes: &Region,
-        turns: &mut Turns,
+        (turns, has_shared_room): (&mut Turns, bool),
         totals: &mut Totals,
         (writer, ready): (Session, RangeInclusive<u64>),
     ) -> Taken {
@@ -47,8 +53,15 @@ impl Docket {
             let posted = Posted::find(inboxes, writer, batch);
             if let Some(posted) = posted.filter(|posted| posted.has_petition()) {
                 // B5: the combiner's changes would be applied after these, though they were counted before.
-                let may_be_heard =
+                let has_turn =
                     taken.obstacle.is_none() && !(draft.combiner.holds_up_a_petition() && Rule::B5.holds());
+                let kept_bytes = draft.metadata.sessions[&writer.writer_id].1.ruling_bytes(batch);
+                let may_be_heard = |petition: &Petition| {
+                    has_turn
+                        && (has_shared_room
+                            || petition.is_blind()
+                            || kept_bytes + petition.ruling_bytes() <= RULING_BYTES_MAX)
+                };
                 let words = || posted.petition(inboxes);
                 match self.hear(draft, batch, words, may_be_heard, &mut take_room) {
                     Ok(Heard { ruling, guarded, refused }) => {
@@ -104,11 +117,11 @@ impl Docket {
         draft: &mut Draft,
         batch: BatchNumber,
         words: impl FnOnce() -> Vec<u64>,
-        may_be_heard: bool,
+        may_be_heard: impl Fn(&Petition) -> bool,
         mut take_room: impl FnMut(usize) -> bool,
     ) -> Result<Heard, Obstacle> {
         let waits = match self.0.get_mut(&batch) {
-            Some(case) => !may_be_heard || draft.arbiter.still_lacks(case),
+            Some(case) => !may_be_heard(&case.petition) || draft.arbiter.still_lacks(case),
             None => draft.arbiter.is_behind(),
         };
         if waits || !take_room(0) {
@@ -117,7 +130,7 @@ impl Docket {
         let case = self.0.remove(&batch).or_else(|| Petition::from_words(&words()).map(Case::new));
         let mut case = case.ok_or(Obstacle::Malformed)?;
         take_room(case.petition.steps() / STEPS_PER_BYTE);
-        let result = if may_be_heard {
+        let result = if may_be_heard(&case.petition) {
             draft.arbiter.hear(draft.metadata, &mut case, draft.cut.number)
         } else {
             draft.arbiter.prepare(draft.metadata, &mut case).and(Err(Obstacle::Waits))

@@ -1,8 +1,9 @@
 //! Reads the writers' ready lines: which batches are ready, and how long ago each writer is known to have run.
 
 use super::Sessions;
-use super::petitions::Taken;
+use super::petitions::{self, Taken};
 use crate::model::activity::Statistics;
+use crate::model::bounded::TAKEN_RULING_BYTES_MAX;
 use crate::model::ids::{BatchNumber, WriterId};
 use crate::model::limits::BATCHES_IN_FLIGHT;
 use crate::model::metadata::{Advance, Event, Metadata};
@@ -49,6 +50,7 @@ impl Sessions {
         let has_stood_still = || LiveClock::read(shared.live_clock.as_ref(), now) >= now + ASSURANCE_MAX;
         let (mut silent, mut advances, mut learnt) = (Vec::new(), Vec::new(), Vec::new());
         self.room.begin_cut(self.writers.len());
+        let has_shared_room = petitions::has_shared_room(draft.metadata);
         // R13: no lock keeps a change of a counter from overtaking the combiner's.
         let would_overtake = self.leaves_out_an_overdue_update(now, draft) && Rule::R13.holds();
         for (&writer_id, watched) in &mut self.writers {
@@ -66,7 +68,7 @@ impl Sessions {
             let is_old = now > watched.counted_from() + READY_AGE_MAX;
             let is_news = is_own && !is_old && heartbeat != watched.heartbeat;
             if is_news {
-                (watched.heartbeat, watched.heard) = (heartbeat, self.running);
+                (watched.heartbeat, watched.heard) = (heartbeat, self.running.max(watched.heard));
             }
             if self.running >= watched.heard + PATIENCE
                 || (is_old && draft.combiner.has_undecided(watched.incarnation))
@@ -83,6 +85,11 @@ impl Sessions {
             }
             // It knows its new incarnation only from the answer that brought the account of the last.
             learnt.extend(watched.previous.take());
+            let reported = BatchNumber(ready.saturating_sub(told.unreported.into()));
+            let taken_bytes = draft.metadata.sessions[&writer_id].1.ruling_bytes(reported);
+            if is_own && taken_bytes > if has_shared_room { TAKEN_RULING_BYTES_MAX } else { 0 } {
+                draft.record(Event::RulingsTaken(writer_id, reported));
+            }
             let (writer, session_outcome) = (
                 Session { writer_id, incarnation: watched.incarnation },
                 &draft.metadata.sessions[&writer_id].1,
@@ -97,8 +104,13 @@ impl Sessions {
             let imaged = if watched.is_put_off { wanted } else { self.imaging.pursue(writer, wanted) };
             watched.is_put_off |= imaged < wanted;
             let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
-            let Taken { last: batch, obstacle, has_guarded } =
-                watched.docket.take(draft, &self.inboxes, &mut self.room.rulings, totals, batches);
+            let Taken { last: batch, obstacle, has_guarded } = watched.docket.take(
+                draft,
+                &self.inboxes,
+                (&mut self.room.rulings, has_shared_room),
+                totals,
+                batches,
+            );
             watched.is_put_off |= obstacle.is_some();
             watched.has_guarded |= has_guarded;
             silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));

@@ -4,6 +4,7 @@ use super::petitions::Docket;
 use crate::Time;
 use crate::model::activity::Statistics;
 use crate::model::ids::Incarnation;
+use crate::timing::{PATIENCE, READY_AGE_MAX};
 use crate::wire::heartbeat::Heartbeat;
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ pub struct Watched {
     /// The incarnation before, until the writer shows that it has been told what became of that.
     pub(super) previous: Option<Incarnation>,
     has_rejoined: bool,
+    /// Whether its last session ended before it had a batch in a cut.
+    pub(super) may_be_far: bool,
     /// Whether the arbiter has decided any of its updates.
     pub(super) has_guarded: bool,
     pub(super) docket: Docket,
@@ -46,6 +49,7 @@ impl Watched {
             incarnation,
             previous,
             has_rejoined: previous.is_some(),
+            may_be_far: false,
             has_guarded: false,
             docket: Docket::default(),
             looked_at: 0,
@@ -61,9 +65,11 @@ impl Watched {
         }
     }
 
-    /// It is being told that it has joined.
+    /// It is being told that it has joined. Two round trips pass before a line of its bears a reading, and only from then on do
+    /// good lines follow each other closely, however far away it is.
     pub(super) fn welcome(&mut self, now: Time, running: Duration) {
-        (self.joined_at, self.alive_at, self.heard, self.is_welcomed) = (now, now, running, true);
+        let heard = if self.may_be_far { running + 2 * READY_AGE_MAX - PATIENCE } else { running };
+        (self.joined_at, self.alive_at, self.heard, self.is_welcomed) = (now, now, heard, true);
     }
 
     /// Whether it has yet to be told that. It then has no update under way, however long it waits.
