@@ -16,7 +16,6 @@ use super::window::Portion;
 use crate::Time;
 use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
-use crate::model::bounded::{RULING_BYTES_MAX, UNTAKEN_RULING_BYTES_MAX};
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::table::Place;
 
@@ -29,11 +28,9 @@ impl Writer {
         self.under_way_bytes() < self.window.bytes()
     }
 
-    /// A batch needs a place in the inboxes, and the metadata has room for only so much of its rulings.
+    /// A batch needs a place in the inboxes.
     fn has_place_for_a_batch(&self) -> bool {
-        let ruling_bytes: usize = self.batches.iter().map(|batch| batch.petitioning.ruling_bytes()).sum();
         self.batches.len() < BATCHES_IN_FLIGHT
-            && ruling_bytes + RULING_BYTES_MAX <= UNTAKEN_RULING_BYTES_MAX
             && self
                 .acknowledgements
                 .occupancy

@@ -231,7 +231,7 @@ impl Copier {
         let turn = |shard| self.postponed.iter().position(|&other| other == shard);
         let (shard, follower) =
             partial.min_by_key(|&(shard, follower)| (turn(shard), follower.has_yet_to_begin()))?;
-        let (mut slots_left, mut bytes_left) = (self.run_slots, self.pace.bytes);
+        let (mut slots_left, mut bytes_left) = (self.run_slots * self.pace.growth(), self.pace.bytes);
         let mut run = Run { end: Position::start_of(shard), stretches: Vec::new() };
         for (&Store { shape, .. }, range) in follower.uncopied(tables) {
             let slots_each =

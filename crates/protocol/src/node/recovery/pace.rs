@@ -47,6 +47,11 @@ impl Pace {
         }
     }
 
+    /// How many times the usual size a READ has grown to.
+    pub fn growth(&self) -> u64 {
+        self.bytes.div_ceil(self.usual_bytes)
+    }
+
     pub fn time_of(&self, source: MemberIndex) -> Duration {
         self.times.get(&source).copied().unwrap_or(UNTRIED)
     }
