@@ -124,9 +124,14 @@ pub fn in_comment(comments: &[u8], reading: &Reading) -> Option<Row> {
     commented(comments, reading).find(has_usual_titles)
 }
 
+/// Those that make a sentence of a comment, since no column has such a title.
+const LINKING_WORDS: &str = "of is are per the and";
+
 /// For rows that are to be read as two vertices and a weight. Words that say otherwise may be titles, or a sentence.
 pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
-    for row in commented(comments, reading).filter(|row| row.width() == 3) {
+    let may_be_titles =
+        |row: &Row| row.width() == 3 && !row.filled().any(|word| is_among(word, LINKING_WORDS));
+    for row in commented(comments, reading).filter(may_be_titles) {
         let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
         let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
         ensure!(

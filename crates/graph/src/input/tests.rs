@@ -197,6 +197,8 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("", "a b {'Weight': 2}\nb c {'weight': 0.5, 'Weight': 3}\nc a {}\n", WEIGHTED),
         ("", ",user,friend\n0,7,8\n0,7,9\n1,5,6\n", "5-6:1 7-8:1 7-9:1"),
         ("", ",user,friend\n0,7,8\n1,5,6\n0,7,9\n1,3,4\n", "3-4:1 5-6:1 7-8:1 7-9:1"),
+        ("", "# count of calls\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
+        ("", "# weights are counts\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
         ("", ",user,friend\nmon,7,8\ntue,5,6\n", "5-6:1 7-8:1"),
         ("1,2,3", ",friend,similarity\na,b,2\nb,c,0.5\nc,a,1\n", WEIGHTED),
         ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
@@ -207,6 +209,18 @@ fn layouts_that_leave_no_doubt_are_read() {
     ] {
         assert_eq!(edges(text, options).as_deref(), Ok(expected), "{text:?}");
     }
+}
+
+#[test]
+fn the_index_of_joined_and_thinned_frames_is_told_from_the_rows_of_a_thinned_matrix() {
+    let file = |other: fn(u64) -> u64| {
+        let rows = (0..90).filter(|row| row % 7 != 3);
+        let lines = rows.map(|row| format!("{},{},{}\n", row % 30, other(row), 5000 + row * 37 % 80));
+        format!(",user,friend\n{}", String::from_iter(lines))
+    };
+    let joined = file(|row| 1000 + row * 11 % 70);
+    assert_eq!(edges(&joined, ""), Ok(edges(&joined, "2,3").unwrap()));
+    assert!(edges(&file(|row| row / 30), "").unwrap_err().contains("do not show which columns"));
 }
 
 #[test]
