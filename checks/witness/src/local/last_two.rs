@@ -35,7 +35,7 @@ impl Stage<'_> {
         let (away, last_two) = machines.split_at(machines.len() - 2);
         let has_missed = self.with_scribe(|stage| {
             let (mut watcher, mut absences) = (Watcher::new(&stage.cluster.name)?, Absences::default());
-            let (mut from, mut epoch) = (0, 0);
+            let (mut from, mut to, mut epoch) = (0, 0, 0);
             for (index, &machine) in away.iter().enumerate() {
                 let (way, to_follow) = (stage.draw_way(&absences, false), away.len() - 1 - index);
                 from = stage.clock.now();
@@ -52,10 +52,11 @@ impl Stage<'_> {
                 };
                 let status = watcher.await_status(60, is_done);
                 epoch = status.context("a node was not set aside and replaced in 60 s")?.epoch;
-                stage.rest_up_to(if is_hasty { 200 } else { 2000 });
+                to = stage.rest_without(&away[..=index], if is_hasty { 200 } else { 2000 })?;
             }
             // The signal takes a moment to reach every thread.
-            stage.note("only two nodes within reach", Harm::TooFew, &[], from + 100 * MILLISECOND_NS)?;
+            let span = crate::recording::Span { from: from + 100 * MILLISECOND_NS, to };
+            stage.note_span("only two nodes within reach", Harm::TooFew, &[], span)?;
             if decline == Decline::Returning {
                 stage.bring_back(&mut absences)?;
                 stage.rest_up_to(500);

@@ -27,8 +27,8 @@ impl Stage<'_> {
         rest(100);
         let from = self.clock.now();
         ensure!(self.await_trailing(machine)?, "one of three nodes was not set aside");
-        self.rest_up_to(2000);
-        self.note("only two nodes left", Harm::TooFew, &[], from)
+        let to = self.rest_without(&[machine], 2000)?;
+        self.note_span("only two nodes left", Harm::TooFew, &[], crate::recording::Span { from, to })
     }
 
     /// The spares are nodes that were started after the third was set aside.

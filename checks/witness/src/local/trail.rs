@@ -110,10 +110,20 @@ impl Stage<'_> {
 
     /// From no time up to `most_ms`. Half the time each doubling is as likely, which favours the shortest.
     pub(super) fn rest_up_to(&mut self, most_ms: u64) {
+        rest(self.draw_rest(most_ms));
+    }
+
+    /// The same while too few nodes are active. Gives the last moment at which none of those `away` had been taken back.
+    pub(super) fn rest_without(&mut self, away: &[usize], most_ms: u64) -> Result<i64> {
+        let gap_ms = self.draw_rest(most_ms);
+        self.until_taken_back(away, 1, || rest(gap_ms))
+    }
+
+    fn draw_rest(&mut self, most_ms: u64) -> u64 {
         let short_ms = (most_ms as f64).powf(self.random.f64()) as u64 - 1;
         let gap_ms = if self.random.bool() { short_ms } else { self.random.u64(..most_ms) };
         eprintln!("  {gap_ms} ms pass");
-        rest(gap_ms);
+        gap_ms
     }
 
     pub(super) fn kill(&mut self, machines: &[usize]) -> Result<()> {
