@@ -4,4 +4,17 @@ A model that tested the fix of bug 189 found it. During a fork the watcher block
 it does a stop. Allowing for the watcher's page faults mended it with 1 GiB of heap. With 3 GiB three calls of four still
 failed, and the cause of that has not been traced.
 
-It is open, and `checks/known/fork-counts-as-a-pause.py` shows it. The fix of bug 189 stays, since that bug gave a wrong answer.
+**Cause.** A trace of the watcher's counts showed one block for each fork, however many page faults came with it. So the count was
+right. But a fork of 3 GiB took 76 to 333 ms on a busy core, and any gap of over 250 ms was a stop. The guess that the watcher
+also waited for the allocator's lock was wrong.
+
+**Fix.** Handlers of `pthread_atfork` count the forks, and the processor time of the thread that makes each. A fork of 10 ms or more
+allows for one block, and its time is added to the 250 ms. Page faults are no longer allowed for. That closes a hole, since any
+page fault of the watcher, such as the kernel's balancing of memory causes, could hide a brief stop.
+
+**Not built.** The whole process's time cannot stand for the fork's, since many busy threads would then excuse a real stop. A third
+thread that sleeps for ever would be woken only by stops, and so tell them exactly. The guide promises at most two threads.
+
+**Tests.** `only_a_long_fork_excuses_one_block_and_its_own_length` and `a_page_fault_hides_no_stop` in `lookout.rs`.
+
+**What is left.** If a long fork does not block the watcher, a brief stop in the same 20 ms passes for that block.

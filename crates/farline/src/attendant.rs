@@ -13,6 +13,7 @@ use crate::shared::{SLOWEST_PACE, Shared, TAKEOVER_AFTER, TOP_PACE};
 use crate::stops::Stops;
 use farline_protocol::Time;
 use farline_protocol::timing::EXPIRY_INTERVAL;
+use farline_transport::Waker;
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use once_cell::race::OnceBox;
 use rustix::event::{Timespec, poll};
@@ -39,7 +40,8 @@ struct Duties {
     /// Zero while the watcher keeps looking.
     asleep_until: AtomicTime,
     is_over: AtomicBool,
-    watcher: OnceLock<Thread>,
+    /// Once there is a watcher.
+    waker: OnceLock<Waker>,
 }
 
 /// Where a process keeps its attendant. A forked child has none of its parent's threads, and one of them may have held
@@ -73,10 +75,12 @@ impl Attendant {
         let new = || Arc::new(Attendant(Arc::new(Duties { origin: since_boot(), ..Duties::default() })));
         let attendant = kept.upgrade().unwrap_or_else(new);
         *kept = Arc::downgrade(&attendant);
-        if attendant.0.watcher.get().is_none()
-            && let Some(watcher) = attendant.0.spawn("farline-watcher", Duties::watch)
+        if attendant.0.waker.get().is_none()
+            && let Ok(waker) = Waker::new()
+            && let own = waker.clone()
+            && attendant.0.spawn("farline-watcher", move |duties| duties.watch(&own)).is_some()
         {
-            attendant.0.watcher.get_or_init(|| watcher).unpark();
+            attendant.0.waker.get_or_init(|| waker).wake();
         }
         attendant
     }
@@ -115,7 +119,7 @@ impl Attendant {
     #[inline]
     pub fn be_awake_by(&self, moment: Time) {
         if moment < self.0.asleep_until.get() {
-            self.0.watcher.get().inspect(|watcher| watcher.unpark());
+            self.0.waker.get().inspect(|waker| waker.wake());
         }
     }
 }
@@ -123,23 +127,23 @@ impl Attendant {
 impl Drop for Attendant {
     fn drop(&mut self) {
         self.0.is_over.store(true, SeqCst);
-        self.0.watcher.get().inspect(|watcher| watcher.unpark());
+        self.0.waker.get().inspect(|waker| waker.wake());
     }
 }
 
 impl Duties {
-    fn watch(self: Arc<Duties>) {
+    /// It sleeps only in `poll`. A freezer may take a thread in an ordinary sleep as it lies, which the lookout would miss.
+    fn watch(self: Arc<Duties>, waker: &Waker) {
         let carrier = LazyLock::new(|| self.spawn("farline-carrier", Duties::carry));
         let mut lookout = Lookout::new(&self.stops, || self.now());
         let interval = Timespec::try_from(LOOK_INTERVAL).expect("it is short");
         while !self.is_over.load(SeqCst) {
-            // A freezer may take a thread in an ordinary sleep as it lies, which the lookout would miss.
             let now = lookout.around(|| _ = poll(&mut [], Some(&interval)));
             let due = self.next_turn(Time::ZERO);
             if due <= now {
                 carrier.as_ref().map_or_else(|| self.take_turns(now), Thread::unpark);
             } else if self.has_nothing_in_hand(now, due) {
-                lookout.around(|| self.sleep(now));
+                lookout.around(|| self.sleep(now, waker));
             }
         }
         LazyLock::get(&carrier).and_then(Option::as_ref).inspect(|carrier| carrier.unpark());
@@ -151,12 +155,12 @@ impl Duties {
     }
 
     /// Whoever brings work after the look that this takes finds the watcher asleep, and wakes it.
-    fn sleep(&self, now: Time) {
+    fn sleep(&self, now: Time, waker: &Waker) {
         self.asleep_until.set(Time::MAX);
         let due = self.next_turn(Time::ZERO);
         if self.has_nothing_in_hand(now, due) {
             self.asleep_until.set(due);
-            thread::park_timeout(due - now);
+            waker.wait(due - now);
         }
         self.asleep_until.set(Time::ZERO);
     }
@@ -205,7 +209,11 @@ impl Duties {
     }
 
     /// The thread takes none of the program's signals, not even in its first moment. It keeps those of its own faults.
-    fn spawn(self: &Arc<Duties>, name: &str, work: fn(Arc<Duties>)) -> Option<Thread> {
+    fn spawn(
+        self: &Arc<Duties>,
+        name: &str,
+        work: impl FnOnce(Arc<Duties>) + Send + 'static,
+    ) -> Option<Thread> {
         let (duties, mut blocked) = (Arc::clone(self), SigSet::all());
         [Signal::SIGSEGV, Signal::SIGBUS].into_iter().for_each(|fault| blocked.remove(fault));
         let before = blocked.thread_swap_mask(SigmaskHow::SIG_BLOCK).expect("the mask is valid");

@@ -14,8 +14,7 @@ use farline_config::ClusterName;
 use farline_protocol::Time;
 use farline_protocol::timing::PROMISED_SETTLING;
 use farline_protocol::wire::message::ClientMetadata;
-use farline_protocol::wire::version::PROTOCOL;
-use farline_transport::{Secret, machine_back_off};
+use farline_transport::machine_back_off;
 use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -50,10 +49,7 @@ impl Connection {
         };
         let name =
             cluster.parse().and_then(|it: ClusterName| it.identified()).map_err(|error| fail(&error))?;
-        let secret = Secret::from_bytes(name.secret().map_err(|error| fail(&error))?)
-            .with_protocol(PROTOCOL)
-            .with_cluster(name.name_on_links())
-            .with_tls(name.uses_tls().map_err(|error| fail(&error))?);
+        let secret = crate::knock::secret_of(&name).map_err(|error| fail(&error))?;
         // A process that is short of threads cannot do without this one.
         let lookup = Lookup::start(&name).map_err(|error| fail(&error))?;
         let attendant = Attendant::of_this_process();

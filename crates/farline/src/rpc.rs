@@ -2,6 +2,7 @@
 //!
 //! They expose the protocol's messages, which change with its version, so they are no part of the stable API.
 
+pub use crate::knock::denials;
 pub use crate::random::draw as draw_random;
 
 use crate::{Client, Error, Options, Result, Table};

@@ -45,10 +45,10 @@ impl Stops {
     }
 
     /// Forgets the waits for a core that have `ended` then, of a process that nothing has stopped `since` a moment.
-    pub fn take_back(&self, since: Time, ended: RangeInclusive<Time>) {
+    pub fn take_back(&self, since: Time, ended: RangeInclusive<Time>, longest: Time) {
         let mut gaps = self.gaps();
         let first = gaps.partition_point(|gap| gap.start < since || gap.end < *ended.start());
-        let is_wait = |gap: &mut Range<Time>| ended.contains(&gap.end) && is_brief(gap);
+        let is_wait = |gap: &mut Range<Time>| ended.contains(&gap.end) && gap.end - gap.start <= longest;
         self.changes.fetch_add(gaps.extract_if(first.., is_wait).count() as u64, SeqCst);
     }
 
@@ -101,7 +101,7 @@ mod tests {
         let stops = Stops::default();
         [100, 200, 600, 700, 800].into_iter().for_each(|now| stops.note(Time::from_millis(now)));
         let version = stops.version();
-        stops.take_back(Time::from_millis(50), Time::ZERO..=Time::from_millis(750));
+        stops.take_back(Time::from_millis(50), Time::ZERO..=Time::from_millis(750), CORE_WAIT_MAX);
         assert_eq!(since(&stops, 0), [span(0, 100), span(200, 600), span(700, 800)]);
         assert_ne!(stops.version(), version);
     }

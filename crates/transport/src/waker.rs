@@ -34,6 +34,12 @@ impl Waker {
         }
     }
 
+    /// Sleeps until it is woken, or for `timeout`.
+    pub fn wait(&self, timeout: Duration) {
+        wait_for(std::iter::once(self.interest()), timeout);
+        self.reset();
+    }
+
     /// Takes the pending wake. The caller looks for work afterwards, so a wake that is skipped
     /// between the two steps here has still been heard.
     pub(crate) fn reset(&self) {

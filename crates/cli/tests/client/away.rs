@@ -164,3 +164,23 @@ fn idle_clients_share_two_threads_which_sleep_take_no_signals_and_end_with_the_l
     wait_until("the threads have ended", || of_each_thread("Name:").is_empty());
     assert!(dropped.elapsed() < LONG);
 }
+
+/// A freezer takes a parked thread as it lies, and the kernel then counts no stop. To freeze one would take root.
+#[test]
+fn a_watcher_that_rests_does_not_park_as_the_carrier_does() {
+    if has_run_alone() {
+        return;
+    }
+    let cluster = cluster(Disorder::Mild);
+    let mut client = connect(&cluster);
+    let table = create(&mut client);
+    client.submit_update(0, increment(&table, 0)).unwrap();
+    wait_until("it is over", || client.next_completion().is_some_and(|it| is_committed(&it)));
+    sleep(Duration::from_millis(1500));
+    let call = |thread: String| {
+        let call = fs::read_to_string(format!("/proc/self/task/{thread}/syscall")).unwrap();
+        call.split_whitespace().next().unwrap().to_owned()
+    };
+    let [one, other] = <[_; 2]>::try_from(of_each_thread("Pid:")).unwrap().map(call);
+    assert_ne!(one, other);
+}

@@ -139,6 +139,19 @@ fn a_brief_stop_is_never_withdrawn() {
     }
 }
 
+#[test]
+fn a_lone_update_is_not_given_up_before_it_lapses() {
+    let mut rig = Rig::new(5);
+    let table = rig.create(4);
+    rig.add(table);
+    rig.begin_adding(table, 0..4);
+    stop_the_writer(&mut rig, &[1350]);
+    rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
+    let Some(Done::Update(_, ending)) = rig.client.next_done() else { panic!("it was an update") };
+    assert_eq!(ending.err(), None);
+    rig.assert_reads(table, 2);
+}
+
 /// The writer dies with its line on the way, which is young enough by its reading alone.
 #[test]
 fn a_line_is_not_taken_so_long_after_its_writers_first_stop_that_reads_were_let_pass() {
