@@ -4,7 +4,9 @@ use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
-use farline_protocol::model::job::{self, ALREADY_SCANNING, Job, JobResult, NO_DATA_DIRECTORY, UNKNOWN_JOB};
+use farline_protocol::model::job::{
+    self, ALREADY_SCANNING, Job, JobResult, NO_DATA_DIRECTORY, NO_THREAD, UNKNOWN_JOB,
+};
 use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
 use std::net::SocketAddr;
@@ -185,10 +187,10 @@ pub(crate) fn follow_jobs(
         let is_active = |address| map.as_ref().is_some_and(|map| is_active(map, address));
         for (address, reason) in failures {
             // A member that has just come back may have missed the start, or still be at a scan that went on without it.
-            // One without a disk must not keep the others from saving.
+            // One without a disk or a thread must not keep the others from saving.
             if failure == Failure::IsFatal
                 && is_active(address)
-                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY].contains(&reason.as_str())
+                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, NO_THREAD].contains(&reason.as_str())
             {
                 return Err(Error::Failed(describe(address, &reason)));
             }

@@ -16,6 +16,7 @@
 #[cfg(feature = "local")]
 pub mod local;
 
+mod admittance;
 mod catalogue;
 mod checkpoint;
 mod checksum;
@@ -39,6 +40,7 @@ mod stop;
 mod surveyed;
 mod uncounted;
 
+pub use admittance::mismatch_of_tls;
 pub use catalogue::{Catalogue, Listed, checkpoints};
 pub use checkpoint::{Checkpoint, Difference, KEEP, Verification};
 pub use checksum::verify_perhaps_old;

@@ -1,7 +1,10 @@
 //! What a status says of the records' safety: the last checkpoint, and whether nodes have restarted and lost their memory.
 
+use crate::jobs;
+use farline::{Client, Result};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::MemberIndex;
+use farline_protocol::model::job::{Job, JobResult};
 use farline_protocol::wire::message::Report;
 use serde::Serialize;
 use std::net::SocketAddr;
@@ -63,6 +66,20 @@ impl CheckpointStatus {
             failure: sequencer.and_then(|it| it.failure.clone()).or_else(on_a_node),
             without_data: all().filter(|(_, saving)| !saving.has_data).map(|(it, _)| it.address).collect(),
         }
+    }
+
+    /// A node reports what was on its disk when it started. This finds what has been put there since.
+    pub(crate) fn search_disks(&mut self, client: &mut Client, nodes: &[SocketAddr]) -> Result<()> {
+        let lists = nodes.iter().map(|&node| (node, Job::List { others: Vec::new(), described: None }));
+        let listed = jobs::try_jobs(client, "listing", lists, &mut |_| {})?.finished;
+        let folders = listed.into_iter().flat_map(|(_, result)| match result {
+            JobResult::Listed { folders, .. } => folders,
+            _ => Vec::new(),
+        });
+        let newest = folders.filter(|it| it.confirmed).max_by_key(|it| it.state);
+        (self.last, self.unix_milliseconds) =
+            newest.map(|it| (it.state.to_string(), it.unix_milliseconds)).unzip();
+        Ok(())
     }
 }
 

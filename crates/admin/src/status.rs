@@ -284,12 +284,16 @@ pub(crate) fn survey(client: &mut Client) -> Result<Status> {
         _ => None,
     };
     let mut reports = Vec::from_iter(map.members.iter().map(report));
-    let (checkpoint, outage) = (CheckpointStatus::of(&map, &reports), Outage::of(&map, &reports));
+    let (mut checkpoint, outage) = (CheckpointStatus::of(&map, &reports), Outage::of(&map, &reports));
     // A process that serves under another map has not been restarted, and has lost nothing.
     let serves_another = |(member, report): (&Member, &Option<Report>)| {
         report.as_ref().is_some_and(|it| it.node != member.id && it.activity.epoch.is_some())
     };
     let outage = outage.filter(|_| !map.members.iter().zip(&reports).any(serves_another));
+    // The advice would be to do without the records.
+    if let Some(outage) = outage.as_ref().filter(|_| checkpoint.last.is_none()) {
+        checkpoint.search_disks(client, &outage.restarted)?;
+    }
     let describe = |index: MemberIndex| {
         let (member, report) = (&map.members[index.index()], &mut reports[index.index()]);
         let own = report.take_if(|report| report.node == member.id);

@@ -233,3 +233,20 @@ fn the_nodes_unit_can_read_the_device_that_tells_a_copied_machine() {
         include_str!("../../../deploy/systemd/60-farline.rules").contains(r#""vmclock0", GROUP="farline""#)
     );
 }
+
+#[test]
+fn a_machine_that_differs_over_tls_is_refused_whether_it_is_new_or_comes_back() {
+    let machines = Machines::new(3);
+    let refuse = || {
+        fail(machines.start(2).env("FARLINE_TLS", "off"), "FARLINE_TLS must be the same");
+        wait_until("it has left nothing running", || machines.processes_on(2).is_empty());
+    };
+    (0..2).for_each(|machine| machines.start_together(machine..machine + 1));
+    refuse();
+    machines.start_together(2..3);
+    machines.await_output("status", WHOLE);
+    machines.power_off(2);
+    refuse();
+    machines.start_together(2..3);
+    machines.await_output("status", WHOLE);
+}

@@ -47,6 +47,12 @@ fn follow_until_settled(machine: &Machine) {
         if stage.is_ok() || cluster.config_store().read().is_ok() {
             heard = Instant::now();
         }
+        if matches!(stage, Ok(Stage::Founding(..) | Stage::Joining | Stage::Stalled(_)))
+            && !machine.has_arrived.load(Relaxed)
+            && let Some(refusal) = farline_admin::mismatch_of_tls(&cluster, plan.endpoint(0))
+        {
+            return machine.fail(anyhow!(refusal.to_string()));
+        }
         let mut lack = None;
         match stage {
             Ok(Stage::Due { checkpoint, failure }) => {

@@ -142,6 +142,8 @@ impl Plan {
         plan.settle_secret(join.is_some(), to_join)?;
         // A machine that has only begun an etcd of its own must not begin that again in another's cluster.
         if join.is_some() && !etcd_member::has_data(&plan) {
+            // It is refused before it has a seat in etcd.
+            farline_admin::mismatch_of_tls(&plan.cluster(), plan.endpoint(0)).map_or(Ok(()), Err)?;
             etcd_member::Member::new(plan.clone()).end_solitude()?;
         }
         moved.iter().try_for_each(etcd_member::remove_data)?;

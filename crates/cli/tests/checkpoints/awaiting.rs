@@ -145,3 +145,17 @@ fn dropped_tables_are_neither_restored_nor_offered_though_the_store_missed_the_s
     let is_restored = lab.farline("restore").output().unwrap().status.success();
     assert_eq!((is_offered, is_restored), (false, false));
 }
+
+#[test]
+fn status_advises_no_empty_start_if_a_checkpoint_has_reached_the_disks_since_the_nodes_started() {
+    let (lab, mut nodes) = serving();
+    let name = json(&mut lab.farline("checkpoint"))["name"].as_str().unwrap().to_owned();
+    let places = |node| [format!("data-{node}/checkpoint-{name}"), format!("away-{node}")];
+    let folders = (0..3).map(|node| places(node).map(|it| lab.sandbox.path(&it)));
+    let folders = Vec::from_iter(folders.filter(|[home, _]| home.exists()));
+    folders.iter().for_each(|[home, away]| std::fs::rename(home, away).unwrap());
+    assert!(cut_power_and_restart(&lab, &mut nodes).contains("--empty"));
+    folders.iter().for_each(|[home, away]| std::fs::rename(away, home).unwrap());
+    let advice = String::from_utf8(lab.farline("status").output().unwrap().stdout).unwrap();
+    assert!(advice.contains("this brings back the checkpoint") && !advice.contains("--empty"), "{advice}");
+}

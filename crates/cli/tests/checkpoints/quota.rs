@@ -12,7 +12,7 @@ use crate::common::{Sandbox, fail, succeed};
 use crate::lab::{Lab, create_tables, interrupt};
 
 /// Three nodes, with this library preloaded.
-fn lab_with(source: &str) -> Lab {
+pub fn lab_with(source: &str) -> Lab {
     let lab = Lab { sandbox: Sandbox::new() };
     let [folder, quota, shim] = ["", "quota", "shim.so"].map(|name| lab.sandbox.path(name));
     fs::write(lab.sandbox.path("shim.c"), source).unwrap();

@@ -333,3 +333,34 @@ fn a_cluster_without_tables_just_ends() {
     assert!(succeed(&mut lab.farline("stop")).contains("no tables to save"));
     assert_eq!(lab.sandbox.processes(), [0; 0]);
 }
+
+#[test]
+fn a_node_that_cannot_start_a_thread_keeps_no_other_from_saving() {
+    let lab = crate::quota::lab_with(include_str!("threadless.c"));
+    create_tables(&mut lab.client());
+    let (contents, victim) = (lab.contents(), calm_map(&lab.name()).members[1].clone());
+    std::fs::write(lab.sandbox.path(&victim.pid.to_string()), "").unwrap();
+    let stopped = json(&mut lab.farline("stop"));
+    assert!(stopped["checkpoint"]["absent"].as_array().unwrap().contains(&victim.address.to_string().into()));
+    lab.up(3);
+    succeed(&mut lab.farline("restore"));
+    assert!(lab.contents() == contents);
+}
+
+#[test]
+fn a_stop_ends_no_node_if_some_shard_is_on_no_disk() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    let start = |node| {
+        let data = if node == 0 { " --data data-0" } else { "" };
+        let options = format!("node --nodes 5 --machine m{node} --memory 1GiB --agent-threads 1{data}");
+        lab.farline(&options).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let mut nodes = await_service(&lab.sandbox, "lab", (0..5).map(start).collect());
+    create_tables(&mut lab.client());
+    let contents = lab.contents();
+    fail(&mut lab.farline("stop"), "some shards were scanned by no node");
+    assert!(nodes.iter_mut().all(|node| node.try_wait().unwrap().is_none()));
+    assert!(lab.contents() == contents);
+    succeed(&mut update(&lab));
+}

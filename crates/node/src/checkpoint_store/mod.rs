@@ -22,7 +22,8 @@ use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId, UNKNOWN_JOB,
+    Job, JobResult, NO_DATA_DIRECTORY, NO_THREAD, Present, Progress, Saved, Saving, ScanCommand, StateId,
+    UNKNOWN_JOB,
 };
 use farline_protocol::node::Scan;
 use farline_protocol::timing::STANDSTILL_MAX;
@@ -260,7 +261,8 @@ impl CheckpointStore {
             shared.result.get_or_init(|| result);
         });
         if let Err(error) = spawned {
-            tracker.result.get_or_init(|| Err(format!("cannot start a thread: {error}")));
+            tracing::warn!(%error, "cannot start the thread of a job");
+            tracker.result.get_or_init(|| Err(NO_THREAD.into()));
         }
     }
 }
