@@ -5,7 +5,8 @@ use farline_protocol::map::{Loss, Map, Position};
 use farline_protocol::model::ids::{Epoch, NodeId, ShardId};
 
 const RECORDS: u64 = 64;
-const COPIED: u64 = 24;
+/// What the first four READs of a copy bring.
+const COPIED: u64 = 2 + 4 + 8 + 8;
 
 /// Nodes 2 and 3 have crashed, and nodes 4 and 5 have copied some records from node 1. Then so many are updated.
 fn rebuilding(updated: u64) -> (Rig, Shape) {
