@@ -15,3 +15,16 @@ whose state lasts less than a trip. Neither was built alone.
 2.9 s for the longest of 25 reads.
 
 **Cost.** Such a client fetches one more word for each record, and its first read of hot records may still take about 3 s.
+
+## From further away
+
+A tester (a model) found that the first read still took 5 to 8 s from 0.3 s away or more. It spent six trips and 1.25 s on a way back
+that it could not finish.
+
+**Fix.** The first request that follows the links shows how many cuts are left, and how long a trip takes. If the rest would outlast
+the round's patience, the round ends at once. A read of few records then [has its slots pinned](bug-301-far-reader-ends-an-export.md). A larger one
+tries again with the links. More hops for each request were not taken: an agent would walk thousands of versions of each record, and
+that fails all the same where the recent ring comes round within a trip.
+
+**Test.** The story `a_first_read_of_hot_records_takes_a_few_trips_however_long_those_are`. With the tester's script at 0.4 s, the
+longest read fell from 5.3 s to 2.2. It is 0.8 s at 0.15 s, and 3.3 s at 0.6 s, with the opening of the connections.

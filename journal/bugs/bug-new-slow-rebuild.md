@@ -1,4 +1,4 @@
-# Open: grown tables are rebuilt slowly on a poor network
+# Grown tables are rebuilt slowly on a poor network
 
 Seed 8071005082 found it. Nothing is lost or wrong, and no operation waited for over 2.3 s.
 
@@ -18,4 +18,4 @@ every shard had three copies 16 s after the crashes, and replicas were still bei
 
 So the copy is probably bound by its round trips. A node has one READ under way at a time (`node/recovery/copying.rs`), and a grown table may need more of them. No fix was tried.
 
-**Test.** `checks/known/slow-rebuild.ron` is expected to fail.
+It was fixed later, as [bug 220](bug-220-large-fetches-and-grown-tables.md).

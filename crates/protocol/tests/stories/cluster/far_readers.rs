@@ -16,6 +16,8 @@ struct Story {
     /// How many other records each update changes besides the hot ones.
     others: u64,
     acknowledged: u64,
+    /// The way to one node opens only once in this time, so its records are too new when they are first fetched.
+    turn_ms: u64,
 }
 
 impl Story {
@@ -23,7 +25,7 @@ impl Story {
         let mut rig = Rig::with_many_shards(4);
         let table = rig.create(40_000);
         rig.assert_reads(table, 0);
-        let mut story = Story { rig, table, others, acknowledged: 0 };
+        let mut story = Story { rig, table, others, acknowledged: 0, turn_ms: 40 };
         story.update();
         story
     }
@@ -38,8 +40,7 @@ impl Story {
     }
 
     fn step(&mut self) {
-        // The way to one node is a little longer, so its records are too new when they are first fetched.
-        let is_shut = !self.rig.now_ms.is_multiple_of(40);
+        let is_shut = !self.rig.now_ms.is_multiple_of(self.turn_ms);
         self.rig.hold(move |message| is_shut && (message.from, message.to) == (rig::CLIENT, 1));
         self.rig.run(1);
         if let Some(done) = self.rig.neighbour().next_done() {
@@ -51,7 +52,7 @@ impl Story {
 
     /// Reads so many records, the hot ones first, and returns how long that took.
     fn read(&mut self, records: u64, mut meanwhile: impl FnMut(&mut Rig)) -> u64 {
-        while self.acknowledged == 0 || !self.rig.now_ms.is_multiple_of(40) {
+        while self.acknowledged == 0 || !self.rig.now_ms.is_multiple_of(self.turn_ms) {
             self.step();
         }
         let (began_ms, least) = (self.rig.now_ms, self.acknowledged);
@@ -62,7 +63,7 @@ impl Story {
             None,
         );
         while !self.rig.client.has_done() {
-            assert!(self.rig.now_ms < began_ms + 20_000, "the read starves");
+            assert!(self.rig.now_ms < began_ms + 60_000, "the read starves");
             self.step();
             meanwhile(&mut self.rig);
         }
@@ -90,7 +91,7 @@ fn a_first_read_of_hot_records_takes_a_few_trips_however_long_those_are() {
 fn an_export_outlasts_a_distant_clients_reads_of_hot_records() {
     let mut story = Story::new(800);
     let export = Some(story.rig.pin(Pin::ALL));
-    story.rig.client_lag_ms = 610;
+    (story.rig.client_lag_ms, story.turn_ms) = (600, 3000);
     (0..10).for_each(|_| _ = story.read(HOT, |_| {}));
     story.rig.release();
     assert_eq!(story.rig.read_at(story.table, 30_000..40_000, export), Ok(vec![0; 10_000]));
