@@ -29,6 +29,6 @@ each shard. And where trips are long, a READ was to grow to four times its bytes
 | With READs across extents | 22 | 0 |
 | And with both limits growing | 0 | not run |
 
-**Tests.** The script is now `failed-once/8071005082.ron`, unchanged. The story is
+**Tests.** The script is now an ordinary test of the simulator, unchanged. The story is
 `a_copy_takes_no_trip_for_each_small_table_or_each_time_that_one_has_grown`. The stories that stop a copy half way now limit its bytes,
 so that their READs still have at most eight slots.
