@@ -266,6 +266,13 @@ impl Map {
         holders.iter().zip(since).find(|&(_, &since)| since <= cut).map(|(&member, _)| member)
     }
 
+    /// That, or else the one that was copied last, which may have brought those versions along.
+    pub(crate) fn replica_for(&self, shard: ShardId, cut: CutNumber) -> MemberIndex {
+        let Placement { holders, since, .. } = self.placement(shard);
+        let newest = holders.iter().zip(since).max_by_key(|&(_, since)| since).map(|(&member, _)| member);
+        self.replica_since(shard, cut).or(newest).expect("every shard has a serving replica")
+    }
+
     /// Why a member trails, if it does.
     pub fn cause(&self, member: MemberIndex) -> Option<Cause> {
         self.standings[member.index()].trailing.map(|trailing| trailing.cause)

@@ -88,6 +88,12 @@ pub struct LastPins {
     pub lasting: Option<CutNumber>,
 }
 
+impl LastPins {
+    pub(crate) fn of(self, ring: Ring) -> Option<CutNumber> {
+        if ring == Ring::Lasting { self.lasting } else { self.pinned }
+    }
+}
+
 /// A change to the metadata. It takes effect after the batches of its cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {

@@ -97,6 +97,15 @@ pub fn set_links(slot: &mut [u64], links: u64) {
     slot[links_word(slot.len())] = links;
 }
 
+/// Where a link into the pinned or the lasting ring leads if the replica has no older version. The recent ring begins there.
+pub(crate) const NO_LINK: u64 = 0;
+
+/// Where in the node's history the link points that begins at this bit of a word.
+#[inline]
+pub(crate) fn link_at(word: u64, shift: u32) -> u64 {
+    u64::from((word >> shift) as u32) * LINE_BYTES
+}
+
 /// The rings of older versions that a primary keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ring {
@@ -114,7 +123,7 @@ impl Ring {
     pub const BYTES_MAX: u64 = LINE_BYTES << 32;
 
     #[inline]
-    fn shift(self) -> u32 {
+    pub(crate) fn shift(self) -> u32 {
         if self == Ring::Recent { 0 } else { 32 }
     }
 
@@ -134,7 +143,7 @@ impl Ring {
     /// Where in the node's history this ring's half of `links` points.
     #[inline]
     pub fn offset_in(self, links: u64) -> u64 {
-        u64::from((links >> self.shift()) as u32) * LINE_BYTES
+        link_at(links, self.shift())
     }
 
     /// `links`, with this ring's half pointing at `offset`.

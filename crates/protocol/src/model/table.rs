@@ -214,7 +214,15 @@ impl Shape {
         (link / 8 * 8, 8 * (link % 8) as u32)
     }
 
-    /// The lines that hold such links of this run alone.
+    /// The same for any ring.
+    pub(crate) fn link(self, ring: slot::Ring, offset: u64) -> (u64, u32) {
+        if ring == slot::Ring::Lasting {
+            return self.lasting_link(offset);
+        }
+        (offset + 8 * slot::links_word(slot::words(self.record_words())) as u64, ring.shift())
+    }
+
+    /// The lines that hold the lasting links of this run alone.
     pub(crate) fn lasting_links(self, run: &Range<u64>) -> Range<u64> {
         let first = self.link_offset(run.start);
         let end = (first + (run.end - run.start) / self.slot_bytes() * LINK_BYTES) / LINE_BYTES * LINE_BYTES;

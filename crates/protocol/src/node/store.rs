@@ -3,6 +3,7 @@
 use crate::model::ids::{ShardId, TableId};
 use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, Present, RESTORING, ScanCommand};
 use crate::model::metadata::{LastPins, Metadata};
+use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::model::table::Shape;
 use crate::node::context::{Effect, Role, Shared};
 use crate::node::scan::{HANDED_BYTES_MAX, Handover, Scan};
@@ -89,6 +90,26 @@ impl Store {
         if self.bounds.slot_words > LINE_WORDS {
             self.region.prefetch_to_change(offset + LINE_BYTES);
         }
+    }
+
+    /// The stamp of the slot at `offset`.
+    pub fn stamp(&self, offset: u64) -> u64 {
+        self.region.load(offset + 8 * STAMP_WORD as u64)
+    }
+
+    /// Where in the history its link into a ring points.
+    pub fn link(&self, ring: Ring, offset: u64) -> u64 {
+        let (word, shift) = self.shape.link(ring, offset);
+        slot::link_at(self.region.load(word), shift)
+    }
+
+    /// Has that point at `saved`. Other lanes change the other links in its line.
+    pub fn set_link(&self, ring: Ring, offset: u64, saved: u64) {
+        let (word, shift) = self.shape.link(ring, offset);
+        self.region.change_line(word, |line| {
+            let both = &mut line[(word % LINE_BYTES / 8) as usize];
+            *both = *both & !(0xFFFF_FFFF << shift) | (saved / LINE_BYTES) << shift;
+        });
     }
 
     fn release(self, shared: &mut Shared, memory: &Memory) {

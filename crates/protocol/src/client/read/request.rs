@@ -49,7 +49,7 @@ impl Read {
                 return replicas.of(place.shard);
             }
             let pinned = self.at.filter(|at| at.pinned.is_some_and(|pin| pin.covers(place.table)));
-            pinned.and_then(|at| map.replica_since(place.shard, at.cut)).unwrap_or(map.primary(place.shard))
+            pinned.map_or(map.primary(place.shard), |at| map.replica_for(place.shard, at.cut))
         };
         (self.at.is_none() && map.witnesses().contains(&member))
             || self.places.iter().any(|it| source(it) == member)

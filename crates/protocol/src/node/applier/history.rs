@@ -15,7 +15,7 @@ use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::node::context::{Effect, Settings, Shared};
 use crate::node::store::Store;
 use crate::wire::layout::{HISTORY, control};
-use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
+use farline_verbs::{LINE_BYTES, Memory, Region};
 use std::io;
 use std::sync::Arc;
 
@@ -176,10 +176,15 @@ impl History {
     pub fn pin(&mut self, store: &Store, offset: u64, after: CutNumber) {
         let slot = Vec::from_iter(store.region.settled(offset, store.bounds.slot_words));
         let saved = self.pinned.save(&self.region, &self.control, &slot, after.next());
-        let word = slot::links_word(slot.len());
-        store.region.change_line(offset + 8 * word as u64, |line| {
-            line[word % LINE_WORDS] = Ring::Pinned.linked_to(line[word % LINE_WORDS], saved);
-        });
+        store.set_link(Ring::Pinned, offset, saved);
+    }
+
+    /// Saves the `version` that the record at `offset` had `after` a cut, which has come from another replica, as all its chain.
+    pub fn adopt(&mut self, (store, offset): (&Store, u64), ring: Ring, version: &[u64], after: CutNumber) {
+        let mut version = version.to_vec();
+        slot::set_links(&mut version, slot::NO_LINK);
+        let writing = if ring == Ring::Lasting { &mut self.lasting } else { &mut self.pinned };
+        store.set_link(ring, offset, writing.save(&self.region, &self.control, &version, after.next()));
     }
 
     /// The link is written before the slot, and read after it. So whoever finds a slot too new finds the way back.
@@ -187,12 +192,7 @@ impl History {
         let (word, shift) = store.shape.lasting_link(offset);
         slot::set_links(slot, store.region.load(word) >> shift << 32);
         let saved = self.lasting.save(&self.region, &self.control, slot, cut);
-        let link = Ring::Lasting.linked_to(0, saved) >> 32;
-        // Other lanes change the other links in that line.
-        store.region.change_line(word, |line| {
-            let both = &mut line[(word % LINE_BYTES / 8) as usize];
-            *both = *both & !(0xFFFF_FFFF << shift) | link << shift;
-        });
+        store.set_link(Ring::Lasting, offset, saved);
     }
 
     /// A ring costs memory only as it comes into use, and the applier should not be the one to wait.

@@ -14,11 +14,13 @@ mod replay;
 use crate::map::Base;
 use crate::model::ids::{BatchNumber, CutNumber, ShardId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::rescued::SlotId;
+use crate::model::slot::Ring;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
-use crate::node::store::Tables;
+use crate::node::store::{Store, Tables};
 use crate::wire::inbox::{Posted, Session};
 use crate::wire::layout::{self, CONTROL, INBOXES, control};
-use crate::wire::log::Chunk;
+use crate::wire::log::{Chunk, Entry};
 use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
 use history::History;
 use lane::Lane;
@@ -210,16 +212,42 @@ impl Applier {
         Ok(true)
     }
 
+    /// A slot's table, and its lane's part of the rings.
+    fn history_of(&mut self, (table, offset): SlotId) -> Option<(&Store, &mut History)> {
+        let lane = lane_of(offset, self.lanes.len() as u64);
+        Some((self.tables.get(table)?, &mut self.lanes[lane as usize].history))
+    }
+
+    /// See [`History::adopt`].
+    pub fn adopt_version(&mut self, id: SlotId, ring: Ring, version: &[u64], after: CutNumber) {
+        if let Some((store, history)) = self.history_of(id) {
+            history.adopt((store, id.1), ring, version, after);
+        }
+    }
+
+    /// Applies one entry of the log to a slot that has had every earlier one.
+    pub fn replay_entry(&mut self, chunk: &Chunk, entry: Entry, slot: &mut Vec<u64>) {
+        let lane = lane_of(entry.offset, self.lanes.len() as u64);
+        // The cut may also have dropped the table.
+        if let Some(store) = self.tables.get(entry.table) {
+            replay::replay_entry(
+                &self.tables,
+                (store, chunk, entry),
+                &mut self.lanes[lane as usize].history,
+                slot,
+            );
+        }
+    }
+
     /// Saves the slots that `cut` pins one by one. A client has named them, so they may be anything.
     fn pin_slots(&mut self, role: &Role, cut: &Cut) {
         for &(table, offset) in cut.events.iter().flat_map(Event::pinned_slots) {
-            if let Some(store) = self.tables.get(table)
+            if let Some((store, history)) = self.history_of((table, offset))
                 && offset < store.shape.reserved_bytes()
                 && offset.is_multiple_of(LINE_BYTES)
                 && store.bounds.shard_of(offset).is_some_and(|shard| role.duty(shard).serves)
             {
-                let lane = lane_of(offset, self.lanes.len() as u64);
-                self.lanes[lane as usize].history.pin(store, offset, cut.number);
+                history.pin(store, offset, cut.number);
             }
         }
     }

@@ -42,19 +42,27 @@ pub fn replay(
             return;
         }
         burst.iter().for_each(|(store, _, entry)| store.prefetch_to_change(entry.offset));
-        for (store @ Store { shape, region, .. }, chunk, Entry { table, offset, pinned, edits }) in
-            burst.drain(..)
-        {
-            slot.resize(slot::words(shape.record_words()), 0);
-            region.read_settled(offset, &mut slot);
-            if slot[STAMP_WORD] >= chunk.cut.0 {
-                continue;
-            }
-            let _held_until_written = tables.handover().and_then(|it| it.offer(table, offset, &slot));
-            history.save((store, offset), &mut slot, false, pinned, chunk.cut);
-            apply_runs(&chunk.bytes, edits, shape.record_words(), &mut slot);
-            slot::set_stamp(&mut slot, chunk.cut.0);
-            region.write_around(offset, slot.as_chunks().0, LOCK_WORD, |_| Lock::FREE.0);
-        }
+        burst.drain(..).for_each(|entry| replay_entry(tables, entry, history, &mut slot));
     }
+}
+
+/// Applies an entry, unless its slot has had it. `slot` is room for a copy of that.
+#[inline]
+pub fn replay_entry(
+    tables: &Tables,
+    (store, chunk, entry): (&Store, &Chunk, Entry),
+    history: &mut History,
+    slot: &mut Vec<u64>,
+) {
+    let (Store { shape, region, .. }, Entry { table, offset, pinned, edits }) = (store, entry);
+    slot.resize(slot::words(shape.record_words()), 0);
+    region.read_settled(offset, slot);
+    if slot[STAMP_WORD] >= chunk.cut.0 {
+        return;
+    }
+    let _held_until_written = tables.handover().and_then(|it| it.offer(table, offset, slot));
+    history.save((store, offset), slot, false, pinned, chunk.cut);
+    apply_runs(&chunk.bytes, edits, shape.record_words(), slot);
+    slot::set_stamp(slot, chunk.cut.0);
+    region.write_around(offset, slot.as_chunks().0, LOCK_WORD, |_| Lock::FREE.0);
 }

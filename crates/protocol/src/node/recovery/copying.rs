@@ -7,6 +7,7 @@
 //! The log since that cut must be kept, and a long copy would fill it. So the copy rests now and then for an
 //! *interlude*, in which the log is replayed onto the slots that it has.
 
+use super::carrying::{self, Carrier};
 use super::follower::{Follower, Followers};
 use super::in_place::InPlace;
 use super::install::install;
@@ -14,9 +15,9 @@ use super::pace::Pace;
 use crate::Time;
 use crate::map::{Base, Losses, Position};
 use crate::model::ids::{CutNumber, MemberIndex, ShardId};
-use crate::model::metadata::Metadata;
 use crate::model::slot;
 use crate::model::table::{Place, Shape};
+use crate::node::applier::Applier;
 use crate::node::context::{Role, Settings, Shared, purpose};
 use crate::node::store::{Store, Tables};
 use crate::timing::{RETRY_INTERVAL, SILENCE_LIMIT};
@@ -61,6 +62,8 @@ pub struct Copier {
     scouted_at: Time,
     answered_at: Time,
     run: Option<Run>,
+    /// While this has work, the READs are its own, and the run's slots are not yet counted as copied.
+    carrier: Carrier,
     /// The READ that is under way.
     serial: Option<u32>,
     /// How it ended, until that has been acted on.
@@ -88,6 +91,7 @@ impl Copier {
             scouted_at: Time::ZERO,
             answered_at: Time::ZERO,
             run: None,
+            carrier: Carrier::default(),
             serial: None,
             response: None,
             next_try: Time::ZERO,
@@ -102,6 +106,7 @@ impl Copier {
     /// Forgets the READ that is under way, since the map has changed.
     pub fn restart(&mut self) {
         (self.run, self.serial, self.response, self.waiting_since) = (None, None, None, None);
+        self.carrier = Carrier::default();
         self.postponed.clear();
         self.pace.forget_sources();
     }
@@ -139,10 +144,16 @@ impl Copier {
         shared: &mut Shared,
         role: &Role,
         followers: &mut Followers,
-        metadata: &Metadata,
-        (tables, in_place): (&Tables, &InPlace),
+        applier: &mut Applier,
+        in_place: &InPlace,
         outbox: &mut Outbox,
     ) {
+        if let Some(response) = self.response.take_if(|_| !self.carrier.is_idle()) {
+            self.next_try = if response.is_some() { shared.now } else { shared.now + RETRY_INTERVAL };
+            self.carrier.take(applier, &response.unwrap_or_default());
+            self.waiting_since = None;
+        }
+        let Applier { metadata, tables, .. } = &*applier;
         // A source may be a cut ahead of this node, and a salvage could still lose that. A lost record may bear any stamp.
         let ahead = metadata.cut.next().0;
         let is_ahead =
@@ -153,7 +164,13 @@ impl Copier {
         if let Some((response, shard)) = self.response.take().zip(self.run.as_ref().map(|run| run.end.shard))
         {
             if self
-                .take(shared, role.map.losses_but(&metadata.rescued), followers, (tables, in_place), response)
+                .take(
+                    shared,
+                    (role.map.losses_but(&metadata.rescued), carrying::has_time(role, shard)),
+                    followers,
+                    (tables, in_place),
+                    response,
+                )
                 .is_some()
             {
                 self.pace.note(
@@ -168,6 +185,12 @@ impl Copier {
             } else {
                 self.on_failure(shared.now, role, shard);
             }
+        }
+        if let Some(Run { end, .. }) =
+            self.run.take_if(|run| run.stretches.is_empty() && self.carrier.is_idle())
+            && let Some(Follower { base: Base::Partial { reached, .. }, .. }) = followers.get_mut(&end.shard)
+        {
+            *reached = end;
         }
         for (&shard, follower) in followers.iter_mut() {
             // One that is waiting for its turn needs no log yet.
@@ -189,6 +212,12 @@ impl Copier {
         self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
         let Some(Run { end, stretches }) = &self.run else { return self.restart() };
         self.waiting_since.get_or_insert((shared.now, self.failures));
+        if !self.carrier.is_idle() {
+            let (peer, serial) =
+                (role.peer(self.carrier.source(role, end.shard)), shared.serials.take(purpose::COPY));
+            let tag = tags::tag(purpose::COPY, *self.serial.insert(serial), SLOTS);
+            return self.carrier.ask(&mut outbox.request(peer, role.map.member_key(), tag));
+        }
         if stretches.iter().any(|stretch| tables.get(stretch.shape.table).is_none()) {
             self.run = None;
             shared.wake = shared.now;
@@ -251,15 +280,14 @@ impl Copier {
     fn take(
         &mut self,
         shared: &mut Shared,
-        losses: Losses,
-        followers: &mut Followers,
+        (losses, carries): (Losses, bool),
+        followers: &Followers,
         (tables, in_place): (&Tables, &InPlace),
         mut response: Option<Vec<u64>>,
     ) -> Option<()> {
         let Run { end, stretches } = self.run.take()?;
         let (&mut source_applied, mut slots) = response.as_mut()?.split_first_mut()?;
-        let follower =
-            followers.get_mut(&end.shard).filter(|follower| follower.applied.0 <= source_applied)?;
+        followers.get(&end.shard).filter(|follower| follower.applied.0 <= source_applied)?;
         shared.totals.bytes_copied += 8 * slots.len() as u64;
         let mut again = Vec::new();
         for Stretch { shape, slots_each, offsets } in stretches {
@@ -269,22 +297,23 @@ impl Copier {
             for offset in offsets.into_iter().flat_map(each) {
                 let slot = slots.split_off_mut(..shape.slot_bytes() as usize / 8)?;
                 // C8: an image is up to date, and what was read may not be.
-                if in_place.present(end.shard).is_some_and(|term| term.has((table, offset))) {
-                    continue;
+                let is_image = in_place.present(end.shard).is_some_and(|term| term.has((table, offset)));
+                match slot::stamp(slot) {
+                    _ if is_image => {}
+                    Some(stamp) => install(tables, store, offset, stamp, slot),
+                    None => {
+                        let place = Place { offset, table, shard: end.shard, record_bytes: 0 };
+                        torn.extend((!losses.is_lost(place)).then_some(offset));
+                        continue;
+                    }
                 }
-                if let Some(stamp) = slot::stamp(slot) {
-                    install(tables, store, offset, stamp, slot);
-                } else if !losses.is_lost(Place { offset, table, shard: end.shard, record_bytes: 0 }) {
-                    torn.push(offset);
+                if carries {
+                    self.carrier.consider(store, offset);
                 }
             }
             again.extend((!torn.is_empty()).then_some(Stretch { shape, slots_each: 1, offsets: torn }));
         }
-        if !again.is_empty() {
-            self.run = Some(Run { end, stretches: again });
-        } else if let Base::Partial { reached, .. } = &mut follower.base {
-            *reached = end;
-        }
+        self.run = Some(Run { end, stretches: again });
         Some(())
     }
 }

@@ -2,9 +2,10 @@
 
 use super::follower::Followers;
 use super::in_place::InPlace;
+use super::install::install;
 use crate::map::Position;
 use crate::model::ids::{CutNumber, ShardId};
-use crate::model::slot::{self, LOCK_WORD, Lock};
+use crate::model::slot::STAMP_WORD;
 use crate::node::context::Role;
 use crate::node::store::Tables;
 use crate::wire::log::Image;
@@ -42,10 +43,7 @@ impl Handed {
             if let Some(store) = tables.get(table).filter(|store| image.fits(store.shape))
                 && go_back(shard, image.as_of).is_some()
             {
-                // The lock word and the links mean something only where they came from.
-                image.slot[LOCK_WORD] = Lock::FREE.0;
-                slot::set_links(&mut image.slot, 0);
-                store.region.write(offset, &image.slot);
+                install(tables, store, offset, image.slot[STAMP_WORD], &mut image.slot);
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId};
 use crate::model::rescued::SlotId;
 use crate::model::slot;
+use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
 use crate::node::store::{Store, Tables};
 use crate::wire::edits::apply_runs;
@@ -152,13 +153,13 @@ impl Images {
     }
 
     /// Applies a part of the cut that has just been logged.
-    pub fn apply(&mut self, role: &Role, tables: &Tables, shard: ShardId, chunk: &Chunk) {
+    pub fn apply(&mut self, role: &Role, applier: &mut Applier, shard: ShardId, chunk: &Chunk) {
         if !role.duty(shard).is_spare() {
             return;
         }
         if let Some(term) = self.in_place.present_mut(shard).filter(|term| !term.is_empty()) {
             term.keep_for(chunk.cut);
-            term.apply(tables, chunk);
+            term.apply(applier, chunk);
         }
         let Some(OfShard { held, .. }) = self.shards.get_mut(&shard) else { return };
         for Entry { table, offset, edits, .. } in chunk.entries() {
@@ -166,7 +167,7 @@ impl Images {
                 .get_mut(&(table, offset))
                 .filter(|held| (role.map.began..chunk.cut).contains(&held.as_of));
             // The cut may also have dropped the table.
-            if let Some((held, store)) = held.zip(tables.get(table)) {
+            if let Some((held, store)) = held.zip(applier.tables.get(table)) {
                 apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut held.slot);
                 slot::set_stamp(&mut held.slot, chunk.cut.0);
                 (held.as_of, held.needed_for) = (chunk.cut, chunk.cut);

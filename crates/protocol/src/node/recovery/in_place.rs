@@ -10,11 +10,11 @@ use super::install::install;
 use crate::map::{Floors, Position};
 use crate::model::ids::{CutNumber, ShardId, TableId};
 use crate::model::rescued::SlotId;
-use crate::model::slot::{self, STAMP_WORD};
+use crate::model::slot::STAMP_WORD;
 use crate::model::table::Shape;
+use crate::node::applier::Applier;
 use crate::node::store::Tables;
-use crate::wire::edits::apply_runs;
-use crate::wire::log::{Chunk, Entry};
+use crate::wire::log::Chunk;
 use std::collections::BTreeMap;
 
 /// Which slots of one shard of one table are images.
@@ -95,18 +95,10 @@ impl Term {
     }
 
     /// Applies a part of the cut that has just been logged.
-    pub fn apply(&self, tables: &Tables, chunk: &Chunk) {
+    pub fn apply(&self, applier: &mut Applier, chunk: &Chunk) {
         let mut slot = Vec::new();
-        for Entry { table, offset, edits, .. } in chunk.entries() {
-            // The cut may also have dropped the table.
-            let Some(store) = tables.get(table).filter(|_| self.has((table, offset))) else { continue };
-            slot.resize(slot::words(store.shape.record_words()), 0);
-            store.region.read_settled(offset, &mut slot);
-            if slot[STAMP_WORD] < chunk.cut.0 {
-                apply_runs(&chunk.bytes, edits, store.shape.record_words(), &mut slot);
-                slot::set_stamp(&mut slot, chunk.cut.0);
-                install(tables, store, offset, chunk.cut.0, &mut slot);
-            }
+        for entry in chunk.entries().filter(|entry| self.has((entry.table, entry.offset))) {
+            applier.replay_entry(chunk, entry, &mut slot);
         }
     }
 

@@ -1,13 +1,14 @@
 //! Brings replicas up to date, in one way for all: a base, and then the log.
 //!
-//! A member that trails has its base already. A new replica gets one by `copying`. Either then goes on by
-//! `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
+//! A member that trails has its base already. A new replica gets one by `copying`, and some older versions by `carrying`.
+//! Either then goes on by `replay` of the `log` that the shard's holders keep, until a map makes it a serving replica and it has
 //! applied the last cut before that map.
 //!
 //! A spare has no base. So it keeps `images` of the records that change, which it finds by `foresight` and gets by `fetching`, and from which a
 //! salvage can make a base, once they have been `handed` to a stand-in. A spare that is also the new replica keeps them
 //! `in_place`.
 
+mod carrying;
 mod copying;
 mod fetching;
 mod follower;
@@ -159,7 +160,7 @@ impl Recovery {
         let awaited = self.awaited(shared, role, is_sealed);
         // Only an active member knows the tables as of a recent cut, which a copy must start from.
         if role.is_active && !is_sealed && awaited.is_empty() {
-            self.copier.drive(shared, role, &mut self.followers, metadata, (tables, in_place), outbox);
+            self.copier.drive(shared, role, &mut self.followers, applier, in_place, outbox);
         }
         self.replayer.drive(shared, role, &mut self.followers, &awaited, applier, outbox)
     }

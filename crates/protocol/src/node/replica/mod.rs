@@ -94,9 +94,9 @@ impl Membership {
             let cut = self.applier.metadata.cut;
             let chunks = self.applier.take_logged().map(|(shard, bytes)| (shard, Chunk { cut, bytes }));
             let chunks = Vec::from_iter(chunks);
-            chunks.iter().for_each(|(shard, chunk)| {
-                self.images.apply(&self.role, &self.applier.tables, *shard, chunk)
-            });
+            chunks
+                .iter()
+                .for_each(|(shard, chunk)| self.images.apply(&self.role, &mut self.applier, *shard, chunk));
             self.images.in_place.advance(cut);
             self.log.append(&self.role, cut, chunks.into_iter());
         }

@@ -195,3 +195,29 @@ fn a_snapshot_outlasts_the_pins_of_exports_and_an_export_outlasts_snapshots() {
         assert_eq!(rig.read_at(table, [0], snapshots[2]), Err(Failure::SnapshotTooOld));
     }
 }
+
+#[test]
+fn a_pinned_snapshot_is_not_too_old_because_a_fault_or_a_long_way_back_has_kept_a_read_waiting() {
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let table = rig.create(1);
+        let snapshot = Some(rig.pin(pin));
+        for _ in 0..300 {
+            rig.add(table);
+            rig.pin(pin);
+        }
+        let token = farline_protocol::client::Token { serial: 0, tag: 0 };
+        rig.client.read(token, farline_protocol::Time::MAX, &[table.place(0)], snapshot);
+        rig.hold(|message| message.from == rig::CLIENT);
+        rig.run(4500);
+        rig.release();
+        rig.run_until(500, |rig| rig.client.has_done());
+        let done = rig.client.next_done();
+        assert!(
+            matches!(&done, Some(farline_protocol::client::Done::Read(_, Ok(read))) if read.words(0)[0] == 0),
+            "{done:?}"
+        );
+        rig.client_lag_ms = 200;
+        assert_eq!(rig.read_at(table, [0], snapshot), Ok(vec![0]));
+    });
+}

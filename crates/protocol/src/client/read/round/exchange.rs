@@ -35,7 +35,7 @@ impl Round {
 
     fn means(&self, fetch: Fetch, part: &Part) -> Means {
         // The first link into the lasting ring is not in the slot, and some replicas' links lead nowhere (C7).
-        let has_links = self.state.ring(part.place) != Ring::Lasting && self.without_versions.is_empty();
+        let has_links = self.state.ring(part.place) != Ring::Lasting && !self.may_lack_versions;
         let is_whole = self.contents.selection_of(part.place).is_none();
         match fetch {
             Fetch::Back => Means::Follow,
@@ -78,7 +78,8 @@ impl Round {
             _ => request.gather(
                 region,
                 &self.excerpt(means, part.place).wanted,
-                chain.filter(|_| Rule::R6.holds()),
+                // An agent would go on past the end of a chain.
+                chain.filter(|_| Rule::R6.holds() && !self.may_lack_versions),
                 &part.offsets,
             ),
         };

@@ -5,6 +5,7 @@ use crate::client::context::{Shared, View};
 use crate::client::read::replicas::Replicas;
 use crate::client::read::trip::Fetch;
 use crate::client::read::unsettled::{Seen, Unsettled};
+use crate::model::slot::{NO_LINK, Ring};
 use crate::model::table::Place;
 use crate::wire::fanout::Part;
 
@@ -80,7 +81,9 @@ impl Round {
                     _ => {}
                 }
                 if fetch == Fetch::Back
-                    && self.without_versions.binary_search(&(place.table, place.offset)).is_ok()
+                    && self.may_lack_versions
+                    && offset == NO_LINK
+                    && self.state.ring(place) != Ring::Recent
                 {
                     self.end = Some(Progress::TooOld);
                 }

@@ -25,7 +25,7 @@ use crate::client::context::{Shared, View};
 use crate::client::fetched::Buffer;
 use crate::client::lateness::{Assurance, Lateness};
 use crate::map::Map;
-use crate::model::ids::{MemberIndex, TableId};
+use crate::model::ids::MemberIndex;
 use crate::model::slot::Ring;
 use crate::model::stages::Stage;
 use crate::wire::snapshot::Snapshot;
@@ -67,8 +67,8 @@ pub struct Round {
     delivered_at: Option<usize>,
     unsettled: Vec<Unsettled>,
     laggards: Laggards,
-    /// The records whose older versions no serving replica has, in order.
-    without_versions: Vec<(TableId, u64)>,
+    /// Whether it reads a replica that was copied after its state, where a chain may end too soon.
+    may_lack_versions: bool,
     end: Option<Progress>,
 }
 
@@ -90,7 +90,7 @@ impl Round {
         (self.patience, self.laps, self.end) = (Patience::new(shared.now), 0, None);
         (self.delivered_at, self.has_turned_back) = (None, false);
         self.unsettled.clear();
-        self.without_versions.clear();
+        self.may_lack_versions = false;
     }
 
     pub fn has_gone_far_back(&self) -> bool {
@@ -126,15 +126,15 @@ impl Round {
             });
         }
         self.contents.add(read, added, |place, entry| {
-            // C7: a replica that was copied after the snapshot lacks its versions, so another is read.
+            // C7: a replica that was copied after the snapshot may lack its versions, so another is read if there is one.
             let is_choosy = self.state.ring(place) != Ring::Recent && Rule::C7.holds();
-            let primary = map.primary(place.shard);
-            let member =
-                if is_choosy { map.replica_since(place.shard, self.state.cut) } else { Some(primary) };
-            if member.is_none() {
-                self.without_versions.push((place.table, place.offset));
-            }
-            fanout.push(member.unwrap_or(primary), place, place.offset, entry);
+            let member = if is_choosy {
+                map.replica_for(place.shard, self.state.cut)
+            } else {
+                map.primary(place.shard)
+            };
+            self.may_lack_versions |= is_choosy && map.replica_since(place.shard, self.state.cut).is_none();
+            fanout.push(member, place, place.offset, entry);
         })
     }
 
@@ -142,7 +142,6 @@ impl Round {
     pub fn prepare(&mut self, map: &Map) {
         let Trip { fanout, probes, .. } = &mut self.trip;
         self.contents.lay_out(fanout.parts_mut());
-        self.without_versions.sort_unstable();
         if self.state.at.is_none() {
             // C3: a newer epoch has sealed at least one of these, so a cut-off minority cannot serve
             // an old state.
@@ -268,7 +267,9 @@ impl Round {
         if trips_are_long && trips <= UNTIMED_TRIPS {
             self.deliver_settled(shared, view.map());
         }
-        if self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
+        // No other state will do for a read at a pinned one, so only its deadline or the horizon ends it.
+        let is_pinned = self.contents.reads.iter().all(|(read, _)| read.is_pinned);
+        if !is_pinned && self.patience.has_run_out(now, || self.contents.is_overdue(now)) {
             self.end = Some(Progress::TooOld);
             return;
         }
