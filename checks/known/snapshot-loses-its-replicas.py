@@ -1,4 +1,4 @@
-"""Bug 133: a pinned snapshot ends though no node is lost, and the history is all but empty.
+"""Bug 133: a pinned snapshot that is not its table's last ends though no node is lost, and the history is all but empty.
 
 In each round two of six nodes stop for 1.3 s while a third stutters. To wait for the snapshot's end takes minutes,
 so this stops once some shard is down to one of the replicas that it needs. With --join, three nodes grow until it has ended.
@@ -41,6 +41,7 @@ def story(control):
         table, ids = client.create_table("t", np.dtype([("a", "u8")]), RECORDS), np.arange(RECORDS)
         snapshot = client.snapshot_of(table)
         client.update(farline.Update().add(ids, table.field("a"), 1))
+        client.snapshot_of(table)
         for count, members in enumerate(changes(lab, control), 1):
             wait_for("all are active", lambda: (map := lab.map()).is_calm and len(map.members) == members)
             time.sleep(0.3)

@@ -10,7 +10,9 @@ The cause was read from the code and the maps. `Loads::relieve` gives a further 
 **Joins.** The snapshot ended when 3 nodes had become 10, or 5 had become 15 or 16. `even_out` moves a shard's oldest replica last, but does move it.
 That was [chosen](bug-new-rebalancing-ends-an-export.md), since otherwise the founders would keep a third of all replicas for good, and the guide did not say so.
 
-**No fix was tried.** For the pauses, `carry_over` could prefer the oldest among equals, and keep a late replica that is the oldest as a fourth. That changes which replicas a map keeps, and for whom the log is kept, on which acknowledged updates depend.
+It was later fixed for the last snapshot of each table, as [bug 221](bug-221-snapshots-end-too-soon.md).
+
+**No fix was tried at first.** For the pauses, `carry_over` could prefer the oldest among equals, and keep a late replica that is the oldest as a fourth. That changes which replicas a map keeps, and for whom the log is kept, on which acknowledged updates depend.
 The last round had no time to test that well enough, and the bug costs only a repeated read. For the joins, whoever draws a map would have to know which snapshots are still in use, and nobody does, since they are never closed.
 
 **What to do.** Take a new snapshot, and add nodes between long jobs. The guide now says so.
