@@ -108,3 +108,21 @@ fn a_part_that_is_started_again_leaves_the_files_of_a_committed_manifest_as_they
     succeed(slow);
     assert_eq!(scene.read_by_manifest("out0"), scene.read_by_manifest("out1"));
 }
+
+#[test]
+fn a_run_is_kept_until_every_pipe_has_its_lines() {
+    let scene = Scene::new();
+    let run = "louvain --vertices 60000 --edges 200000 --run r --parts 2 --workers 1 --out /dev/stdout";
+    let start = || [0, 1].map(|part| scene.start(&format!("{run} --part {part}")));
+    let vertices =
+        |text: &str| text.lines().filter(|line| line.split(' ').all(|it| it.parse::<u32>().is_ok())).count();
+    // Nobody reads the second, whose lines are more than a pipe holds.
+    let [quick, mut slow] = start();
+    let quick = quick.wait_with_output().unwrap();
+    assert!(String::from_utf8_lossy(&quick.stderr).contains("part 1 has lines left"), "{quick:?}");
+    slow.kill().and_then(|()| slow.wait()).unwrap();
+    common::wait_until("its worker has ended", || scene.sandbox.processes().is_empty());
+    assert!(scene.tables().contains(&"job-r/run".into()));
+    assert_eq!(start().map(|part| vertices(&succeed(part))).iter().sum::<usize>(), 60_000);
+    assert_eq!(scene.tables(), [""; 0]);
+}

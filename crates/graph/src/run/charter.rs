@@ -23,6 +23,8 @@ const FIRST_PART: u64 = 2;
 pub const FREE: u64 = 0;
 /// The charter's token while the run's tables are being dropped. Until then it is the run's nonce.
 pub const ENDED: u64 = 1;
+/// A part's token once it has written all its lines to a stream.
+pub const DELIVERED: u64 = ENDED;
 
 fn schema() -> Schema {
     Schema::new().plain("token", Type::U64).plain("text", Type::Bytes(TEXT_BYTES as _))

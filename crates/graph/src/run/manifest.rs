@@ -17,6 +17,8 @@ use crate::Summary;
 use crate::crew::{Crew, Refusal};
 
 const KEPT: &str = "manifest";
+/// The path of lines that go to a stream.
+const STREAM: &str = "-";
 
 /// One part's file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +35,13 @@ impl Written {
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(contents)?;
         let (bytes, blake3) = (hasher.count(), hasher.finalize().to_string());
-        Ok(Self { part: order.part(), path: path.display().to_string(), lines, bytes, blake3 })
+        let path = if order.is_streamed { STREAM.into() } else { path.display().to_string() };
+        Ok(Self { part: order.part(), path, lines, bytes, blake3 })
+    }
+
+    /// Such lines are in place only once their part has handed them to its reader.
+    pub fn is_streamed(&self) -> bool {
+        self.path == STREAM
     }
 }
 

@@ -14,7 +14,7 @@ use farline_workers::{Launcher, eprintln};
 use tempfile::TempDir;
 use twox_hash::XxHash3_64;
 
-use super::charter::{FORMAT, FREE, Settings};
+use super::charter::{DELIVERED, FORMAT, FREE, Settings};
 use super::entering::{Applicant, Place};
 use super::output::{self, CANNOT_WRITE};
 use super::supervising::Supervisor;
@@ -74,6 +74,7 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
         pulses: place.pulses.clone(),
         out: output.as_ref().map(|output| output.path.clone().into()),
         has_levels: options.has_levels,
+        is_streamed: output.as_ref().is_some_and(|output| output.stream.is_some()),
     };
     order.planted().iter().for_each(|planted| eprintln!("generating {planted}"));
     let mut supervisor = Supervisor::new(&mut client, &place, &order, started);
@@ -82,11 +83,11 @@ pub fn run(options: &Options, launcher: &Launcher, interrupted: &Arc<AtomicBool>
     client.set_timeout(ENDING_TIMEOUT);
     let result = result.or_else(|error| check().and(Err(error))).and_then(|(summary, written)| {
         let finish = |output: Output| output.finish(&order, &summary, &written).context(CANNOT_WRITE);
-        output.map(finish).transpose().map(|_| summary)
+        output.map(finish).transpose().map(|_| (summary, written))
     });
     match result {
-        Ok(summary) => {
-            discard(&mut client, &place);
+        Ok((summary, written)) => {
+            conclude(&mut client, &place, &order, &written);
             Ok(summary)
         }
         Err(error) => {
@@ -149,6 +150,35 @@ fn enter(
             None => digest += 1,
         }
     }
+}
+
+/// Drops the run, unless a part has yet to hand its lines to a stream. To wait for that could hang, since one reader may
+/// take the streams in turn.
+fn conclude(client: &mut Client, place: &Place, order: &Order, written: &[manifest::Written]) {
+    let mut find_undelivered = || {
+        let streamed = Vec::from_iter(written.iter().filter(|it| it.is_streamed()).map(|it| it.part));
+        if streamed.contains(&order.part()) {
+            place.run.pass_place(client, order.part(), [place.token, DELIVERED], order.files())?;
+        }
+        let mut parts = Vec::new();
+        for part in streamed {
+            parts.extend((place.run.place(client, part)?.0 != DELIVERED).then(|| part.to_string()));
+        }
+        anyhow::Ok(parts.join(", "))
+    };
+    let lacking = match find_undelivered() {
+        Ok(parts) if parts.is_empty() => return discard(client, place),
+        Err(error) if matches!(error.downcast_ref(), Some(farline::Error::NoSuchTable(_))) => {
+            return discard(client, place);
+        }
+        Ok(parts) => format!("part {parts} has"),
+        Err(_) => "a part may have".into(),
+    };
+    eprintln!(
+        "the result is not whole yet, since {lacking} lines left to write to a stream. The run {} is kept meanwhile: \
+         if that part fails, start all the parts again",
+        place.run.name()
+    );
 }
 
 fn discard(client: &mut Client, place: &Place) {

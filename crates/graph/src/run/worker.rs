@@ -51,6 +51,8 @@ pub struct Order {
     pub pulses: Vec<Option<u64>>,
     pub out: Option<OsString>,
     pub has_levels: bool,
+    /// Whether `out` is only a copy, for a stream.
+    pub is_streamed: bool,
 }
 
 impl Order {
