@@ -59,6 +59,7 @@ struct Intake<'a> {
 impl Intake<'_> {
     #[inline]
     fn take_steps(&mut self, token: Token, steps: &[Step], receipts: &[Receipt]) {
+        self.guard.trace.note_steps(steps.iter().copied());
         let steps = self.guard.sign(steps, self.now);
         self.driver.engine.update_fetching(token, self.time.clone(), &steps, self.guard.place(), receipts);
     }
@@ -68,6 +69,7 @@ impl Intake<'_> {
         if self.guard.is_due(self.now) {
             return self.take_steps(token, &Vec::from_iter(update.steps()), update.receipts);
         }
+        self.guard.trace.note_steps(update.steps());
         self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
     }
 
@@ -154,6 +156,7 @@ impl Client {
         let options = ReadOptions { at: at.map(|at| at.0), selection: sets.selection.as_ref() };
         for (serial, (tag, set)) in (first_serial + rows.start as u64..).zip(&sets.rows[rows]) {
             let token = Token { serial, tag: *tag };
+            self.guard.trace.note_reads(&sets.places[set.clone()]);
             driver.engine.read_with(token, lifetime.end, &sets.places[set.clone()], options);
         }
         // A blocking call polls next, and wakes no other thread for a read.

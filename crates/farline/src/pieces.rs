@@ -70,25 +70,12 @@ impl Client {
     /// For a group: as [`split`](Self::split). If the update is half done, `begun` is the fingerprint that it had then.
     #[doc(hidden)]
     pub fn cut(&mut self, update: &Update, begun: Option<u64>) -> Result<Cut> {
-        self.check_for_mistake(update)?;
-        self.check_places(update.steps.iter().map(|step| step.place))?;
+        let record = &self.lasting_names(update)?;
         let (mut changes, conditions): (Vec<Step>, Vec<Step>) =
             update.steps.iter().partition(|step| step.change().is_some());
         if !update.receipts.is_empty() {
             return Err(Error::Invalid("an update in pieces cannot fetch".into()));
         }
-        let mut tables = BTreeMap::new();
-        for table in changes.iter().map(|step| step.place.table()) {
-            if let std::collections::btree_map::Entry::Vacant(entry) = tables.entry(table) {
-                let table = self.live_table(table)?;
-                // Its name may pass to another table, and a restore changes its places.
-                entry.insert((table.0.spec.nonce, table.shape()));
-            }
-        }
-        let record = |step: &Step| {
-            let (nonce, shape) = tables[&step.place.table()];
-            (nonce, shape.id_of(step.place))
-        };
         changes.sort_by_cached_key(record);
 
         // A checkpoint may hold an update that was begun with each record's changes in the order given.
@@ -106,6 +93,33 @@ impl Client {
         };
         Ok(Cut { tests, pieces: Pieces { updates, fingerprint } })
     }
+
+    /// For a group: a hash of the changes, in whatever order they are given. It is 0 if there are none.
+    #[doc(hidden)]
+    pub fn digest(&mut self, update: &Update) -> Result<u64> {
+        let record = &self.lasting_names(update)?;
+        let changes = update.steps.iter().filter(|step| step.change().is_some());
+        let hashes = changes.map(|step| XxHash3_64::oneshot(describe(step, record, &mut [0; 64])));
+        Ok(hashes.fold(0, u64::wrapping_add))
+    }
+
+    /// Checks `update`, and gives the nonce of each step's table and the id of its record. A table's name may pass to
+    /// another, and a restore changes its places.
+    fn lasting_names(&mut self, update: &Update) -> Result<impl Fn(&Step) -> (u64, u64) + use<>> {
+        self.check_for_mistake(update)?;
+        self.check_places(update.steps.iter().map(|step| step.place))?;
+        let mut tables = BTreeMap::new();
+        for table in update.steps.iter().map(|step| step.place.table()) {
+            if let std::collections::btree_map::Entry::Vacant(entry) = tables.entry(table) {
+                let table = self.live_table(table)?;
+                entry.insert((table.0.spec.nonce, table.shape()));
+            }
+        }
+        Ok(move |step: &Step| {
+            let (nonce, shape) = tables[&step.place.table()];
+            (nonce, shape.id_of(step.place))
+        })
+    }
 }
 
 fn update_of(steps: &[Step]) -> Update {
@@ -116,12 +130,14 @@ fn is_same_record(one: &Step, next: &Step) -> bool {
     one.place == next.place
 }
 
+fn describe<'a>(step: &Step, record: impl Fn(&Step) -> (u64, u64), buffer: &'a mut [u8; 64]) -> &'a [u8] {
+    postcard::to_slice(&(record(step), step.span, step.action, step.operand), buffer).expect("a step is short")
+}
+
 fn hash(changes: &[Step], record: impl Fn(&Step) -> (u64, u64)) -> u64 {
     let (mut hasher, mut buffer) = (XxHash3_64::new(), [0; 64]);
     for step in changes {
-        let described = (record(step), step.span, step.action, step.operand);
-        let bytes = postcard::to_slice(&described, &mut buffer).expect("a step is short");
-        std::hash::Hasher::write(&mut hasher, bytes);
+        std::hash::Hasher::write(&mut hasher, describe(step, &record, &mut buffer));
     }
     std::hash::Hasher::finish(&hasher)
 }

@@ -9,7 +9,7 @@ use farline::{Client, Result, Table, Update};
 
 use crate::Group;
 use crate::meeting::{Session, call};
-use crate::queue::resuming::{Lateness, other_turns};
+use crate::queue::resuming::Lateness;
 use crate::tables::{Tables, check_name, is_same};
 
 /// What a member has done with a name since it has joined, or since the last commit.
@@ -25,17 +25,13 @@ pub struct Usage {
     pub has_replaced_hidden: bool,
     /// How many queues of this name it has used and forgotten.
     pub turn: u32,
-    /// Whether a task that was handed out again has come to an update that would have changed a record.
-    pub has_left_out_changes: bool,
+    /// Whether it has found a queue finished whose `forget` a change may have skipped.
+    pub is_doubtful: bool,
 }
 
 #[derive(Default)]
 pub struct Forgetting {
     usages: HashMap<String, Usage>,
-    /// For each name, the last turn to which an earlier try at this stage has come.
-    pub former_turns: HashMap<String, u32>,
-    /// Why the stage that is being ended must not count.
-    pub refusal: Option<String>,
     /// The names that are [`Lateness::Suspect`].
     pub suspects: HashSet<String>,
     /// Whether this generation has ended a stage, and whether it has claimed a task or forgotten anything.
@@ -69,6 +65,10 @@ impl Forgetting {
         !self.usages.is_empty()
     }
 
+    pub fn doubtful_name(&self) -> Option<&String> {
+        self.usages.iter().find(|it| it.1.is_doubtful).map(|it| it.0)
+    }
+
     fn is_behind_commit(&self, name: &str) -> bool {
         self.has_committed && self.usages.get(name).is_none_or(|it| !it.has_claimed && it.turn == 0)
     }
@@ -77,18 +77,7 @@ impl Forgetting {
         self.hidden.iter().any(|(hidden, _)| is_same(hidden, table))
     }
 
-    /// For when the program has come to the end of the stage.
-    pub fn check_turns(&mut self) {
-        for (name, former) in self.former_turns.drain() {
-            let usage = self.usages.get(&name).copied().unwrap_or_default();
-            if usage.has_left_out_changes && usage.turn + u32::from(usage.has_claimed) <= former {
-                self.refusal = Some(other_turns(&name));
-            }
-        }
-    }
-
     pub fn end_stage(&mut self) {
-        self.check_turns();
         self.has_committed = true;
         self.usages.clear();
         self.due.append(&mut self.hidden);

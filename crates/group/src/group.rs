@@ -243,6 +243,7 @@ impl Group {
         if has_queues {
             session.resume_queues(client, &self.tables, &mut self.late_forgets)?;
         }
+        client.swap_trace(session.following.next_trace());
         self.session = Some(session);
         Ok((stage, state))
     }
@@ -352,7 +353,7 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
-        self.session.iter_mut().for_each(|session| session.forgetting.check_turns());
+        self.session.iter_mut().for_each(|session| session.following.end_stage());
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)
@@ -442,16 +443,15 @@ impl Group {
         if let Err(late @ Error::GroupChanged { .. }) = self.check_caller(client) {
             return Err(late);
         }
-        let refusal =
-            self.session.as_mut().and_then(|it| Some((it.forgetting.refusal.take()?, self.tables.clone())));
-        let result = self.session(client).and_then(|session| {
+        let tables = self.tables.clone();
+        let result = self.untraced(client, |group, client| {
+            let session = group.session(client)?;
             if client.may_have_refused_timely_work() {
                 return Err(CHANGED);
             }
-            if let Some((reason, tables)) = refusal {
-                return session.refuse(client, &tables, &reason);
-            }
+            session.settle_turns(client, &tables)?;
             let result = call(session, client)?;
+            session.following.is_idle = false;
             session.forgetting.drop_due(client).map(|()| result)
         });
         result.map_err(|error| self.give_up(error))

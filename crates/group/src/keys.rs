@@ -22,11 +22,16 @@ impl Group {
     ///
     /// A long pause ends it, as it does any update: see [`Error::Paused`]. After any error, it is safe to call it again.
     pub fn apply(&mut self, client: &mut Client, key: impl AsRef<[u8]>, update: &Update) -> Result<Applied> {
+        self.untraced(client, |group, client| group.apply_once(client, key.as_ref(), update))
+    }
+
+    fn apply_once(&mut self, client: &mut Client, key: &[u8], update: &Update) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
+        session.following.note_apply(update);
         let (guard, hash) =
-            (session.generation.record_of(session.rank), XxHash3_128::oneshot(key.as_ref()).max(1));
+            (session.generation.record_of(session.rank), XxHash3_128::oneshot(key).max(1));
         let once = Once {
             handover: work.handover(),
             guard,

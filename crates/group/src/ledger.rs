@@ -44,7 +44,8 @@ pub struct Entry {
     /// Whether a task's update has happened before it was handed out again.
     pub has_happened: bool,
     pub pieces: u32,
-    fingerprint: u64,
+    /// Of the pieces. Once a task has been finished, it is the digest of its update.
+    pub fingerprint: u64,
 }
 
 impl Entry {

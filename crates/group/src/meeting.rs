@@ -20,6 +20,7 @@ use crate::pages::{self, PAGE_BYTES};
 use crate::patience::Patience;
 use crate::plan::Plan;
 use crate::queue::Queue;
+use crate::queue::following::Following;
 use crate::tables::insist;
 
 /// So much mail travels in the update with which its sender arrives.
@@ -52,6 +53,7 @@ pub struct Session {
     pub shelves: HashMap<String, Arc<Shelf>>,
     pub queues: HashMap<String, Queue>,
     pub forgetting: Forgetting,
+    pub following: Following,
     /// How many stages the group has committed, in all its generations.
     pub commits: u64,
     /// The state from which this generation has resumed.
@@ -77,6 +79,7 @@ impl Session {
             shelves,
             queues,
             forgetting: Forgetting::default(),
+            following: Following::default(),
             commits: 0,
             first_state: Vec::new(),
             deposits: 0,
@@ -86,6 +89,14 @@ impl Session {
 
     pub fn barrier(&mut self, client: &mut Client, call: u64) -> Result<()> {
         self.meet(client, call, 0, Update::new()).map(drop)
+    }
+
+    /// Waits for every member, and says for each of the `flags` whether any has raised it.
+    pub fn vote(&mut self, client: &mut Client, call: u64, flags: [bool; 3]) -> Result<[bool; 3]> {
+        const BITS: u32 = 21;
+        let word = flags.iter().rfold(0, |word, &flag| word << BITS | u64::from(flag));
+        let sums = self.meet(client, call, word, Update::new())?;
+        Ok([0, 1, 2].map(|index| sums >> (index * BITS) & ((1 << BITS) - 1) > 0))
     }
 
     /// For a member that is alone, and so skips its meetings.

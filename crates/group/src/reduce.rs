@@ -142,7 +142,7 @@ impl Session {
         })
     }
 
-    fn reduce<T: Serialize + DeserializeOwned>(
+    pub fn reduce<T: Serialize + DeserializeOwned>(
         &mut self,
         client: &mut Client,
         call: u64,

@@ -35,17 +35,22 @@ impl Group {
     ///
     /// If it fails, the next view says whether it happened.
     pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        let words = self.together(client, |session, client| {
+        let (tables, is_later) = (self.tables.clone(), stage != self.stage);
+        let [has_begun, is_new] = self.together(client, |session, client| {
             check_state(state)?;
             let known = &session.forgetting;
             let is_new = known.has_committed
                 || known.has_advanced
                 || session.rank == 0 && state != session.first_state;
-            let word = u64::from(known.has_begun()) << 32 | u64::from(is_new);
-            session.meet(client, call("commit", stage), word, Update::new())
+            let own = [known.has_begun(), is_new, is_new || !session.following.is_idle];
+            let [has_begun, is_new, has_worked] = session.vote(client, call("commit", stage), own)?;
+            if is_later && has_begun && !has_worked {
+                session.refuse_if_doubtful(client, &tables)?;
+            }
+            Ok([has_begun, is_new])
         })?;
         // A loop that commits at its top does so again when it resumes, which ends no stage.
-        let ends_stage = stage != self.stage || words >> 32 > 0 && words as u32 > 0;
+        let ends_stage = is_later || has_begun && is_new;
         self.prepare_commit(stage, state, ends_stage)?;
         let board = self.tables.board.clone();
         self.together(client, |session, client| match session.barrier(client, call("committed", ())) {
@@ -74,6 +79,7 @@ impl Group {
         (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
         if ends_stage {
             session.forgetting.end_stage();
+            session.following.end_stage();
         }
         session.forgetting.mark_due(&mut session.pending);
         if session.rank == 0 {

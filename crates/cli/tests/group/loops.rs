@@ -8,22 +8,23 @@ use farline_transport::Disorder;
 
 use super::{addition, common, counters, counts, plan};
 
-const TASKS: u64 = 2;
-const SWEEPS: u64 = 4;
+pub const TASKS: u64 = 2;
+pub const SWEEPS: u64 = 4;
 
 /// It comes before a member's call with this number.
 #[derive(Clone, Copy, Debug)]
-struct Change {
-    call: u32,
+pub struct Change {
+    pub call: u32,
     /// Whether a new member, which remembers nothing, takes this one's place.
-    is_fatal: bool,
+    pub is_fatal: bool,
 }
 
-struct Member {
-    group: Group,
-    client: Client,
-    table: Table,
-    count: Field<u64>,
+pub struct Member {
+    pub group: Group,
+    pub rank: usize,
+    pub client: Client,
+    pub table: Table,
+    pub count: Field<u64>,
     generation: u32,
     calls: u32,
     changes: Vec<Change>,
@@ -33,7 +34,7 @@ struct Member {
 type Work = fn(&mut Member, u64) -> Result<()>;
 
 impl Member {
-    fn call<T>(&mut self, call: impl FnOnce(&mut Group, &mut Client) -> Result<T>) -> Result<T> {
+    pub fn call<T>(&mut self, call: impl FnOnce(&mut Group, &mut Client) -> Result<T>) -> Result<T> {
         self.calls += 1;
         match self.changes.iter().find(|change| change.call == self.calls) {
             Some(Change { is_fatal: true, .. }) => {
@@ -52,7 +53,7 @@ impl Member {
         call(&mut self.group, &mut self.client)
     }
 
-    fn claim(&mut self, queue: &str) -> Result<Option<u64>> {
+    pub fn claim(&mut self, queue: &str) -> Result<Option<u64>> {
         self.call(|group, client| group.claim(client, queue, TASKS))
     }
 
@@ -68,11 +69,11 @@ impl Member {
         Ok(self)
     }
 
-    fn forget(&mut self, queue: &str) -> Result<&mut Member> {
+    pub fn forget(&mut self, queue: &str) -> Result<&mut Member> {
         self.call(|group, client| group.forget(client, queue)).map(|()| self)
     }
 
-    fn commit(&mut self, stage: u64) -> Result<&mut Member> {
+    pub fn commit(&mut self, stage: u64) -> Result<&mut Member> {
         self.call(|group, client| group.commit(client, stage, &[])).map(|()| self)
     }
 
@@ -82,9 +83,9 @@ impl Member {
         (0..SWEEPS).find(|sweep| counts[(sweep * TASKS + task) as usize] == 0)
     }
 
-    fn run(&mut self, work: Work) -> Result<()> {
+    fn run(&mut self, work: impl Fn(&mut Member, u64) -> Result<()>) -> Result<()> {
         while let Some(view) = self.group.join(&mut self.client)? {
-            self.generation = view.generation;
+            (self.generation, self.rank) = (view.generation, view.rank);
             match work(self, view.stage).and_then(|()| self.call(Group::close)) {
                 Err(Error::GroupChanged { .. }) => {}
                 end => return end,
@@ -97,8 +98,19 @@ impl Member {
 /// Runs a member for each list of changes. It returns how many calls the first has made, or `None` if the group has
 /// refused to go on. It fails if the group has succeeded with a wrong result.
 fn run(cluster: &str, work: Work, changes: &[Vec<Change>]) -> Option<u32> {
+    let (calls, counts) = run_for_counts(cluster, work, changes)?;
+    assert_eq!(counts, [1; (SWEEPS * TASKS) as usize], "with {changes:?}");
+    calls
+}
+
+/// As [`run`], but it returns what the group has left in the records too. The work may use one more for itself.
+pub fn run_for_counts(
+    cluster: &str,
+    work: impl Fn(&mut Member, u64) -> Result<()> + Sync,
+    changes: &[Vec<Change>],
+) -> Option<(Option<u32>, Vec<u64>)> {
     let client = &mut Client::connect(cluster).unwrap();
-    let (table, count) = counters(client, "counts", SWEEPS * TASKS);
+    let (table, count) = counters(client, "counts", SWEEPS * TASKS + 1);
     Group::create(client, "group", &Plan { silence: common::PATIENCE, ..plan(1, changes.len() as u32) })
         .unwrap();
     let serve = |changes: &Vec<Change>| {
@@ -110,10 +122,11 @@ fn run(cluster: &str, work: Work, changes: &[Vec<Change>]) -> Option<u32> {
             table: table.clone(),
             count,
             generation: 0,
+            rank: 0,
             calls: 0,
             changes: changes.clone(),
         };
-        match member.run(work) {
+        match member.run(&work) {
             Ok(()) => Some(member.calls),
             Err(error) if error.to_string().contains("cannot go on") => None,
             Err(error) => panic!("{error}, with {changes:?}"),
@@ -123,13 +136,14 @@ fn run(cluster: &str, work: Work, changes: &[Vec<Change>]) -> Option<u32> {
         let members = Vec::from_iter(changes.iter().map(|changes| scope.spawn(|| serve(changes))));
         members.into_iter().map(|member| member.join().unwrap()).collect()
     });
-    if ends.iter().any(Option::is_some) {
-        assert_eq!(counts(client, &table), [1; (SWEEPS * TASKS) as usize], "with {changes:?}");
-    } else {
+    let mut left = counts(client, &table);
+    left.pop();
+    let end = ends.iter().any(Option::is_some).then_some((ends[0], left));
+    if end.is_none() {
         assert_eq!(serve(&Vec::new()), None, "a later member has gone on, after {changes:?}");
     }
     Group::remove(client, "group").and_then(|()| client.drop_table(&table)).unwrap();
-    ends[0]
+    end
 }
 
 /// Puts each kind of change before each call from `first` on, and returns those that were refused. Then it draws several

@@ -11,6 +11,7 @@ mod loops;
 mod membership;
 mod ownership;
 mod released;
+mod shapes;
 
 use std::process::{Child, Stdio};
 use std::time::Duration;

@@ -3,6 +3,9 @@
 //! Each member works through a stretch of its own, and then goes once round the others', a bounded read at a time.
 //! So members seldom want the same task. After that, it reads only the count of tasks that are done.
 
+mod bookmarks;
+mod evidence;
+pub mod following;
 mod naming;
 pub mod resuming;
 mod stored;
@@ -14,6 +17,7 @@ use crate::ledger::{Applied, Entry, Key, Once};
 use crate::patience::Patience;
 use crate::tables::{check_name, insist};
 use crate::{Group, pages};
+use following::Past;
 use stored::{ALWAYS_LATE, Use};
 
 const TASKS_PER_READ: u64 = 256;
@@ -105,15 +109,17 @@ impl Group {
     pub fn claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
         check_name("a queue", queue)?;
         // A claim in doubt would be nobody's task until the next generation.
-        self.try_claim(client, queue, count)
+        self.untraced(client, |group, client| group.try_claim(client, queue, count))
             .map_err(|error| if error.may_have_happened() { self.give_up(error) } else { error })
     }
 
     fn try_claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
         let (tables, is_late) = (self.tables.clone(), self.late_forgets.has(queue));
         let session = self.session(client)?;
-        session.forgetting.usage(queue).has_claimed = true;
-        if session.forgetting.suspects.contains(queue) {
+        let usage = session.forgetting.usage(queue);
+        usage.has_claimed = true;
+        // A queue that is kept on purpose is not forgotten for another of its name.
+        if usage.is_doubtful && usage.turn > 0 || session.forgetting.suspects.contains(queue) {
             let refusal = session.refuse(client, &tables, &resuming::skipped_forget(queue));
             return refusal.map_err(|error| self.give_up(error));
         }
@@ -162,6 +168,10 @@ impl Group {
         task: u64,
         update: &Update,
     ) -> Result<Applied> {
+        self.untraced(client, |group, client| group.finish_once(client, queue, task, update))
+    }
+
+    fn finish_once(&mut self, client: &mut Client, queue: &str, task: u64, update: &Update) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
@@ -175,11 +185,11 @@ impl Group {
         let (entry, nothing, mut finally) =
             (held.as_mut().expect("it is held"), Update::new(), Update::new());
         let has_happened = entry.has_happened || stored.is_stand_in;
-        let usage = session.forgetting.usage(queue);
-        if has_happened && !usage.has_left_out_changes {
-            *has_failed = true;
-            usage.has_left_out_changes = client.would_change(update)?;
-        }
+        *has_failed = true;
+        let (digest, former) = (client.digest(update)?, entry.has_happened.then_some(entry.fingerprint));
+        let past = if has_happened { Past::Finished(former) } else { Past::Unfinished };
+        session.following.note_finish(client, queue, (update, digest), past)?;
+        finally.set(task, stored.ledger.fingerprint, former.unwrap_or(digest));
         finally.add(*count, stored.ledger.finished, 1);
         let update = if has_happened { &nothing } else { update };
         let once = Once { handover: work.handover(), guard, key: Key::default(), update, finally: &finally };

@@ -21,6 +21,13 @@ impl Use {
 }
 
 impl Session {
+    /// The present turn of a name that is in use.
+    fn turn(&mut self, client: &mut Client, name: &str) -> Result<u32> {
+        let (first, usage) = (self.first_turn(client, name)?, self.forgetting.usage(name));
+        usage.turn = usage.turn.max(first);
+        Ok(usage.turn)
+    }
+
     /// Finds the use that has this name at this point of the stage, or else makes it.
     pub fn open_queue(
         &mut self,
@@ -29,12 +36,16 @@ impl Session {
         name: &str,
         count: u64,
     ) -> Result<Queue> {
-        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
+        let (commits, turn) = (self.commits, self.turn(client, name)?);
+        self.begin_turn(client, tables, name, turn)?;
         loop {
             let uses = self.uses(client, tables, Some(name))?;
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
+                if uses.iter().any(|it| it.turn(commits) == Some(turn)) {
+                    self.following.note_other_count(name);
+                }
                 let ending = if uses.iter().any(|it| it.turn(commits) >= Some(turn)) { STAND_IN } else { "" };
                 let purpose =
                     format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
@@ -65,6 +76,8 @@ impl Session {
             Finding::First | Finding::Doubtful if before.commits + 1 == commits => Finding::Doubtful,
             _ => Finding::Stale,
         };
+        self.forgetting.usage(name).is_doubtful |= finding == Finding::Doubtful;
+        self.following.note_drained(name);
         let drained = Drained { finding, commits, generation };
         if drained == before { Ok(()) } else { stored.set_drained(client, drained) }
     }
@@ -78,6 +91,9 @@ impl Session {
         is_used: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
+        if is_used && self.turn(client, name)? == 0 {
+            self.following.note_first_forget(name);
+        }
         let usage = self.forgetting.usage(name);
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);

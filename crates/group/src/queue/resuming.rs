@@ -2,13 +2,13 @@
 //!
 //! Members that resume from a stage never come to a `forget` that stood behind its commit. So a join makes up for those
 //! that it knows of. If one shows only later, a stage may have found its queue finished, and the group must not succeed.
-//! Nor may it if a stage ends at an earlier turn than a former try did, since its turns then meant other work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use farline::{Client, Error, Result, Update};
 
-use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
+use super::evidence::Former;
+use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OPEN, OVERDUE, REPEATED, Use};
 use crate::meeting::{Session, call};
 use crate::pages;
 use crate::stages::Committed;
@@ -59,8 +59,8 @@ pub fn skipped_forget(name: &str) -> String {
 
 pub fn other_turns(name: &str) -> String {
     format!(
-        "a stage that was done again has used queue {name:?} fewer times than before, so its tasks were taken for \
-         earlier ones, and their updates left out; commit after each `forget`, or give each use its own name"
+        "a stage that uses queue {name:?} several times was done again, and its tasks cannot be told from those that \
+         had happened, so some may have been left out or done twice; commit after each `forget`, or give each use its own name"
     )
 }
 
@@ -103,6 +103,7 @@ impl Session {
             return Err(Error::Invalid(refusal));
         }
         let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
+        self.find_retries(client, tables, &uses)?;
         self.barrier(client, call("resume", ()))?;
         for found in uses {
             let Some(turn) = found.turn(commits) else { continue };
@@ -110,7 +111,7 @@ impl Session {
             if is_habitual || found.lateness == ALWAYS_LATE {
                 late.add(&found.name);
             }
-            self.forgetting.former_turns.insert(found.name.clone(), turn);
+            self.following.is_idle |= found.version.0 < commits;
             if self.rank > 0 {
                 continue;
             }
@@ -123,6 +124,32 @@ impl Session {
             }
         }
         self.barrier(client, call("resumed", ()))
+    }
+
+    /// Learns how far the earlier tries at this stage have come with each name.
+    fn find_retries(&mut self, client: &mut Client, tables: &Tables, uses: &[Use]) -> Result<()> {
+        let commits = self.commits;
+        let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
+        for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
+            match last.version.1 {
+                0 if last.state != OPEN => self.following.add_retry(name, Former::Turn(0), None),
+                0 if last.is_finished => self.following.add_retry(name, Former::Drained, None),
+                0 => {}
+                turn => {
+                    let bookmarks = self.find_bookmarks(client, tables, name, [turn, turn + u32::from(last.is_finished)])?;
+                    self.following.add_retry(name, Former::Turn(turn), bookmarks);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// All members call it, for a stage that has done nothing but find queues finished. It was there to do their tasks.
+    pub fn refuse_if_doubtful(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
+        match self.reduce(client, call("doubt", ()), self.forgetting.doubtful_name().cloned(), Option::or)? {
+            Some(name) => self.refuse(client, tables, &skipped_forget(&name)),
+            None => Ok(()),
+        }
     }
 
     /// Drops a use that an earlier stage has left, and that this one has not claimed from.

@@ -1,0 +1,146 @@
+//! For a group: which records a program reads and changes between the group's calls. That tells whether a stage which is
+//! done again can have learnt how far it had come.
+
+use crate::rpc::Rpc;
+use crate::{Client, RecordId, Update};
+use farline_protocol::model::ids::TableId;
+use farline_protocol::model::table::Place;
+use farline_protocol::model::update::{Span, Step};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Of a table in which more is touched, nothing is remembered singly.
+const NAMED_MAX: usize = 64;
+
+/// What is `None` is not traced.
+#[doc(hidden)]
+#[derive(Debug, Default)]
+pub struct Trace {
+    pub reads: Option<Touched>,
+    pub changes: Option<Touched>,
+}
+
+#[doc(hidden)]
+#[derive(Clone, Debug, Default)]
+pub struct Touched(BTreeMap<TableId, InTable>);
+
+#[derive(Clone, Debug, Default)]
+struct InTable {
+    /// A read has no span.
+    named: Vec<(Place, Option<Span>)>,
+    /// The same for the same touches, in any order.
+    sum: u64,
+}
+
+/// Up to a word of a record, named in a way that outlasts a restore.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Spot {
+    nonce: u64,
+    id: u64,
+    span: Span,
+}
+
+impl Spot {
+    pub fn value(self, record: &[u8]) -> u64 {
+        record.iter().take(self.span.range().end).skip(self.span.range().start).rfold(0, |it, &byte| it << 8 | u64::from(byte))
+    }
+}
+
+impl InTable {
+    fn name(&mut self, touch: (Place, Option<Span>)) {
+        if self.named.len() <= NAMED_MAX && !self.named.contains(&touch) {
+            self.named.push(touch);
+        }
+    }
+}
+
+impl Touched {
+    fn add(&mut self, place: Place, span: Option<Span>) {
+        let table = self.0.entry(place.table()).or_default();
+        table.name((place, span));
+        table.sum = table.sum.wrapping_add(place.offset() + 1);
+    }
+
+    pub fn merge(&mut self, other: &Touched) {
+        for (&id, more) in &other.0 {
+            let table = self.0.entry(id).or_default();
+            more.named.iter().for_each(|&touch| table.name(touch));
+            table.sum = table.sum.wrapping_add(more.sum);
+        }
+    }
+
+    /// By numbers that are the same for all the clients of a cluster.
+    pub fn tables(&self) -> BTreeSet<u32> {
+        self.tables_unlike(&Touched::default())
+    }
+
+    /// Those in which `other` has not touched just the same.
+    pub fn tables_unlike(&self, other: &Touched) -> BTreeSet<u32> {
+        let unlike = self.0.iter().filter(|(id, own)| other.0.get(id).is_none_or(|it| it.sum != own.sum));
+        unlike.map(|(id, _)| id.0).collect()
+    }
+
+    /// Whether `record` is one of a few that were touched in its table.
+    pub fn singles_out(&self, record: RecordId) -> bool {
+        self.few().any(|(place, _)| place == record.0)
+    }
+
+    fn few(&self) -> impl Iterator<Item = (Place, Option<Span>)> {
+        self.0.values().filter(|it| it.named.len() <= NAMED_MAX).flat_map(|it| it.named.iter().copied())
+    }
+}
+
+impl Trace {
+    /// Its conditions count as reads.
+    pub fn of(update: &Update) -> Trace {
+        let mut trace = Trace { reads: Some(Touched::default()), changes: Some(Touched::default()) };
+        trace.note_steps(update.steps.iter().copied());
+        trace
+    }
+
+    #[inline]
+    pub(crate) fn note_reads(&mut self, places: &[Place]) {
+        if let Some(reads) = &mut self.reads {
+            places.iter().for_each(|&place| reads.add(place, None));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn note_steps(&mut self, steps: impl Iterator<Item = Step>) {
+        let Some(changes) = &mut self.changes else { return };
+        for step in steps {
+            match (step.change(), &mut self.reads) {
+                (Some(_), _) => changes.add(step.place, Some(step.span)),
+                (None, Some(reads)) => reads.add(step.place, None),
+                (None, None) => {}
+            }
+        }
+    }
+}
+
+impl Client {
+    /// For a group: returns what has been traced, and goes on with `next`. A change of the guard ends all tracing.
+    #[doc(hidden)]
+    pub fn swap_trace(&mut self, next: Trace) -> Trace {
+        std::mem::replace(&mut self.guard.trace, next)
+    }
+
+    /// For a group: what was changed in the tables that had only a few `changes`.
+    #[doc(hidden)]
+    pub fn spots(&self, changes: &Touched) -> Vec<(Spot, RecordId)> {
+        let spot = |(place, span): (Place, Option<Span>)| {
+            let table = self.description().table(place.table())?;
+            Some((Spot { nonce: table.spec.nonce, id: table.shape.id_of(place), span: span? }, RecordId(place)))
+        };
+        changes.few().filter(|it| it.0.id_out_of_range().is_none()).filter_map(spot).collect()
+    }
+}
+
+impl crate::Table {
+    /// For a group: the record that has `spot`, if that is in this table.
+    #[doc(hidden)]
+    pub fn record_with(&self, spot: Spot) -> Option<RecordId> {
+        (self.0.spec.nonce == spot.nonce && spot.id < self.record_count()).then(|| self.record(spot.id))
+    }
+}
