@@ -1,6 +1,6 @@
 //! Forgetting a queue and kept parcels, so that a stage which does that is still safe to do again.
 //!
-//! What the stage has used is only hidden at first. The commit that ends the stage makes it forgotten, in the same
+//! What the stage may need again is only hidden at first. The commit that ends the stage makes it forgotten, in the same
 //! update, and it is dropped after that. If the group changes before, the stage finds it again.
 
 use std::collections::{HashMap, HashSet};
@@ -15,9 +15,8 @@ use crate::tables::{Tables, check_name, is_same};
 /// What a member has done with a name since it has joined, or since the last commit.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
-    /// Whether it has claimed a task, or read kept parcels, since it last forgot the name.
+    /// Whether it has claimed a task since it last forgot the name.
     pub has_claimed: bool,
-    pub has_read: bool,
     /// Whether the parcels come from this stage, which would bring them again.
     pub has_kept: bool,
     pub are_parcels_hidden: bool,
@@ -98,12 +97,11 @@ impl Forgetting {
 }
 
 impl Group {
-    /// Waits for every member, and drops the kept parcels and the queue of this name. If the stage has used them, they
-    /// stay in the store until it is committed, in case it must be done again.
+    /// Waits for every member, and drops the kept parcels and the queue of this name. What the stage would need if it
+    /// were done again stays in the store until it is committed.
     pub fn forget(&mut self, client: &mut Client, name: &str) -> Result<()> {
         let tables = self.tables.clone();
-        let behind =
-            self.session.as_ref().filter(|it| it.forgetting.is_behind_commit(name)).map(|it| it.commits);
+        let behind = self.commits_right_before(name);
         match self.together(client, |session, client| session.forget(client, &tables, name)) {
             Ok(true) => self.late_forgets.add(name),
             Ok(false) => {}
@@ -117,20 +115,23 @@ impl Group {
         }
         Ok(())
     }
+
+    /// How many commits there have been, if this member has not used the queue since it made the last.
+    pub(crate) fn commits_right_before(&self, name: &str) -> Option<u64> {
+        self.session.as_ref().filter(|it| it.forgetting.is_behind_commit(name)).map(|it| it.commits)
+    }
 }
 
 impl Session {
     /// It says whether the call was [`Lateness::Habitual`].
     fn forget(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         check_name("kept parcels or a queue", name)?;
-        let usage = self.forgetting.usage(name);
-        let [claims, reads] =
-            [&mut usage.has_claimed, &mut usage.has_read].map(std::mem::take).map(u64::from);
-        let users = self.meet(client, call("forget", name), claims << 32 | reads, Update::new())?;
+        let has_claimed = std::mem::take(&mut self.forgetting.usage(name).has_claimed);
+        let users = self.meet(client, call("forget", name), has_claimed.into(), Update::new())?;
         self.forgetting.drop_due(client)?;
         self.forgetting.has_advanced = true;
-        let own = self.forget_queue(client, tables, name, users >> 32 > 0)?;
-        self.forget_parcels(client, tables, name, users as u32 > 0)?;
+        let own = self.forget_queue(client, tables, name, users > 0)?;
+        self.forget_parcels(client, tables, name)?;
         let lateness = self.meet(client, call("forgotten", ()), own as u64, Update::new())?;
         if lateness == Lateness::Suspect as u64 {
             self.forgetting.suspects.insert(name.into());

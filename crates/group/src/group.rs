@@ -353,7 +353,7 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
-        self.session.iter_mut().for_each(|session| session.following.end_stage());
+        self.session.iter_mut().for_each(|session| session.following.end_stage(false));
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)

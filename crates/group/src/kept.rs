@@ -137,18 +137,12 @@ impl Session {
         self.barrier(client, call("kept", ()))
     }
 
-    /// `are_read` says whether any member has read them in this stage.
-    pub fn forget_parcels(
-        &mut self,
-        client: &mut Client,
-        tables: &Tables,
-        name: &str,
-        are_read: bool,
-    ) -> Result<()> {
+    /// Those from before the stage are only hidden, read or not, since a member that resumes may have to read them.
+    pub fn forget_parcels(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<()> {
         self.shelves.remove(name);
         self.forgetting.replacements.remove(name);
         let usage = self.forgetting.usage(name);
-        usage.are_parcels_hidden |= are_read && !usage.has_kept;
+        usage.are_parcels_hidden |= !usage.has_kept;
         if self.rank > 0 {
             return Ok(());
         }
@@ -232,11 +226,9 @@ impl Session {
     fn shelf(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<Arc<Shelf>> {
         let none =
             || Error::Invalid(format!("group {:?} has kept no parcels under the name {name:?}", tables.name));
-        let usage = self.forgetting.usage(name);
-        if usage.are_parcels_hidden {
+        if self.forgetting.usage(name).are_parcels_hidden {
             return Err(none());
         }
-        usage.has_read = true;
         if let Some(shelf) = self.shelves.get(name) {
             return Ok(Arc::clone(shelf));
         }

@@ -43,15 +43,14 @@ impl Group {
                 || known.has_advanced
                 || session.rank == 0 && state != session.first_state;
             let own = [known.has_begun(), is_new, is_new || !session.following.is_idle];
+            session.mark_spanning();
             let [has_begun, is_new, has_worked] = session.vote(client, call("commit", stage), own)?;
             if is_later && has_begun && !has_worked {
                 session.refuse_if_doubtful(client, &tables)?;
             }
             Ok([has_begun, is_new])
         })?;
-        // A loop that commits at its top does so again when it resumes, which ends no stage.
-        let ends_stage = is_later || has_begun && is_new;
-        self.prepare_commit(stage, state, ends_stage)?;
+        let ends_stage = self.prepare_commit(stage, state, has_begun && is_new)?;
         let board = self.tables.board.clone();
         self.together(client, |session, client| match session.barrier(client, call("committed", ())) {
             // The change came too late to stop the commit, so the program goes on to what it does behind that.
@@ -70,17 +69,21 @@ impl Group {
     /// An earlier one must have shown that every member has done the work before `stage`.
     pub fn commit_with_next_call(&mut self, stage: u64, state: &[u8]) -> Result<()> {
         check_state(state).inspect_err(|_| self.abandon())?;
-        self.prepare_commit(stage, state, true)
+        self.prepare_commit(stage, state, true).map(drop)
     }
 
-    fn prepare_commit(&mut self, stage: u64, state: &[u8], ends_stage: bool) -> Result<()> {
-        let board = self.tables.board.clone();
+    /// It says whether the commit ends a stage. A loop that commits at its top does so again when it resumes, which ends none.
+    fn prepare_commit(&mut self, stage: u64, state: &[u8], may_be_new: bool) -> Result<bool> {
+        let (board, before) = (self.tables.board.clone(), self.stage);
         let session = self.checked_session()?;
+        let has_caught_up = std::mem::take(&mut session.following.unreached).is_empty();
+        let ends_stage = stage != before || may_be_new && has_caught_up;
         (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
         if ends_stage {
             session.forgetting.end_stage();
-            session.following.end_stage();
+            session.following.end_stage(stage.saturating_sub(before) > 1);
         }
+        session.mark_spanning();
         session.forgetting.mark_due(&mut session.pending);
         if session.rank == 0 {
             let (commits, generation) = (session.commits, session.generation.layout.generation);
@@ -88,7 +91,7 @@ impl Group {
             pages::set_value(&mut session.pending, &board, STAGE_PAGE, &committed)?;
         }
         self.stage = stage;
-        Ok(())
+        Ok(ends_stage)
     }
 
     /// The stage that was last committed, and its state. Anybody may ask, also once the group is closed.

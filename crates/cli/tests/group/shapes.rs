@@ -84,7 +84,8 @@ impl Shape {
             Place::Memory => memory.load(SeqCst),
             Place::FirstMember if member.rank > 0 => least(member, u64::MAX)?,
             _ => read(member, PLACE).and_then(|place| least(member, place))?,
-        };
+        }
+        .max(stage);
         while round < SWEEPS {
             let (next, ends_stage) = (round + 1, (round + 1).is_multiple_of(self.stage_rounds));
             if self.forget == Forget::First {

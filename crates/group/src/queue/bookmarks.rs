@@ -46,6 +46,11 @@ pub struct Bookmarks {
     all: Vec<Bookmark>,
 }
 
+fn provide(client: &mut Client, tables: &Tables) -> Result<Table> {
+    let schema = Schema::new().plain("note", Type::Bytes(NOTE_BYTES as _)).plain("afresh", Type::U64);
+    tables.provide(client, PURPOSE, &schema.plain("decided", Type::U32).plain("turn", Type::U32), NOTES)
+}
+
 impl Note {
     fn id(subject: u64, spot: Spot) -> u64 {
         call("note", (subject, spot)) % NOTES
@@ -88,6 +93,23 @@ impl Session {
         call(name, self.commits)
     }
 
+    /// A later try at the stage counts the turns of this name from the first.
+    pub fn note_fresh_start(&self, client: &mut Client, tables: &Tables, name: &str) -> Result<()> {
+        let field = provide(client, tables)?.field::<u64>("afresh")?;
+        insist(client, Update::new().set(self.subject(name) % NOTES, field, self.commits + 1)).map(drop)
+    }
+
+    /// Whether any try has done so.
+    pub fn has_started_afresh(&self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
+        let Some(table) = self.find_table(client, tables)? else { return Ok(false) };
+        let records = client.read_set([table.record(self.subject(name) % NOTES), self.generation.record_of(self.rank)])?;
+        Ok(records.get(0, table.field::<u64>("afresh")?) > self.commits)
+    }
+
+    fn find_table(&self, client: &mut Client, tables: &Tables) -> Result<Option<Table>> {
+        Ok(tables.list(client, &self.generation.guard, PURPOSE)?.pop().map(|it| it.1))
+    }
+
     /// For a member that begins a `turn`, and has made these `changes` since the last. It says whether they have moved
     /// one of the `known` bookmarks on, which those of a loop that has begun afresh do not.
     pub fn note_bookmarks(
@@ -102,9 +124,7 @@ impl Session {
         if spots.is_empty() {
             return Ok(false);
         }
-        let schema = Schema::new().plain("note", Type::Bytes(NOTE_BYTES as _));
-        let schema = schema.plain("decided", Type::U32).plain("turn", Type::U32);
-        let table = tables.provide(client, PURPOSE, &schema, NOTES)?;
+        let table = provide(client, tables)?;
         let ids = spots.iter().flat_map(|&(spot, record)| [record, table.record(Note::id(subject, spot))]);
         let Some(records) = unless_dropped(client.read_set(ids))? else { return Ok(false) };
         let (field, mut update, mut has_moved) = (table.field::<farline::Bytes>("note")?, Update::new(), false);
@@ -129,7 +149,7 @@ impl Session {
         name: &str,
         [last, next]: [u32; 2],
     ) -> Result<Option<Bookmarks>> {
-        let Some((_, table)) = tables.list(client, &self.generation.guard, PURPOSE)?.pop() else { return Ok(None) };
+        let Some(table) = self.find_table(client, tables)? else { return Ok(None) };
         let ids = (0..NOTES).map(|id| table.record(id)).chain([self.generation.record_of(self.rank)]);
         let (field, stored) = (table.field::<farline::Bytes>("note")?, client.read_set(ids)?);
         let (subject, all_tables, mut notes) = (self.subject(name), client.tables()?, BTreeMap::new());

@@ -24,7 +24,10 @@ pub struct Evidence {
     /// Whether an update that was left out was the same as the one that had happened, and whether one was not.
     pub has_matched: bool,
     pub has_differed: bool,
+    pub has_other_count: bool,
     pub has_moved_bookmark: bool,
+    /// Whether its commit names a later stage than the next, as that of a loop does which has gone on by itself.
+    pub skips_stages: bool,
     /// The tables that it has read at all, before its first turn, and then otherwise than before its second.
     pub read: TableSet,
     pub read_first: TableSet,
@@ -58,6 +61,7 @@ impl Evidence {
         self.has_left_out_changes |= other.has_left_out_changes;
         self.has_matched |= other.has_matched;
         self.has_differed |= other.has_differed;
+        self.has_other_count |= other.has_other_count;
         self.has_moved_bookmark |= other.has_moved_bookmark;
         self.read.extend(other.read);
         self.read_first.extend(other.read_first);
@@ -75,7 +79,8 @@ impl Evidence {
         };
         // Tasks that read their own results come to other updates the second time.
         let reads_results = meet(&self.read, &self.finished);
-        let is_explained = !self.has_differed || reads_results;
+        let has_differed = self.has_differed || self.has_other_count;
+        let is_explained = !has_differed || reads_results;
         if first > 0 {
             return is_explained && (first == last || self.has_moved_bookmark);
         }
@@ -83,19 +88,23 @@ impl Evidence {
         let has_converged = reads_results && !end.has_changes;
         let may_count_results = meet(&self.read_only_first, &self.finished);
         match former {
+            Former::Drained if last == 0 => !(self.skips_stages && meet(&self.read_first, &self.changed)),
             Former::Drained => {
-                last == 0 || has_converged || !(may_count_results || meet(&self.read, &self.changed_first))
+                has_converged || !(may_count_results || meet(&self.read, &self.changed_first))
             }
             Former::Turn(_) if !self.has_left_out_changes => true,
             Former::Turn(reached) if last < reached => false,
-            Former::Turn(_) if last == 0 => !(self.has_differed && meet(&self.read_first, &self.changed)),
+            Former::Turn(_) if last == 0 => {
+                let may_have_gone_on = self.has_other_count || meet(&self.read_first, &self.changed);
+                !(self.has_differed && may_have_gone_on || self.skips_stages && (may_have_gone_on || may_count_results))
+            }
             Former::Turn(_) if has_converged => true,
             // It may know its place, so only its updates can show that it has begun afresh.
             Former::Turn(_) if may_count_results || meet(&self.read, &self.changed) => {
-                self.has_matched && !self.has_differed && self.kinds_of_turn(last + 1) == self.turns.len()
+                self.has_matched && !has_differed && self.kinds_of_turn(last + 1) == self.turns.len()
             }
             // A loop that looks up its place for each turn stands still while its updates are left out.
-            Former::Turn(reached) if self.has_differed && meet(&self.read_first, &self.finished) => {
+            Former::Turn(reached) if has_differed && meet(&self.read_first, &self.finished) => {
                 self.kinds_of_turn(reached) <= 1
             }
             Former::Turn(_) => is_explained,

@@ -1,7 +1,7 @@
 //! Following a program through the turns of a stage: what it reads and changes between the group's calls, and what it
 //! gives to `finish`. That yields the [bookmarks](super::bookmarks), and the [evidence](super::evidence) for a second try.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use farline::{Client, Result, Touched, Trace, Update};
 
@@ -18,6 +18,8 @@ const GAPS_MAX: usize = 16;
 /// A name that an earlier try at the stage has used.
 pub struct Retry {
     former: Former,
+    /// Whether one of those tries was a later one itself, and began afresh.
+    is_unproven: bool,
     bookmarks: Option<Bookmarks>,
     /// The turn at which this try begins, once that is known.
     start: Option<u32>,
@@ -43,12 +45,15 @@ pub struct Following {
     gaps: VecDeque<(String, Touched)>,
     /// Whether the program has touched no record since the join. It is known only if a queue was left from before.
     pub is_idle: bool,
+    /// The names that earlier tries at the stage have used, until all the members know that this one has come to any.
+    pub unreached: BTreeSet<String>,
+    has_reached: bool,
 }
 
 impl Following {
-    pub fn add_retry(&mut self, name: &str, former: Former, bookmarks: Option<Bookmarks>) {
+    pub fn add_retry(&mut self, name: &str, former: Former, is_unproven: bool, bookmarks: Option<Bookmarks>) {
         let (start, reads, evidence) = Default::default();
-        self.retries.insert(name.into(), Retry { former, bookmarks, start, reads, evidence });
+        self.retries.insert(name.into(), Retry { former, is_unproven, bookmarks, start, reads, evidence });
     }
 
     pub fn next_trace(&self) -> Trace {
@@ -108,7 +113,7 @@ impl Following {
 
     /// A turn that is done again has another number of tasks than before.
     pub fn note_other_count(&mut self, name: &str) {
-        self.retries.get_mut(name).into_iter().for_each(|it| it.evidence.has_differed = true);
+        self.retries.get_mut(name).into_iter().for_each(|it| it.evidence.has_other_count = true);
     }
 
     pub fn note_drained(&mut self, name: &str) {
@@ -124,7 +129,8 @@ impl Following {
         }
     }
 
-    pub fn end_stage(&mut self) {
+    pub fn end_stage(&mut self, skips_stages: bool) {
+        self.retries.values_mut().for_each(|it| it.evidence.skips_stages = skips_stages);
         self.gaps.clear();
         self.ended.append(&mut self.retries);
         self.is_idle = false;
@@ -153,7 +159,11 @@ impl Session {
             }
             None => false,
         };
+        if retry.is_some_and(|it| it.start == Some(0) && turn == u32::from(matches!(it.former, Former::Drained))) {
+            self.note_fresh_start(client, tables, name)?;
+        }
         self.following.gaps.retain(|gap| gap.0 != name);
+        self.following.has_reached |= self.following.unreached.contains(name);
         if let Some(Retry { evidence, .. }) = self.following.retries.get_mut(name) {
             evidence.turns.entry(turn).or_default();
             evidence.has_moved_bookmark |= has_moved;
@@ -163,16 +173,22 @@ impl Session {
 
     /// It comes first in every collective call, which may pass a place on to the others, or commit a stage.
     pub fn settle_turns(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
+        let Following { unreached, has_reached, .. } = &self.following;
+        if !unreached.is_empty() && self.meet(client, call("reached", ()), (*has_reached).into(), Update::new())? > 0 {
+            self.following.unreached.clear();
+        }
         let has_read = |it: &Retry| it.bookmarks.as_ref().is_some_and(|all| all.turn_after(&it.reads[0]).is_some());
         let read = self.following.retries.iter().filter(|it| it.1.start.is_none() && has_read(it.1));
         for name in Vec::from_iter(read.map(|it| it.0.clone())) {
             self.first_turn(client, &name)?;
         }
         while let Some((name, retry)) = self.following.ended.pop_first() {
-            let Retry { former, reads: [first, second], evidence, .. } = retry;
+            let Retry { former, is_unproven, reads: [first, second], evidence, .. } = retry;
             let own = Evidence { read_first: first.tables(), read_only_first: first.tables_unlike(&second), ..evidence };
             let commit = std::mem::take(&mut self.pending);
-            if !self.reduce(client, call("evidence", &name), own, Evidence::merge)?.is_convincing(former) {
+            let all = self.reduce(client, call("evidence", &name), own, Evidence::merge)?;
+            // A try that takes no turn shows nothing of what the one before it has left out.
+            if !all.is_convincing(former) || all.turns.is_empty() && is_unproven {
                 return self.refuse(client, tables, &other_turns(&name));
             }
             self.pending = commit;

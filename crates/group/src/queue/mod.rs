@@ -38,6 +38,7 @@ pub struct Queue {
     held: Option<Entry>,
     /// Whether the last `finish` has ended with an error.
     has_failed: bool,
+    is_drained: bool,
 }
 
 impl Queue {
@@ -45,8 +46,8 @@ impl Queue {
         let count = stored.count();
         let start = |rank: usize| (u128::from(count) * rank as u128 / size as u128) as u64;
         let (first, own_count) = (start(rank), start(rank + 1) - start(rank));
-        let (passed, candidates, held, has_failed) = Default::default();
-        Queue { stored, is_repeated, count, first, own_count, passed, candidates, held, has_failed }
+        let (passed, candidates, held, has_failed, is_drained) = Default::default();
+        Queue { stored, is_repeated, count, first, own_count, passed, candidates, held, has_failed, is_drained }
     }
 
     fn claim(
@@ -80,6 +81,7 @@ impl Queue {
             let is_finished = records.get(1 + ids.len(), ledger.finished) == self.count;
             if is_finished && (!self.is_repeated || self.passed == self.count) {
                 self.stored.drained = pages::decode(records.get(1 + ids.len(), ledger.key))?;
+                self.is_drained = true;
                 return Ok(None);
             }
             let entries = ids.iter().zip(1..).map(|(&id, index)| ledger.entry(&records, index, id));
@@ -108,6 +110,9 @@ impl Group {
     /// After an error of [`finish`](Self::finish), it is given that task again, unless that has been finished after all.
     pub fn claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
         check_name("a queue", queue)?;
+        if let Some(commits) = self.commits_right_before(queue) {
+            self.late_forgets.claimed = Some((queue.into(), commits));
+        }
         // A claim in doubt would be nobody's task until the next generation.
         self.untraced(client, |group, client| group.try_claim(client, queue, count))
             .map_err(|error| if error.may_have_happened() { self.give_up(error) } else { error })

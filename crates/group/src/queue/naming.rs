@@ -7,7 +7,7 @@ use farline::{Client, Result, Update};
 
 use super::Queue;
 use super::resuming::Lateness;
-use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, STAND_IN, Use, change_state};
+use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, SPANNING, STAND_IN, Use, change_state};
 use crate::ledger::Ledger;
 use crate::meeting::Session;
 use crate::tables::Tables;
@@ -43,14 +43,17 @@ impl Session {
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
-                if uses.iter().any(|it| it.turn(commits) == Some(turn)) {
-                    self.following.note_other_count(name);
-                }
-                let ending = if uses.iter().any(|it| it.turn(commits) >= Some(turn)) { STAND_IN } else { "" };
+                let other = uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
+                other.inspect(|_| self.following.note_other_count(name));
+                let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
+                let ending = if is_spent { STAND_IN } else { "" };
                 let purpose =
                     format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
                 let table = tables.provide(client, &purpose, &Ledger::schema(), count.saturating_add(1))?;
-                change_state(client, &Ledger::new(table)?, BLANK, OPEN)?;
+                match other.filter(|_| !is_spent) {
+                    Some(other) => other.pass_on(client, &Ledger::new(table)?)?,
+                    None => change_state(client, &Ledger::new(table)?, BLANK, OPEN)?,
+                }
                 continue;
             };
             if found.state == FORGOTTEN {
@@ -80,6 +83,14 @@ impl Session {
         self.following.note_drained(name);
         let drained = Drained { finding, commits, generation };
         if drained == before { Ok(()) } else { stored.set_drained(client, drained) }
+    }
+
+    /// For a commit: has the next arrival mark the uses which this member has not seen to their end.
+    pub fn mark_spanning(&mut self) {
+        for Queue { stored, .. } in self.queues.values_mut().filter(|it| !it.is_drained && it.stored.lateness < SPANNING) {
+            stored.lateness = SPANNING;
+            self.pending.max(stored.count(), stored.ledger.pieces, SPANNING);
+        }
     }
 
     /// `is_used` says whether any member has claimed from it in this turn. Only the first member learns the result.

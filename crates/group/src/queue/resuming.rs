@@ -36,6 +36,8 @@ pub struct LateForgets {
     names: VecDeque<String>,
     /// One that has failed, behind so many commits.
     pub failed: Option<(String, u64)>,
+    /// The last name from which it has tried to claim right behind a commit, so that no `forget` stood between.
+    pub claimed: Option<(String, u64)>,
 }
 
 impl LateForgets {
@@ -75,13 +77,15 @@ impl Session {
     /// Before the members first meet, it tells the others what this one remembers. The first member says whether there
     /// is any need to [`resume_queues`](Self::resume_queues).
     pub fn recall_queues(&self, client: &mut Client, tables: &Tables, late: &LateForgets) -> Result<bool> {
-        if late.failed.is_some() || !late.names.is_empty() {
+        if late.failed.is_some() || late.claimed.is_some() || !late.names.is_empty() {
             let commits = Committed::read(client, &tables.board)?.commits;
-            let failed = late.failed.as_ref().filter(|it| it.1 == commits).map(|it| &it.0);
+            let [failed, claimed] = [&late.failed, &late.claimed].map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
             for found in self.uses(client, tables, None)?.iter().filter(|it| it.lasts(commits)) {
                 let Drained { finding, commits: then, .. } = found.drained;
                 if failed == Some(&found.name) && finding != Finding::Never && then < commits {
                     found.raise_lateness(client, OVERDUE)?;
+                } else if claimed == Some(&found.name) && finding == Finding::First && then < commits {
+                    found.set_drained(client, Drained { finding: Finding::Kept, ..found.drained })?;
                 } else if late.has(&found.name) {
                     found.raise_lateness(client, ALWAYS_LATE)?;
                 }
@@ -107,7 +111,7 @@ impl Session {
         self.barrier(client, call("resume", ()))?;
         for found in uses {
             let Some(turn) = found.turn(commits) else { continue };
-            let is_habitual = found.lateness >= ALWAYS_LATE && found.was_just(Finding::First, commits);
+            let is_habitual = matches!(found.lateness, ALWAYS_LATE | OVERDUE) && found.was_just(Finding::First, commits);
             if is_habitual || found.lateness == ALWAYS_LATE {
                 late.add(&found.name);
             }
@@ -131,15 +135,18 @@ impl Session {
         let commits = self.commits;
         let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
         for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
-            match last.version.1 {
-                0 if last.state != OPEN => self.following.add_retry(name, Former::Turn(0), None),
-                0 if last.is_finished => self.following.add_retry(name, Former::Drained, None),
-                0 => {}
+            self.following.unreached.insert(name.clone());
+            let (former, bookmarks) = match last.version.1 {
+                0 if last.state != OPEN => (Former::Turn(0), None),
+                0 if last.is_finished => (Former::Drained, None),
+                0 => continue,
                 turn => {
-                    let bookmarks = self.find_bookmarks(client, tables, name, [turn, turn + u32::from(last.is_finished)])?;
-                    self.following.add_retry(name, Former::Turn(turn), bookmarks);
+                    let next = turn + u32::from(last.is_finished);
+                    (Former::Turn(turn), self.find_bookmarks(client, tables, name, [turn, next])?)
                 }
-            }
+            };
+            let is_unproven = matches!(former, Former::Turn(_)) && self.has_started_afresh(client, tables, name)?;
+            self.following.add_retry(name, former, is_unproven, bookmarks);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use farline::Comparison::Equal;
 use farline::{Client, Result, Update};
 use serde::{Deserialize, Serialize};
 
+use super::TASKS_PER_READ;
 use crate::ledger::{Key, Ledger};
 use crate::meeting::Session;
 use crate::pages;
@@ -26,8 +27,10 @@ const DISCARDED: u32 = 4;
 
 /// The program is known to forget this name right behind a commit.
 pub const ALWAYS_LATE: u32 = 1;
-/// It has tried to forget this very use.
-pub const OVERDUE: u32 = 2;
+/// A member has committed without asking for all the tasks of this use, so it may ask again.
+pub const SPANNING: u32 = 2;
+/// The program has tried to forget this very use.
+pub const OVERDUE: u32 = 3;
 
 /// Ends the name of a table that stands in for a finished use whose own table has gone.
 pub const STAND_IN: &str = ".again";
@@ -100,6 +103,21 @@ impl Use {
 
     pub fn raise_lateness(&self, client: &mut Client, lateness: u32) -> Result<()> {
         insist(client, Update::new().max(self.count(), self.ledger.pieces, lateness)).map(drop)
+    }
+
+    /// Has the blank ledger `next`, which has another count of tasks, take over those of this finished use.
+    pub fn pass_on(&self, client: &mut Client, next: &Ledger) -> Result<()> {
+        let last = next.table.record_count() - 1;
+        let shared = self.count().min(last);
+        let while_blank = || Update::new().require(last, next.claimed, Equal, BLANK).clone();
+        for first in (0..shared).step_by(TASKS_PER_READ as usize) {
+            let ids = first..shared.min(first + TASKS_PER_READ);
+            let (records, mut update) = (client.read_range(&self.ledger.table, ids.clone())?, while_blank());
+            ids.enumerate().for_each(|(index, id)| _ = update.set_record(&next.table, id, records.bytes(index)));
+            let _first_or_not = insist(client, &update)?;
+            client.renew_time();
+        }
+        insist(client, while_blank().add(last, next.finished, shared).set(last, next.claimed, REPEATED)).map(drop)
     }
 
     /// No guard stops a drop, so a guarded update first makes sure that no later generation takes the table up.
