@@ -2,7 +2,7 @@
 //! unknown, [`Client::outcome`] must still speak of the caller's update, of which all or nothing is to happen.
 
 use crate::{Client, Error, Outcome, RecordId, Result, UpdateId};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 type Answer = Result<Option<Outcome>>;
 /// Is given the condition that the store has named.
@@ -13,8 +13,11 @@ type Completer = dyn FnOnce(&mut Client) -> Result<()> + Send + Sync;
 #[derive(Default)]
 pub(crate) struct LateAnswers {
     interpreters: BTreeMap<UpdateId, Box<Interpreter>>,
-    /// Each holds a large update, so there is one at most for each record that counts its pieces.
-    pub completers: HashMap<RecordId, (UpdateId, Box<Completer>)>,
+    /// Each holds a large update, so there is one at most for each record that counts its pieces. With it go all
+    /// the calls for that update that have ended as unknown.
+    pub completers: HashMap<RecordId, (Vec<UpdateId>, Box<Completer>)>,
+    /// Such calls whose update another has completed.
+    completed: BTreeSet<UpdateId>,
     /// For a call whose completion has ended as unknown too, the id of that.
     successors: BTreeMap<UpdateId, UpdateId>,
 }
@@ -35,13 +38,15 @@ impl Client {
     /// Has `completer` called if the caller asks for the outcome of `update` under the present guard, and a part of it has happened.
     #[doc(hidden)]
     pub fn on_late_part(&mut self, entry: RecordId, update: UpdateId, completer: Box<Completer>) {
-        self.late_answers.completers.insert(entry, (update, completer));
+        let earlier = self.late_answers.completers.remove(&entry).into_iter().flat_map(|(calls, _)| calls);
+        self.late_answers.completers.insert(entry, (earlier.chain([update]).collect(), completer));
     }
 
     /// For an update that has been completed in another way.
     #[doc(hidden)]
     pub fn drop_completer(&mut self, entry: RecordId) {
-        self.late_answers.completers.remove(&entry);
+        let calls = self.late_answers.completers.remove(&entry).into_iter().flat_map(|(calls, _)| calls);
+        self.late_answers.completed.extend(calls);
     }
 
     pub(crate) fn interpret(&mut self, update: UpdateId, answer: Answer) -> Answer {
@@ -49,10 +54,19 @@ impl Client {
         if matches!(answer, Err(Error::Unknown { .. })) {
             return answer;
         }
-        let found = self.late_answers.completers.extract_if(|_, (id, _)| *id == update).next();
-        let (Some((_, (_, completer))), Err(Error::Partial(_))) = (found, &answer) else { return answer };
+        let (is_partial, LateAnswers { completers, completed, .. }) =
+            (matches!(answer, Err(Error::Partial(_))), &mut self.late_answers);
+        if completed.remove(&update) && is_partial {
+            return Ok(Some(Outcome::Committed));
+        }
+        let is_used_up = |_: &RecordId, (calls, _): &mut (Vec<UpdateId>, _)| {
+            calls.extract_if(.., |call| *call == update).count() > 0 && (is_partial || calls.is_empty())
+        };
+        let found = completers.extract_if(is_used_up).next().filter(|_| is_partial);
+        let Some((_, (other_calls, completer))) = found else { return answer };
         self.renew_time();
         let completed = completer(self).map_err(Error::into_partial);
+        self.late_answers.completed.extend(other_calls.into_iter().filter(|_| completed.is_ok()));
         if let Err(Error::Unknown { update: Some(next), .. }) = completed {
             self.late_answers.successors.insert(update, next);
         }

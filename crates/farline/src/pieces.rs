@@ -1,5 +1,6 @@
 //! Joining updates, and cutting one that is too large into pieces that are the same whoever cuts it.
 
+use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Update};
 use farline_protocol::model::bounded::BOUNDED_STEPS_MAX;
 use farline_protocol::model::update::{Action, Change, STEPS_MAX, Step};
@@ -70,6 +71,9 @@ impl Client {
     /// For a group: as [`split`](Self::split). If the update is half done, `begun` is the fingerprint that it had then.
     #[doc(hidden)]
     pub fn cut(&mut self, update: &Update, begun: Option<u64>) -> Result<Cut> {
+        if begun.is_none() {
+            self.check_that_all_is_there(update)?;
+        }
         let record = &self.lasting_names(update)?;
         let (mut changes, conditions): (Vec<Step>, Vec<Step>) =
             update.steps.iter().partition(|step| step.change().is_some());
@@ -103,6 +107,17 @@ impl Client {
         Ok(hashes.fold(0, u64::wrapping_add))
     }
 
+    /// Otherwise only the piece that names a dropped table or a lost record would fail, after others had happened.
+    fn check_that_all_is_there(&mut self, update: &Update) -> Result<()> {
+        self.check_for_mistake(update)?;
+        self.refresh_description()?;
+        self.check_places(update.steps.iter().map(|step| step.place))?;
+        let losses = self.description().losses();
+        let Some(lost) = update.steps.iter().find(|step| losses.is_lost(step.place)) else { return Ok(()) };
+        let table = self.live_table(lost.place.table())?;
+        Err(Error::Lost { table: table.name().into(), id: table.shape().id_of(lost.place) })
+    }
+
     /// Checks `update`, and gives the nonce of each step's table and the id of its record. A table's name may pass to
     /// another, and a restore changes its places.
     fn lasting_names(&mut self, update: &Update) -> Result<impl Fn(&Step) -> (u64, u64) + use<>> {
@@ -131,7 +146,8 @@ fn is_same_record(one: &Step, next: &Step) -> bool {
 }
 
 fn describe<'a>(step: &Step, record: impl Fn(&Step) -> (u64, u64), buffer: &'a mut [u8; 64]) -> &'a [u8] {
-    postcard::to_slice(&(record(step), step.span, step.action, step.operand), buffer).expect("a step is short")
+    postcard::to_slice(&(record(step), step.span, step.action, step.operand), buffer)
+        .expect("a step is short")
 }
 
 fn hash(changes: &[Step], record: impl Fn(&Step) -> (u64, u64)) -> u64 {

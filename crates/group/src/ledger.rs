@@ -140,8 +140,7 @@ impl Ledger {
                 return Ok(Err(Some(first + condition)));
             }
         }
-        let (id, handover) =
-            (entry.id, if updates.len() == 1 { once.handover.of_one_update() } else { once.handover });
+        let id = entry.id;
         for (number, piece) in (0..).zip(&updates).skip(entry.pieces as usize) {
             let is_last = number as usize + 1 == updates.len();
             let mut step = Update::new();
@@ -154,6 +153,8 @@ impl Ledger {
             if updates.len() + tests.len() > 1 {
                 client.renew_time();
             }
+            // Until it has begun to appear, a stop counts from the call. After that it is best completed.
+            let handover = if number == 0 { once.handover.of_one_update() } else { once.handover };
             match client.update_part(handover, &step) {
                 Ok(Outcome::Committed) => {
                     *entry = Entry { key: once.key, pieces: number + 1, fingerprint, ..*entry }

@@ -52,6 +52,21 @@ fn an_update_or_a_transaction_that_is_held_up_after_a_brief_stop_never_happens()
 }
 
 #[test]
+fn nor_does_a_keyed_update_in_pieces_begin() {
+    if has_run_alone() {
+        return;
+    }
+    let (cluster, mut client, table, x) = start();
+    let mut group = farline_group::Group::new(&mut client, "g", &farline_group::Plan::new(1)).unwrap();
+    group.join(&mut client).unwrap();
+    let mut large = Update::new();
+    (0..140_000).for_each(|row| _ = large.set(row % RECORDS, x, 1));
+    let ending = held_up_after_a_brief_stop(&cluster, || group.apply(&mut client, "key", &large));
+    assert!(matches!(ending, Err(Error::Paused)), "{ending:?}");
+    assert_eq!(connect(&cluster).read(&table, &[0]).unwrap().get(0, x), 0);
+}
+
+#[test]
 fn a_load_sends_such_updates_again() {
     if has_run_alone() {
         return;

@@ -475,6 +475,7 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
     tests.add(kept, tally.total, 1).require(lost, tally.label, Comparison::Equal, 0);
     overwrites.add(kept, tally.total, 1).set(lost, tally.label, 1);
     for error in [
+        client.split(&overwrites).unwrap_err(),
         client.update(tests).unwrap_err(),
         client.update(overwrites).unwrap_err(),
         client.load(&tally.table, 0, &[0; 96 * 1000]).unwrap_err(),

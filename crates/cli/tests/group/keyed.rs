@@ -325,3 +325,34 @@ fn drain(group: &mut Group, client: &mut Client, queue: &str, count: u64) -> u64
     }
     done
 }
+
+#[test]
+fn the_outcome_of_a_large_update_that_another_call_has_completed_is_not_partial() {
+    let cluster = common::cluster(Disorder::Mild);
+    let ((table, count), mut large) =
+        (counters(&mut common::connect(&cluster), "counts", 140_000), Update::new());
+    (0..140_000).for_each(|id| _ = large.add(id, count, 1));
+    let (mut group, ref mut client, error) =
+        stalled(&cluster, |group, client| group.apply(client, "key", &large));
+    group.apply(client, "key", &large).unwrap();
+    assert!(matches!(outcome(client, error).unwrap(), Some(Outcome::Committed) | None));
+    assert_eq!(counts(client, &table), vec![1; 140_000]);
+}
+
+#[test]
+fn a_large_update_that_names_a_dropped_table_changes_no_other() {
+    let cluster = common::cluster(Disorder::Mild);
+    let [ref mut client, ref mut other] = [(); 2].map(|()| common::connect(&cluster));
+    let mut group = join_alone(client);
+    // Which table's pieces go first is drawn anew each time.
+    for round in 0..12 {
+        let [(kept, one), (dropped, another)] =
+            ["kept", "dropped"].map(|name| counters(client, &format!("{name}{round}"), 70_000));
+        let mut large = Update::new();
+        (0..70_000).for_each(|id| _ = large.add(id, one, 1).add(id, another, 1));
+        other.drop_table(&dropped).unwrap();
+        let result = group.apply(client, [round], &large);
+        assert!(matches!(result, Err(Error::NoSuchTable(_))), "{result:?}");
+        assert!(counts(client, &kept) == vec![0; 70_000]);
+    }
+}
