@@ -131,7 +131,8 @@ fn is_same_record(one: &Step, next: &Step) -> bool {
 }
 
 fn describe<'a>(step: &Step, record: impl Fn(&Step) -> (u64, u64), buffer: &'a mut [u8; 64]) -> &'a [u8] {
-    postcard::to_slice(&(record(step), step.span, step.action, step.operand), buffer).expect("a step is short")
+    postcard::to_slice(&(record(step), step.span, step.action, step.operand), buffer)
+        .expect("a step is short")
 }
 
 fn hash(changes: &[Step], record: impl Fn(&Step) -> (u64, u64)) -> u64 {

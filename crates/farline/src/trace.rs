@@ -43,7 +43,11 @@ pub struct Spot {
 
 impl Spot {
     pub fn value(self, record: &[u8]) -> u64 {
-        record.iter().take(self.span.range().end).skip(self.span.range().start).rfold(0, |it, &byte| it << 8 | u64::from(byte))
+        record
+            .iter()
+            .take(self.span.range().end)
+            .skip(self.span.range().start)
+            .rfold(0, |it, &byte| it << 8 | u64::from(byte))
     }
 }
 
@@ -131,7 +135,10 @@ impl Client {
     pub fn spots(&self, changes: &Touched) -> Vec<(Spot, RecordId)> {
         let spot = |(place, span): (Place, Option<Span>)| {
             let table = self.description().table(place.table())?;
-            Some((Spot { nonce: table.spec.nonce, id: table.shape.id_of(place), span: span? }, RecordId(place)))
+            Some((
+                Spot { nonce: table.spec.nonce, id: table.shape.id_of(place), span: span? },
+                RecordId(place),
+            ))
         };
         changes.few().filter(|it| it.0.id_out_of_range().is_none()).filter_map(spot).collect()
     }

@@ -30,8 +30,7 @@ impl Group {
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
         session.following.note_apply(update);
-        let (guard, hash) =
-            (session.generation.record_of(session.rank), XxHash3_128::oneshot(key).max(1));
+        let (guard, hash) = (session.generation.record_of(session.rank), XxHash3_128::oneshot(key).max(1));
         let once = Once {
             handover: work.handover(),
             guard,

@@ -11,6 +11,7 @@ mod loops;
 mod membership;
 mod ownership;
 mod released;
+mod resumed;
 mod shapes;
 
 use std::process::{Child, Stdio};

@@ -1,7 +1,7 @@
 //! Loops of many shapes over one queue's name, with changes of the group at drawn calls. Each ends right or is refused.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use farline::{Result, Update};
 use farline_group::Operation;
@@ -55,6 +55,15 @@ struct Shape {
     members: usize,
 }
 
+#[derive(Default)]
+struct Memory {
+    round: AtomicU64,
+    /// The rounds whose queues have been forgotten.
+    forgotten: AtomicU64,
+    /// Whether the loop has left its stage's first round without a `forget`, and so asks a finished queue for tasks.
+    has_skipped_forget: AtomicBool,
+}
+
 impl Shape {
     fn draw(random: &mut Rng) -> Shape {
         use Place::*;
@@ -76,33 +85,42 @@ impl Shape {
         (0..PLACE).map(count).collect()
     }
 
-    fn work(self, member: &mut Member, stage: u64, memory: &AtomicU64) -> Result<()> {
+    fn work(self, member: &mut Member, stage: u64, memory: &Memory) -> Result<()> {
         let mut round = match self.place {
             Place::Stage => stage,
             Place::IgnoredRecord => read(member, PLACE).map(|_| stage)?,
             Place::Results | Place::ResultsOnce => whole_rounds(member)?,
-            Place::Memory => memory.load(SeqCst),
+            Place::Memory => memory.round.load(SeqCst),
             Place::FirstMember if member.rank > 0 => least(member, u64::MAX)?,
             _ => read(member, PLACE).and_then(|place| least(member, place))?,
         }
         .max(stage);
+        memory.has_skipped_forget.fetch_or(round > stage && memory.forgotten.load(SeqCst) <= stage, SeqCst);
+        let forget = |member: &mut Member, rounds| {
+            member.forget("q").map(|_| memory.forgotten.fetch_max(rounds, SeqCst))
+        };
+        let first = round;
         while round < SWEEPS {
             let (next, ends_stage) = (round + 1, (round + 1).is_multiple_of(self.stage_rounds));
             if self.forget == Forget::First {
-                member.forget("q")?;
+                forget(member, if round > first { round } else { 0 })?;
             }
             self.note(member, &[Place::RecordAtTop], round)?;
             self.sweep(member, round)?;
             self.note(member, &[Place::RecordBeforeForget], next)?;
             if self.forget == Forget::Last || self.forget == Forget::BehindCommit && !ends_stage {
-                member.forget("q")?;
+                forget(member, next)?;
             }
-            self.note(member, &[Place::IgnoredRecord, Place::RecordAtEnd, Place::FirstMember, Place::KeyedRecord], next)?;
-            memory.store(next, SeqCst);
+            self.note(
+                member,
+                &[Place::IgnoredRecord, Place::RecordAtEnd, Place::FirstMember, Place::KeyedRecord],
+                next,
+            )?;
+            memory.round.store(next, SeqCst);
             if ends_stage {
                 member.commit(next)?;
                 if self.forget == Forget::BehindCommit {
-                    member.forget("q")?;
+                    forget(member, next)?;
                 }
             }
             round = if self.place == Place::Results { whole_rounds(member)? } else { next };
@@ -127,7 +145,9 @@ impl Shape {
         match self.place {
             place if !places.contains(&place) => return Ok(()),
             Place::FirstMember if member.rank > 0 => {}
-            Place::KeyedRecord => _ = member.call(|group, client| group.apply(client, [round as u8], &update))?,
+            Place::KeyedRecord => {
+                _ = member.call(|group, client| group.apply(client, [round as u8], &update))?
+            }
             _ => _ = member.call(|_, client| client.update(update))?,
         }
         least(member, 0).map(drop)
@@ -144,23 +164,47 @@ fn least(member: &mut Member, own: u64) -> Result<u64> {
 
 fn whole_rounds(member: &mut Member) -> Result<u64> {
     let records = member.client.read_range(&member.table, 0..PLACE)?;
-    let rounds = |task| (task..PLACE).step_by(TASKS as usize).map(|id| records.get(id as usize, member.count)).sum();
+    let rounds =
+        |task| (task..PLACE).step_by(TASKS as usize).map(|id| records.get(id as usize, member.count)).sum();
     let own = (0..TASKS).map(rounds).min().unwrap();
     least(member, own)
 }
 
+/// Whether the group has succeeded. It fails if it has, with a wrong result.
+fn succeeds(cluster: &str, shape: Shape, changes: &[Vec<Change>]) -> bool {
+    let memory = Memory::default();
+    let end = run_for_counts(cluster, |member, stage| shape.work(member, stage, &memory), changes);
+    // checks/known/place-outruns-its-forget.py has that case.
+    if let Some((_, counts)) = end.as_ref().filter(|_| !memory.has_skipped_forget.load(SeqCst)) {
+        assert_eq!(*counts, shape.expected(), "{shape:?} with {changes:?}");
+    }
+    end.is_some()
+}
+
 #[test]
-fn survey() {
+fn a_loop_of_any_shape_ends_right_or_is_refused() {
     let cluster = common::cluster(Disorder::Mild);
-    let first: u64 = std::env::var("FIRST").unwrap().parse().unwrap();
-    for seed in first..first + 500 {
+    let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    for seed in first..first + 200 {
         let random = &mut Rng::with_seed(seed);
-        let (shape, memory) = (Shape::draw(random), AtomicU64::new(0));
-        let count = random.usize(1..=2);
+        let (shape, count) = (Shape::draw(random), random.usize(1..=2));
         let mut draw = |_| Change { call: random.u32(1..=34), is_fatal: random.bool() };
         let changes = Vec::from_iter((0..shape.members).map(|_| (0..count).map(&mut draw).collect()));
-        let end = run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes);
-        let word = end.as_ref().map_or("REFUSED", |it| if it.1 == shape.expected() { "RIGHT" } else { "WRONG" });
-        println!("{word} {:?} {:?} {:?} {} {:?} {seed} {end:?}", shape.place, shape.task, shape.forget, shape.stage_rounds, Vec::from_iter(changes.iter().map(|it: &Vec<Change>| Vec::from_iter(it.iter().map(|c| (c.call, c.is_fatal as u8))))));
+        let may_be_refused = shape.place != Place::Stage || shape.forget == Forget::BehindCommit;
+        assert!(succeeds(cluster.name(), shape, &changes) || may_be_refused, "{shape:?} with {changes:?}");
+    }
+}
+
+/// From its second round on, the group knows which record that is.
+#[test]
+fn a_loop_goes_on_at_the_place_that_it_keeps_in_a_record() {
+    const ROUND_CALLS: u32 = 2 * TASKS as u32 + 3;
+    let (cluster, random) = (common::cluster(Disorder::Mild), &mut Rng::with_seed(0));
+    for place in [Place::RecordAtTop, Place::RecordBeforeForget, Place::RecordAtEnd, Place::KeyedRecord] {
+        for call in ROUND_CALLS + 4..=SWEEPS as u32 * ROUND_CALLS + 1 {
+            let shape = Shape { place, stage_rounds: SWEEPS, members: 1, ..Shape::draw(random) };
+            let changes = [vec![Change { call, is_fatal: random.bool() }]];
+            assert!(succeeds(cluster.name(), shape, &changes), "{shape:?} with {changes:?}");
+        }
     }
 }

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 
 use farline::Comparison::Unequal;
-use farline::{Client, RecordId, Result, Schema, Spot, Table, Touched, Type, Update};
+use farline::{Client, RecordId, Records, Result, Schema, Spot, Table, Touched, Type, Update};
 use serde::{Deserialize, Serialize};
 
+use super::stored::Use;
 use crate::meeting::{Session, call};
 use crate::pages;
 use crate::tables::{Tables, insist, unless_dropped};
@@ -102,7 +103,8 @@ impl Session {
     /// Whether any try has done so.
     pub fn has_started_afresh(&self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         let Some(table) = self.find_table(client, tables)? else { return Ok(false) };
-        let records = client.read_set([table.record(self.subject(name) % NOTES), self.generation.record_of(self.rank)])?;
+        let records = client
+            .read_set([table.record(self.subject(name) % NOTES), self.generation.record_of(self.rank)])?;
         Ok(records.get(0, table.field::<u64>("afresh")?) > self.commits)
     }
 
@@ -110,24 +112,28 @@ impl Session {
         Ok(tables.list(client, &self.generation.guard, PURPOSE)?.pop().map(|it| it.1))
     }
 
-    /// For a member that begins a `turn`, and has made these `changes` since the last. It says whether they have moved
+    /// For a member that begins the turn of `queue`, and has made these `changes` since the last. It says whether they have moved
     /// one of the `known` bookmarks on, which those of a loop that has begun afresh do not.
     pub fn note_bookmarks(
         &self,
         client: &mut Client,
         tables: &Tables,
-        (name, turn): (&str, u32),
+        queue: &Use,
         changes: &Touched,
         known: Option<&Bookmarks>,
     ) -> Result<bool> {
-        let (subject, spots) = (self.subject(name), client.spots(changes));
+        let (subject, turn, spots) = (self.subject(&queue.name), queue.version.1, client.spots(changes));
         if spots.is_empty() {
             return Ok(false);
         }
         let table = provide(client, tables)?;
         let ids = spots.iter().flat_map(|&(spot, record)| [record, table.record(Note::id(subject, spot))]);
-        let Some(records) = unless_dropped(client.read_set(ids))? else { return Ok(false) };
-        let (field, mut update, mut has_moved) = (table.field::<farline::Bytes>("note")?, Update::new(), false);
+        let records = unless_dropped(client.read_set(ids.chain([queue.ledger.table.record(queue.count())])))?;
+        // Members that have been through the turn already may have moved on.
+        let is_timely = |it: &Records| it.get(2 * spots.len(), queue.ledger.finished) < queue.count().max(1);
+        let Some(records) = records else { return Ok(false) };
+        let (field, mut update, mut has_moved) =
+            (table.field::<farline::Bytes>("note")?, Update::new(), false);
         for (index, &(spot, _)) in spots.iter().enumerate() {
             let value = spot.value(records.bytes(2 * index));
             let before = pages::decode::<Note>(records.get(2 * index + 1, field))?;
@@ -138,7 +144,10 @@ impl Session {
             let mut known = known.iter().flat_map(|it| &it.all);
             has_moved |= known.any(|it| it.note.spot == spot && ![it.value, it.note.first].contains(&value));
         }
-        insist(client, &update).map(|_| has_moved)
+        if is_timely(&records) {
+            let _unconditional = insist(client, &update)?;
+        }
+        Ok(has_moved)
     }
 
     /// For a join. The earlier tries at the stage have begun the turn `last`, and left `next` as the first unfinished one.
@@ -158,7 +167,9 @@ impl Session {
             // A field that is given the same value each time, as a count that is cleared, marks no place.
             let moves = if note.turn == 1 { note.value != 0 } else { note.value != note.first };
             if note.subject == subject && moves && note.turn + 1 >= last {
-                notes.extend(all_tables.iter().find_map(|it| it.record_with(note.spot)).map(|it| (id, (note, it))));
+                notes.extend(
+                    all_tables.iter().find_map(|it| it.record_with(note.spot)).map(|it| (id, (note, it))),
+                );
             }
         }
         let Some(&ballot) = notes.keys().next() else { return Ok(None) };

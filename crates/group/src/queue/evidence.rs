@@ -74,7 +74,9 @@ impl Evidence {
 
     /// Whether each turn has meant the same work as in the `former` tries.
     pub fn is_convincing(&self, former: Former) -> bool {
-        let (Some((&first, _)), Some((&last, end))) = (self.turns.first_key_value(), self.turns.last_key_value()) else {
+        let (Some((&first, _)), Some((&last, end))) =
+            (self.turns.first_key_value(), self.turns.last_key_value())
+        else {
             return true;
         };
         // Tasks that read their own results come to other updates the second time.
@@ -89,14 +91,13 @@ impl Evidence {
         let may_count_results = meet(&self.read_only_first, &self.finished);
         match former {
             Former::Drained if last == 0 => !(self.skips_stages && meet(&self.read_first, &self.changed)),
-            Former::Drained => {
-                has_converged || !(may_count_results || meet(&self.read, &self.changed_first))
-            }
+            Former::Drained => has_converged || !(may_count_results || meet(&self.read, &self.changed_first)),
             Former::Turn(_) if !self.has_left_out_changes => true,
             Former::Turn(reached) if last < reached => false,
             Former::Turn(_) if last == 0 => {
                 let may_have_gone_on = self.has_other_count || meet(&self.read_first, &self.changed);
-                !(self.has_differed && may_have_gone_on || self.skips_stages && (may_have_gone_on || may_count_results))
+                !(self.has_differed && may_have_gone_on
+                    || self.skips_stages && (may_have_gone_on || may_count_results || !is_explained))
             }
             Former::Turn(_) if has_converged => true,
             // It may know its place, so only its updates can show that it has begun afresh.

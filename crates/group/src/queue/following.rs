@@ -8,6 +8,7 @@ use farline::{Client, Result, Touched, Trace, Update};
 use super::bookmarks::Bookmarks;
 use super::evidence::{Evidence, Former};
 use super::resuming::other_turns;
+use super::stored::Use;
 use crate::Group;
 use crate::meeting::{Session, call};
 use crate::tables::Tables;
@@ -58,7 +59,8 @@ impl Following {
 
     pub fn next_trace(&self) -> Trace {
         let wants_all = self.is_idle || !self.retries.is_empty();
-        let [reads, changes] = [wants_all, wants_all || !self.gaps.is_empty()].map(|it| it.then(Touched::default));
+        let [reads, changes] =
+            [wants_all, wants_all || !self.gaps.is_empty()].map(|it| it.then(Touched::default));
         Trace { reads, changes }
     }
 
@@ -96,7 +98,9 @@ impl Following {
         let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(()) };
         let given = evidence.turns.values_mut().next_back().expect("a task has been claimed");
         let is_left_out = matches!(past, Past::Finished(_));
-        if (!given.has_changes || is_left_out && !evidence.has_left_out_changes) && client.would_change(update)? {
+        if (!given.has_changes || is_left_out && !evidence.has_left_out_changes)
+            && client.would_change(update)?
+        {
             given.has_changes = true;
             evidence.has_left_out_changes |= is_left_out;
         }
@@ -149,17 +153,22 @@ impl Session {
     }
 
     /// For this member's first `claim` of a turn.
-    pub fn begin_turn(&mut self, client: &mut Client, tables: &Tables, name: &str, turn: u32) -> Result<()> {
-        let (gap, retry) = (self.following.gaps.iter().find(|gap| gap.0 == name), self.following.retries.get(name));
+    pub fn begin_turn(&mut self, client: &mut Client, tables: &Tables, queue: &Use, turn: u32) -> Result<()> {
+        let name = queue.name.as_str();
+        let (gap, retry) =
+            (self.following.gaps.iter().find(|gap| gap.0 == name), self.following.retries.get(name));
         // A try that has begun afresh may have the wrong turns, and no later one must take them for the right ones.
-        let has_moved = match gap.filter(|_| retry.is_none_or(|it| it.start != Some(0))) {
+        let has_moved = match gap.filter(|_| turn > 0 && retry.is_none_or(|it| it.start != Some(0))) {
             Some((_, changes)) => {
-                let known = retry.and_then(|it| it.bookmarks.as_ref().filter(|_| it.start == turn.checked_sub(1)));
-                self.note_bookmarks(client, tables, (name, turn), changes, known)?
+                let known =
+                    retry.and_then(|it| it.bookmarks.as_ref().filter(|_| it.start == turn.checked_sub(1)));
+                self.note_bookmarks(client, tables, queue, changes, known)?
             }
             None => false,
         };
-        if retry.is_some_and(|it| it.start == Some(0) && turn == u32::from(matches!(it.former, Former::Drained))) {
+        if retry
+            .is_some_and(|it| it.start == Some(0) && turn == u32::from(matches!(it.former, Former::Drained)))
+        {
             self.note_fresh_start(client, tables, name)?;
         }
         self.following.gaps.retain(|gap| gap.0 != name);
@@ -174,17 +183,24 @@ impl Session {
     /// It comes first in every collective call, which may pass a place on to the others, or commit a stage.
     pub fn settle_turns(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
         let Following { unreached, has_reached, .. } = &self.following;
-        if !unreached.is_empty() && self.meet(client, call("reached", ()), (*has_reached).into(), Update::new())? > 0 {
+        if !unreached.is_empty()
+            && self.meet(client, call("reached", ()), (*has_reached).into(), Update::new())? > 0
+        {
             self.following.unreached.clear();
         }
-        let has_read = |it: &Retry| it.bookmarks.as_ref().is_some_and(|all| all.turn_after(&it.reads[0]).is_some());
+        let has_read =
+            |it: &Retry| it.bookmarks.as_ref().is_some_and(|all| all.turn_after(&it.reads[0]).is_some());
         let read = self.following.retries.iter().filter(|it| it.1.start.is_none() && has_read(it.1));
         for name in Vec::from_iter(read.map(|it| it.0.clone())) {
             self.first_turn(client, &name)?;
         }
         while let Some((name, retry)) = self.following.ended.pop_first() {
             let Retry { former, is_unproven, reads: [first, second], evidence, .. } = retry;
-            let own = Evidence { read_first: first.tables(), read_only_first: first.tables_unlike(&second), ..evidence };
+            let own = Evidence {
+                read_first: first.tables(),
+                read_only_first: first.tables_unlike(&second),
+                ..evidence
+            };
             let commit = std::mem::take(&mut self.pending);
             let all = self.reduce(client, call("evidence", &name), own, Evidence::merge)?;
             // A try that takes no turn shows nothing of what the one before it has left out.
@@ -199,7 +215,11 @@ impl Session {
 
 impl Group {
     /// Makes a call of the group, whose own reads and updates are none of the program's.
-    pub(crate) fn untraced<T>(&mut self, client: &mut Client, call: impl FnOnce(&mut Group, &mut Client) -> T) -> T {
+    pub(crate) fn untraced<T>(
+        &mut self,
+        client: &mut Client,
+        call: impl FnOnce(&mut Group, &mut Client) -> T,
+    ) -> T {
         if !self.has_joined_with(client) {
             return call(self, client);
         }

@@ -47,7 +47,18 @@ impl Queue {
         let start = |rank: usize| (u128::from(count) * rank as u128 / size as u128) as u64;
         let (first, own_count) = (start(rank), start(rank + 1) - start(rank));
         let (passed, candidates, held, has_failed, is_drained) = Default::default();
-        Queue { stored, is_repeated, count, first, own_count, passed, candidates, held, has_failed, is_drained }
+        Queue {
+            stored,
+            is_repeated,
+            count,
+            first,
+            own_count,
+            passed,
+            candidates,
+            held,
+            has_failed,
+            is_drained,
+        }
     }
 
     fn claim(
@@ -176,7 +187,13 @@ impl Group {
         self.untraced(client, |group, client| group.finish_once(client, queue, task, update))
     }
 
-    fn finish_once(&mut self, client: &mut Client, queue: &str, task: u64, update: &Update) -> Result<Applied> {
+    fn finish_once(
+        &mut self,
+        client: &mut Client,
+        queue: &str,
+        task: u64,
+        update: &Update,
+    ) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);

@@ -7,7 +7,9 @@ use farline::{Client, Result, Update};
 
 use super::Queue;
 use super::resuming::Lateness;
-use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, SPANNING, STAND_IN, Use, change_state};
+use super::stored::{
+    BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, SPANNING, STAND_IN, Use, change_state,
+};
 use crate::ledger::Ledger;
 use crate::meeting::Session;
 use crate::tables::Tables;
@@ -37,13 +39,13 @@ impl Session {
         count: u64,
     ) -> Result<Queue> {
         let (commits, turn) = (self.commits, self.turn(client, name)?);
-        self.begin_turn(client, tables, name, turn)?;
         loop {
             let uses = self.uses(client, tables, Some(name))?;
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
-                let other = uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
+                let other =
+                    uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
                 other.inspect(|_| self.following.note_other_count(name));
                 let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
                 let ending = if is_spent { STAND_IN } else { "" };
@@ -59,6 +61,7 @@ impl Session {
             if found.state == FORGOTTEN {
                 change_state(client, &found.ledger, FORGOTTEN, REPEATED)?;
             }
+            self.begin_turn(client, tables, found, turn)?;
             let is_repeated = found.state != OPEN && found.version.0 == commits;
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
@@ -87,7 +90,9 @@ impl Session {
 
     /// For a commit: has the next arrival mark the uses which this member has not seen to their end.
     pub fn mark_spanning(&mut self) {
-        for Queue { stored, .. } in self.queues.values_mut().filter(|it| !it.is_drained && it.stored.lateness < SPANNING) {
+        for Queue { stored, .. } in
+            self.queues.values_mut().filter(|it| !it.is_drained && it.stored.lateness < SPANNING)
+        {
             stored.lateness = SPANNING;
             self.pending.max(stored.count(), stored.ledger.pieces, SPANNING);
         }

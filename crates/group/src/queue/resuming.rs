@@ -79,7 +79,8 @@ impl Session {
     pub fn recall_queues(&self, client: &mut Client, tables: &Tables, late: &LateForgets) -> Result<bool> {
         if late.failed.is_some() || late.claimed.is_some() || !late.names.is_empty() {
             let commits = Committed::read(client, &tables.board)?.commits;
-            let [failed, claimed] = [&late.failed, &late.claimed].map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
+            let [failed, claimed] = [&late.failed, &late.claimed]
+                .map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
             for found in self.uses(client, tables, None)?.iter().filter(|it| it.lasts(commits)) {
                 let Drained { finding, commits: then, .. } = found.drained;
                 if failed == Some(&found.name) && finding != Finding::Never && then < commits {
@@ -111,7 +112,8 @@ impl Session {
         self.barrier(client, call("resume", ()))?;
         for found in uses {
             let Some(turn) = found.turn(commits) else { continue };
-            let is_habitual = matches!(found.lateness, ALWAYS_LATE | OVERDUE) && found.was_just(Finding::First, commits);
+            let is_habitual =
+                matches!(found.lateness, ALWAYS_LATE | OVERDUE) && found.was_just(Finding::First, commits);
             if is_habitual || found.lateness == ALWAYS_LATE {
                 late.add(&found.name);
             }
@@ -145,7 +147,8 @@ impl Session {
                     (Former::Turn(turn), self.find_bookmarks(client, tables, name, [turn, next])?)
                 }
             };
-            let is_unproven = matches!(former, Former::Turn(_)) && self.has_started_afresh(client, tables, name)?;
+            let is_unproven =
+                matches!(former, Former::Turn(_)) && self.has_started_afresh(client, tables, name)?;
             self.following.add_retry(name, former, is_unproven, bookmarks);
         }
         Ok(())

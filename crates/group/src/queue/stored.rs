@@ -113,11 +113,13 @@ impl Use {
         for first in (0..shared).step_by(TASKS_PER_READ as usize) {
             let ids = first..shared.min(first + TASKS_PER_READ);
             let (records, mut update) = (client.read_range(&self.ledger.table, ids.clone())?, while_blank());
-            ids.enumerate().for_each(|(index, id)| _ = update.set_record(&next.table, id, records.bytes(index)));
+            ids.enumerate()
+                .for_each(|(index, id)| _ = update.set_record(&next.table, id, records.bytes(index)));
             let _first_or_not = insist(client, &update)?;
             client.renew_time();
         }
-        insist(client, while_blank().add(last, next.finished, shared).set(last, next.claimed, REPEATED)).map(drop)
+        insist(client, while_blank().add(last, next.finished, shared).set(last, next.claimed, REPEATED))
+            .map(drop)
     }
 
     /// No guard stops a drop, so a guarded update first makes sure that no later generation takes the table up.
