@@ -23,9 +23,15 @@ the first program, the group fails with the step to take, and so does every late
 refused, and that the rest end right. `a_skipped_forget_behind_two_commits_is_refused` has a later `forget`, and
 `a_queue_that_every_call_of_the_work_begins_with` is the second program.
 
-**What is left.** If nobody knew of the skipped `forget`, and the program makes no other, its calls are those of the second
-program to the very end. `checks/known/skipped-forget.py` now shows that case. Its first form had the member skip the
-`forget` untried, and is now refused.
+**The second fix.** Two more things show that a doubtful queue was not kept on purpose, and both are refused. One is that
+the stage forgets it and uses its name again. The other is that the stage does nothing else at all before it commits.
+`a_skipped_forget_is_refused_also_if_no_other_stands_behind_a_commit` has both.
+
+To hand the doubtful tasks out again, and compare their digests, was thought through. The second program's tasks may load
+records before they finish, and would then overwrite the work of later stages.
+
+**What is left.** If nobody knew of the skipped `forget`, the program makes no other, and the next stage has other work too,
+its calls are those of the second program to the very end. `checks/known/skipped-forget-in-a-busy-stage.py` shows that case.
 
 **Cost.** The second program is refused if it forgets its queue right behind its second commit, and the change came just
-before that. Each member makes up to one more update when it finds a queue finished.
+before that. So it is if its second stage neither reads, nor changes anything, nor meets the others. Each member makes up to one more update when it finds a queue finished.

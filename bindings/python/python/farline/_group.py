@@ -299,7 +299,7 @@ class Group:
     def forget(self, name: str) -> None:
         """Waits for every member, and drops the kept parcels and the queue of this name.
 
-        If the stage has used them, they stay in the store until it is committed, in case it is done again.
+        What the stage would need if it were done again stays in the store until it is committed.
         """
         with self._collective_call():
             self._group.forget(name)

@@ -1,0 +1,11 @@
+# Bug 312: the new tasks of a forgotten queue counted as done
+
+A tester (a model) found it. A stage had a task for each record of a table. It was done again after its `forget`, when the table had
+grown, and the updates of the new tasks were left out too.
+
+**Cause.** A turn with another count of tasks got a stand-in, in which every task has happened.
+
+**Fix.** If no later turn has begun, a new table takes over the old one's entries, and the further tasks are open. If an old
+task then has another update than before, the tasks have been numbered anew, and the stage is refused.
+
+**Test.** `a_forgotten_queue_that_has_gained_tasks_does_each_once` in `crates/cli/tests/group/resumed.rs`.
