@@ -77,6 +77,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [cost-of-the-later-fixes.md](cost-of-the-later-fixes.md): the same for the fixes since 1839ed06.
+- [contradictions.md](contradictions.md): where the documents of 1839ed06 disagreed, and how each place was settled.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
 - [test-command.md](test-command.md): a test command that is quick and sure.
 - [manual.md](manual.md): why the manual is divided by reader and task, and what following it to the letter found.
