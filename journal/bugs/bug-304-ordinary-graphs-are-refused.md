@@ -4,11 +4,11 @@ A model that tested the fixes of bugs 285 to 289 found it, by comparing 89 files
 unusual titles whose index repeats, as after `concat`. Others are a weighted tree as an array, and a comment such as
 `# count of calls`. Each refusal names the option that reads the file.
 
-**Fix.** An index also names rows if it rises in runs that neither titled column has a part in. The rows of a melted matrix do not,
-since its column changes only where they begin again. Three words with `of`, `are` or the like among them are a sentence.
+**Fix.** Three words with `of`, `are` or the like among them are a sentence. `layouts_that_leave_no_doubt_are_read` in crates/graph
+shows it.
 
-**Tests.** `the_index_of_joined_and_thinned_frames_is_told_from_the_rows_of_a_thinned_matrix` and
-`layouts_that_leave_no_doubt_are_read` in crates/graph.
+**A try that was undone.** An index was taken to name rows if it rose in runs that neither titled column had a part in. A tester then
+saved a frame whose index held each day's users in order, under `,friend,minutes`, and its weights became vertices. So that file has
+two sensible readings, and is refused again. `an_untitled_column_that_rises_in_runs_may_be_the_vertices_of_each_day` keeps it so.
 
-**What is still refused.** A tree with large whole weights has the same three columns as an index beside two ends, so it has two
-sensible readings. So has an index that was joined and then shuffled, under titles that do not name the ends.
+A tree with large whole weights stays refused too, since it has the same three columns as an index beside two ends.

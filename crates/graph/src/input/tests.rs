@@ -212,15 +212,12 @@ fn layouts_that_leave_no_doubt_are_read() {
 }
 
 #[test]
-fn the_index_of_joined_and_thinned_frames_is_told_from_the_rows_of_a_thinned_matrix() {
-    let file = |other: fn(u64) -> u64| {
-        let rows = (0..90).filter(|row| row % 7 != 3);
-        let lines = rows.map(|row| format!("{},{},{}\n", row % 30, other(row), 5000 + row * 37 % 80));
-        format!(",user,friend\n{}", String::from_iter(lines))
-    };
-    let joined = file(|row| 1000 + row * 11 % 70);
-    assert_eq!(edges(&joined, ""), Ok(edges(&joined, "2,3").unwrap()));
-    assert!(edges(&file(|row| row / 30), "").unwrap_err().contains("do not show which columns"));
+fn an_untitled_column_that_rises_in_runs_may_be_the_vertices_of_each_day() {
+    let rows = (0..90).filter(|row| row % 7 != 3);
+    let lines =
+        rows.map(|row| format!("{},{},{}\n", 1000 + row % 30, 1000 + row * 11 % 30, 1 + row * 37 % 20));
+    let file = format!(",friend,minutes\n{}", String::from_iter(lines));
+    assert!(edges(&file, "").unwrap_err().contains("do not show which columns"));
 }
 
 #[test]

@@ -51,12 +51,6 @@ impl Values {
             && steps.all(|pair| pair[1].checked_sub(pair[0]) == Some(1))
     }
 
-    /// Whether they rise in runs that the other has no part in, as the index of joined frames does after rows were left out.
-    fn rise_beside(&self, other: &Self) -> bool {
-        let changes = other.0.windows(2).filter(|pair| pair[0] != pair[1]).count();
-        self.integers().is_some_and(|numbers| 4 * numbers.chunk_by(|one, next| one < next).count() < changes)
-    }
-
     /// The share of the values in either column that both have.
     fn overlap(&self, other: &Self) -> f64 {
         let (own, theirs) = (self.distinct(), other.distinct());
@@ -82,10 +76,7 @@ impl Values {
 pub fn may_be_an_end(index: &Values, titled: [&Values; 2]) -> bool {
     let [one, other] = titled;
     let are_alike = titled.iter().all(|end| one.overlap(other) > index.overlap(end).max(0.5));
-    let names_rows = index.are_distinct()
-        || index.count_rows()
-        || index.stand_for(one)
-        || titled.iter().all(|it| index.rise_beside(it));
+    let names_rows = index.are_distinct() || index.count_rows() || index.stand_for(one);
     let fits = |end: &Values, weight: &Values| {
         let is_matrix = index.cross(end) && !weight.are_distinct();
         (weight.have_fractions() && !end.have_fractions())
