@@ -16,7 +16,7 @@ use super::worker::Worker;
 use super::workload::Workload;
 use farline_history::History;
 use farline_protocol::Time;
-use farline_protocol::map::{Map, Member};
+use farline_protocol::map::{Map, Member, Predecessor};
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::node::Settings;
 use farline_protocol::wire::message::{Command, Request};
@@ -106,7 +106,10 @@ impl World {
 
     pub fn start_node(&mut self, address: SocketAddr) {
         let id = NodeId(Dice::for_purpose(self.seed, &format!("node {}", self.lives.len())).u64(..));
-        let settings = Settings { may_have_forerunner: !self.maps.is_empty(), ..self.plan.settings() };
+        let mut earlier = self.dead_hosts.iter().rev().filter(|(_, it)| it.member.address == address);
+        let predecessor = earlier.find_map(|(_, it)| Predecessor::under(it.node.map()?, it.member.id));
+        let settings =
+            Settings { may_have_forerunner: !self.maps.is_empty(), predecessor, ..self.plan.settings() };
         let host = Host::start(&mut self.stage, &mut self.network, id, address, settings);
         self.stage.tell(Detail::Faults, format_args!("{:?} is a node at {address}", host.id));
         self.lives.push((host.member.id, host.id));

@@ -89,22 +89,8 @@ impl ClusterName {
         serde_json::from_str(self.recall("past", &self.mark()?.to_string()).first()?).ok()
     }
 
-    /// Keeps the cluster's number and the epoch of a map of the node at this `address`, unless a later one is kept.
-    pub fn remember_map_at(&self, address: SocketAddr, (cluster, epoch): (u64, u32)) {
-        if self.remembered_map_at(address).is_none_or(|kept| kept.0 != cluster || kept.1 < epoch) {
-            let (kind, lines) = (format!("map-at-{address}"), [cluster, epoch.into()]);
-            self.remember(&kind, self.name_on_links(), &lines, |path, text| write_private(path, text).ok());
-        }
-    }
-
-    /// What [`remember_map_at`](Self::remember_map_at) last kept on this machine, if anything.
-    pub fn remembered_map_at(&self, address: SocketAddr) -> Option<(u64, u32)> {
-        let lines = self.recall(&format!("map-at-{address}"), self.name_on_links());
-        Some((lines.first()?.parse().ok()?, lines.get(1)?.parse().ok()?))
-    }
-
     /// The lines of the latest file of this kind that has this heading.
-    fn recall(&self, kind: &str, heading: &str) -> Vec<String> {
+    pub(crate) fn recall(&self, kind: &str, heading: &str) -> Vec<String> {
         let read = |path: PathBuf| {
             let lines = fs::read_to_string(&path).ok()?.strip_prefix(&format!("{heading}\n"))?.to_owned();
             Some((path.metadata().ok()?.modified().ok()?, lines))
@@ -113,7 +99,7 @@ impl ClusterName {
         lines.iter().flat_map(|lines| lines.lines()).map(String::from).collect()
     }
 
-    fn remember(
+    pub(crate) fn remember(
         &self,
         kind: &str,
         heading: &str,
@@ -129,7 +115,7 @@ impl ClusterName {
     }
 
     /// systemd names a unit's cache in `CACHE_DIRECTORY`.
-    fn addresses_paths(&self, kind: &str) -> Vec<PathBuf> {
+    pub(crate) fn addresses_paths(&self, kind: &str) -> Vec<PathBuf> {
         let Self::Etcd { name, .. } = self else { return Vec::new() };
         let variable = |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
         let users = variable("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));

@@ -14,7 +14,7 @@ const EXIT_STATUS: i32 = 101;
 const MESSAGE_BYTES_MAX: usize = 4096;
 
 /// A file always seems ready to be written to, but one on a disk that has hung blocks for ever.
-const LAST_WORDS_LIMIT: Duration = Duration::from_secs(1);
+pub const LAST_WORDS_LIMIT: Duration = Duration::from_secs(1);
 
 /// Makes a panic on any thread end the process, with no unwinding. There is no backtrace and no core dump,
 /// since the agent would serve during the one, and its sockets would stay open during the other.

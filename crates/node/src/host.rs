@@ -8,12 +8,13 @@ use crate::lookout::Lookout;
 use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
+use crate::termination::Termination;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
 use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
-use farline_config::{ClusterName, Generation, Presence, host_name};
+use farline_config::{ClusterName, Generation, LastWord, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
@@ -138,8 +139,11 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.take_ferries_at(&agent);
     // No later process will have a port that the kernel has chosen.
     let has_fixed_port = options.advertise.unwrap_or(options.listen).port() != 0;
-    let map_note = has_fixed_port.then(|| MapNote::start(cluster.name(), address)).transpose()?;
-    settings.predecessors_map = map_note.as_ref().and_then(|note| note.found);
+    let last_word = has_fixed_port.then(|| LastWord::at(cluster.name(), address)).flatten();
+    let map_note = last_word.map(MapNote::start).transpose()?;
+    settings.predecessor = map_note.as_ref().and_then(|note| note.found);
+    let own_waker = waker.clone();
+    let termination = map_note.is_some().then(|| Termination::catch(move || own_waker.wake())).transpose()?;
     let continuity = Arc::default();
     let host = Host {
         agent,
@@ -152,6 +156,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         metrics,
         lookout: Lookout::start(cluster.clone(), Arc::clone(&continuity), waker.clone())?,
         map_note,
+        termination,
+        memory: memory.clone(),
         guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, continuity, waker)?,
@@ -196,6 +202,8 @@ struct Host {
     config_client: ConfigClient,
     lookout: Lookout,
     map_note: Option<MapNote>,
+    termination: Option<Termination>,
+    memory: Memory,
     guide: Guide,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
@@ -222,6 +230,7 @@ impl Host {
             self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
             self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            self.leave_word();
             self.lookout.confer(&mut self.node);
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
@@ -238,7 +247,6 @@ impl Host {
                     fail_stop::wait_if_refused_memory();
                 }
                 self.guide.follow(map);
-                self.map_note.iter().for_each(|note| note.follow(map));
                 self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
@@ -260,6 +268,18 @@ impl Host {
                 }
                 self.node.on_response(origin.elapsed(), tag, result);
             });
+        }
+    }
+
+    fn leave_word(&mut self) {
+        if let (Some(note), Some(map)) = (&mut self.map_note, self.node.map()) {
+            note.follow(map, self.id);
+        }
+        if self.termination.as_ref().is_some_and(Termination::is_asked) {
+            // The word of its end must be true before anybody can read it.
+            self.memory.revoke_all();
+            self.map_note.take().into_iter().for_each(MapNote::bid_farewell);
+            Termination::end_process();
         }
     }
 

@@ -15,6 +15,7 @@ mod map_note;
 mod metrics;
 mod predecessor;
 mod prefaulter;
+mod termination;
 mod thread_pool;
 mod trailing_log;
 mod whereabouts;
@@ -24,3 +25,4 @@ pub use checkpoint_store::{Scheduling, confirmed_checkpoints, is_directory, remo
 pub use host::{Options, run};
 pub use log_queue::LogQueue;
 pub use predecessor::listen;
+pub use termination::Termination;

@@ -4,14 +4,16 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use farline_admin::Parting;
+use farline_node::Termination;
 use farline_workers::println;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::keeper::Keeper;
 use super::plan::Plan;
@@ -54,6 +56,9 @@ pub struct Machine {
     pub has_restarted_node: AtomicBool,
     /// From then on, the machine may be switched off at any moment, and takes no seat in etcd.
     has_node_ended: AtomicBool,
+    /// It is 0 while no node runs.
+    node_pid: Arc<AtomicI32>,
+    termination: Termination,
     /// The first that is sent ends the supervisor.
     ending: Sender<Result<()>>,
 }
@@ -82,8 +87,11 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
     node::as_daemon(|_| {
         let ((ending, ended), (parting, parted)) = (mpsc::channel(), mpsc::channel());
         let is_guarded = plan.cluster().is_guarded();
+        let node_pid = Arc::default();
         let machine = Arc::new(Machine {
             plan,
+            termination: pass_termination_on(Arc::clone(&node_pid))?,
+            node_pid,
             is_seated: (!is_guarded).into(),
             has_arrived: false.into(),
             has_served: false.into(),
@@ -106,6 +114,15 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
     })
 }
 
+/// The node is killed with its supervisor, and should leave word of its end first.
+fn pass_termination_on(node_pid: Arc<AtomicI32>) -> std::io::Result<Termination> {
+    Termination::catch(move || {
+        if Pid::from_raw(node_pid.load(Relaxed)).is_none_or(|pid| kill_process(pid, Signal::TERM).is_err()) {
+            Termination::end_process();
+        }
+    })
+}
+
 fn spawn(
     machine: &Arc<Machine>,
     work: impl FnOnce(&Machine) + Send + 'static,
@@ -116,7 +133,7 @@ fn spawn(
 
 fn keep_node(machine: &Machine) {
     let (plan, [least, most]) = (&machine.plan, RESTART_GAPS);
-    let run = |watch: &StopWatch| {
+    let run_node = |watch: &StopWatch| {
         let mut command = children::command(plan, children::FARLINE, "node")?;
         command.args([
             "node",
@@ -126,6 +143,7 @@ fn keep_node(machine: &Machine) {
             &plan.endpoint(0).to_string(),
         ]);
         let mut node = command.arg("--data").arg(&plan.data).args(plan.node_options()).spawn()?;
+        machine.node_pid.store(node.id().cast_signed(), Relaxed);
         if watch.sees_a_stop(|| !matches!(node.try_wait(), Ok(None))) {
             node.kill().and_then(|()| node.wait())?;
             let _etcd_may_have_gone = farline_admin::withdraw(&plan.cluster(), plan.endpoint(0));
@@ -135,6 +153,14 @@ fn keep_node(machine: &Machine) {
             status if status.success() => Ok(()),
             status => Err(anyhow!("the node has ended with {status}: {}", plan.last_words("node"))),
         }
+    };
+    let run = |watch: &StopWatch| {
+        let ending = run_node(watch);
+        machine.node_pid.store(0, Relaxed);
+        if machine.termination.is_asked() {
+            Termination::end_process();
+        }
+        ending
     };
     let (mut gap, mut started) = (least, Instant::now());
     let mut watch = StopWatch::default();

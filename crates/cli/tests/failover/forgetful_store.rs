@@ -2,11 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::FileExt;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use farline_protocol::map::Configuration;
+use farline_protocol::map::{Configuration, Predecessor};
 use farline_transport::Disorder;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -51,6 +53,32 @@ impl Lab {
         command
     }
 
+    fn restart(&mut self, node: usize, machine: &str, address: SocketAddr) {
+        self.nodes[node].kill().and_then(|()| self.nodes[node].wait()).unwrap();
+        let mut command =
+            self.farline(&format!("node --agent-threads 1 --machine {machine} --listen {address}"));
+        self.nodes[node] = command.stderr(Stdio::null()).spawn().unwrap();
+    }
+
+    /// Only such a node leaves notes. This waits for that of the last map.
+    fn give_a_fixed_port(&mut self, node: usize) -> SocketAddr {
+        let member =
+            |lab: &Lab| map(&lab.name).members.iter().find(|it| it.pid == lab.nodes[node].id()).cloned();
+        let former = member(self).unwrap();
+        self.restart(node, &former.machine, former.address);
+        wait_until("it has joined", || member(self).is_some());
+        wait_until_whole(&self.name, self.nodes.len());
+        wait_until("it has left word", || {
+            read_note(&self.beside_secret("map", former.address))
+                .is_some_and(|it| it.1.map.1 == map(&self.name).epoch)
+        });
+        former.address
+    }
+
+    fn beside_secret(&self, kind: &str, address: SocketAddr) -> PathBuf {
+        self.sandbox.path(&format!(".config/farline/lab.secret.{kind}-at-{address}"))
+    }
+
     /// Returns a snapshot of etcd, which two changes of map have outdated.
     fn outdated_snapshot(&self) -> Vec<u8> {
         let (snapshot, pid) = (self.etcd.snapshot(), self.nodes[0].id());
@@ -83,6 +111,13 @@ impl Drop for Lab {
     fn drop(&mut self) {
         self.nodes.iter_mut().for_each(|node| _ = node.kill().and_then(|()| node.wait()));
     }
+}
+
+/// Its first lines, and the word in the last.
+fn read_note(path: &Path) -> Option<(String, Predecessor)> {
+    let text = fs::read_to_string(path).ok()?;
+    let (first, last) = text.trim_end().rsplit_once('\n')?;
+    Some((first.into(), serde_json::from_str(last).ok()?))
 }
 
 fn health(address: &str) -> String {
@@ -155,36 +190,48 @@ fn a_lone_member_waits_for_the_others_after_etcd_has_been_restored_to_its_very_m
 }
 
 #[test]
-fn a_restarted_member_ends_the_doubt_unless_it_has_left_word_of_a_later_map() {
-    let mut lab = Lab::start(3);
-    let third = |lab: &Lab| map(&lab.name).members.iter().find(|it| it.pid == lab.nodes[2].id()).cloned();
-    let address = third(&lab).unwrap().address;
-    let restart_third = |lab: &mut Lab| {
-        lab.nodes[2].kill().and_then(|()| lab.nodes[2].wait()).unwrap();
-        let mut command = lab.farline(&format!("node --agent-threads 1 --machine m2 --listen {address}"));
-        lab.nodes[2] = command.stderr(Stdio::null()).spawn().unwrap();
-    };
-    restart_third(&mut lab);
-    wait_until("it has joined", || third(&lab).is_some());
-    let before = wait_until_whole(&lab.name, 3);
-    let note = lab.sandbox.path(&format!(".config/farline/lab.secret.map-at-{address}"));
-    let word = |epoch: u32| format!("lab\n{}\n{epoch}\n", before.cluster);
-    wait_until("it has left word", || {
-        fs::read_to_string(&note).is_ok_and(|it| it == word(map(&lab.name).epoch.0))
-    });
+fn a_restarted_member_ends_the_doubt_only_with_the_very_note_that_it_wrote_last() {
+    let mishaps: [fn(&Path, &Path); 4] = [
+        |note, stamp| [note, stamp].into_iter().for_each(|path| fs::remove_file(path).unwrap()),
+        |_, stamp| {
+            let copy = stamp.with_extension("copy");
+            succeed(Command::new("cp").arg("-a").args([stamp, &copy]));
+            fs::rename(copy, stamp).unwrap();
+        },
+        |note, _| {
+            let (text, word) = read_note(note).unwrap();
+            let later = Predecessor { map: (word.map.0, word.map.1.next()), ..word };
+            fs::write(note, format!("{text}\n{}\n", serde_json::json!(later))).unwrap();
+        },
+        |_, _| {},
+    ];
+    for (number, mishap) in mishaps.into_iter().enumerate() {
+        let mut lab = Lab::start(3);
+        let address = lab.give_a_fixed_port(2);
+        lab.etcd.silence();
+        stop(lab.nodes[2].id());
+        mishap(&lab.beside_secret("map", address), &lab.beside_secret("stamp", address));
+        lab.etcd.restart();
+        lab.await_trouble("farline repair --confirm-ended");
+        lab.restart(2, "m2", address);
+        if number + 1 < mishaps.len() {
+            std::thread::sleep(std::time::Duration::from_secs(3));
+            assert!(!json(&mut lab.farline("repair"))["store_trouble"].is_null(), "after mishap {number}");
+            succeed(&mut lab.farline("repair --confirm-ended"));
+        }
+        lab.assert_has_the_record();
+    }
+}
 
-    lab.etcd.silence();
-    stop(lab.nodes[2].id());
-    fs::write(&note, word(before.epoch.0 + 100)).unwrap();
-    lab.etcd.restart();
-    lab.await_trouble("farline repair --confirm-ended");
-    restart_third(&mut lab);
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    assert!(!json(&mut lab.farline("repair"))["store_trouble"].is_null());
-    stop(lab.nodes[2].id());
-    fs::write(&note, word(before.epoch.0)).unwrap();
-    restart_third(&mut lab);
-    lab.assert_has_the_record();
+#[test]
+fn a_node_that_is_terminated_leaves_word_of_its_end_and_one_that_is_killed_does_not() {
+    for (ending, has_ended) in [(Signal::TERM, true), (Signal::KILL, false)] {
+        let mut lab = Lab::start(3);
+        let address = lab.give_a_fixed_port(2);
+        signal(lab.nodes[2].id(), ending);
+        assert_eq!(lab.nodes[2].wait().unwrap().signal(), Some(ending.as_raw()));
+        assert_eq!(read_note(&lab.beside_secret("map", address)).unwrap().1.has_ended, has_ended);
+    }
 }
 
 #[test]

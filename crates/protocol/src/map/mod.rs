@@ -3,7 +3,8 @@
 //! `arrangement` has the map itself, and `configuration` what the configuration store keeps beside it. The next map
 //! is drawn by `placement`, from a `survey` of what the members have, and with regard to the `keepers` of the log.
 //! A `loss` is what an operator has given up in a `salvage`. By a map's `lineage`, `bearing` tells a store that has gone
-//! back from one that has moved on. The members are sent a `difference` from the last map.
+//! back from one that has moved on. The members are sent a `difference` from the last map. A node that has been restarted
+//! speaks with the word of its `predecessor`.
 
 mod arrangement;
 mod bearing;
@@ -14,6 +15,7 @@ mod lineage;
 mod loss;
 mod pairs;
 mod placement;
+mod predecessor;
 mod roles;
 mod salvage;
 mod shares;
@@ -28,6 +30,7 @@ pub use difference::{Difference, Members};
 pub use lineage::{GivenUp, Lineage};
 pub use loss::{Loss, Position};
 pub use placement::Succession;
+pub use predecessor::Predecessor;
 pub use salvage::Losses;
 pub(crate) use salvage::Remains;
 pub use survey::{Base, CopyReport, Floors, Inventory, Stretch, Survey};

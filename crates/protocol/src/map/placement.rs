@@ -78,19 +78,7 @@ impl Succession<'_> {
         for member in self.late.iter().filter_map(|&node| map.index_of(node)) {
             loads.members[member.index()].is_late = true;
         }
-        // Where room is short, it goes to the shards with the fewest replicas. A member that joins later can give
-        // each of them only one more.
-        let mut by_need: Vec<_> = map.shard_ids().collect();
-        by_need.sort_by_cached_key(|&shard| map.staying(shard).count());
-        by_need.iter().for_each(|&shard| loads.add_copies(&mut map, shard));
-        // The copies that are under way may be making room already.
-        if !map.is_rebuilding() {
-            by_need.iter().for_each(|&shard| loads.make_room(&mut map, shard, None));
-        }
-        map.shard_ids().for_each(|shard| loads.relieve(&mut map, shard, &self.late));
-        if map.short_shards() == 0 {
-            loads.move_replicas(&mut map);
-        }
+        loads.plan_copies(&mut map, &self.late);
         for shard in map.shard_ids() {
             let former: Vec<_> =
                 old.placement(shard).holders.iter().filter_map(|it| positions[it.index()]).collect();
@@ -223,6 +211,13 @@ impl Map {
         map
     }
 
+    /// Whether the next map would begin a further copy, if one replica took so much.
+    pub(crate) fn has_room_for_a_copy(&self, shard_bytes: u64) -> bool {
+        let mut next = self.clone();
+        Loads::new(self, shard_bytes, 0).plan_copies(&mut next, &[]);
+        next.shards != self.shards
+    }
+
     /// Whether the next map would begin a copy that lets one of the `late` members step aside.
     pub(crate) fn can_relieve(&self, late: &[NodeId], shard_bytes: u64) -> bool {
         let mut loads = None;
@@ -286,7 +281,11 @@ impl Map {
             && self.shards.iter().flat_map(|it| &it.followers).any(|it| !self.is_active(it.member))
     }
 
-    fn is_apart(&self, member: MemberIndex, mut others: impl Iterator<Item = MemberIndex>) -> bool {
+    pub(super) fn is_apart(
+        &self,
+        member: MemberIndex,
+        mut others: impl Iterator<Item = MemberIndex>,
+    ) -> bool {
         others.all(|other| self.members[other.index()].machine != self.members[member.index()].machine)
     }
 
@@ -436,6 +435,22 @@ impl Loads {
         load.room -= 1;
     }
 
+    fn plan_copies(&mut self, map: &mut Map, late: &[NodeId]) {
+        // Where room is short, it goes to the shards with the fewest replicas. A member that joins later can give
+        // each of them only one more.
+        let mut by_need: Vec<_> = map.shard_ids().collect();
+        by_need.sort_by_cached_key(|&shard| map.staying(shard).count());
+        by_need.iter().for_each(|&shard| self.add_copies(map, shard));
+        // The copies that are under way may be making room already.
+        if !map.is_rebuilding() {
+            by_need.iter().for_each(|&shard| self.make_room(map, shard, None));
+        }
+        map.shard_ids().for_each(|shard| self.relieve(map, shard, late));
+        if map.short_shards() == 0 {
+            self.move_replicas(map);
+        }
+    }
+
     /// Gives a shard new replicas until three of them stay.
     fn add_copies(&mut self, map: &mut Map, shard: ShardId) {
         let mut staying: Vec<_> = map.staying(shard).collect();
@@ -520,6 +535,16 @@ impl Loads {
         if !map.is_rebuilding() {
             map.shard_ids().for_each(|shard| self.even_out(map, shard, None));
         }
+        if !map.is_rebuilding() {
+            while let Some((shard, from, to)) = map.move_from_a_pair(|it| self.can_take_more(it)) {
+                self.plan_move(map, shard, from, to);
+            }
+        }
+    }
+
+    fn can_take_more(&self, member: MemberIndex) -> bool {
+        let load = self.members[member.index()];
+        load.room > 0 && !load.is_late
     }
 
     fn even_out(&mut self, map: &mut Map, shard: ShardId, spared: Option<MemberIndex>) {

@@ -1,7 +1,7 @@
 //! What all the parts of a node share: its settings, its clock, its place in the map, and what it asks of its host.
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member, Placement};
+use crate::map::{Configuration, Map, Member, Placement, Predecessor};
 use crate::model::activity::Totals;
 use crate::model::ids::{Epoch, JobId, MemberIndex, NodeId, ShardId};
 use crate::model::job::{Job, ScanCommand};
@@ -86,8 +86,8 @@ pub struct Settings {
     /// Whether a cluster may be running that the configuration store has forgotten. The first map then waits a moment
     /// for that to put its own back.
     pub may_have_forerunner: bool,
-    /// C10: the cluster and the epoch of the latest map that an earlier process at its address is known to have had.
-    pub predecessors_map: Option<(u64, Epoch)>,
+    /// The last word of the last member at its address, if the host has it.
+    pub predecessor: Option<Predecessor>,
     /// The room for every older version, which sets how long an ordinary read may take.
     pub recent_history_bytes: u64,
     /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
@@ -125,7 +125,7 @@ impl Default for Settings {
         Settings {
             founders: 5,
             may_have_forerunner: false,
-            predecessors_map: None,
+            predecessor: None,
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,

@@ -1,6 +1,6 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position};
+use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
 use crate::model::ids::{
     CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
@@ -512,15 +512,25 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
-    /// Whether a later map may be its own, of which the configuration store has yet to tell it, or was that of the last
-    /// process at its address.
+    /// Whether a later map may be its own, of which the configuration store has yet to tell it.
     pub cannot_vouch: bool,
+    /// Until it is a member: the last word of the member that had its address.
+    pub predecessor: Option<Predecessor>,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
     pub is_log_overdue: bool,
     /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
     pub witnesses_lateness_us: Vec<u32>,
+}
+
+impl Status {
+    /// Whether it comes from a process at the address of `former`, and proves that that one has ended.
+    pub fn succeeds(&self, former: &Member) -> bool {
+        self.member.address == former.address
+            && (self.member.succeeds(former)
+                || self.predecessor.is_some_and(|it| it.is_farewell_of(former.id)))
+    }
 }
 
 /// How far a node came in the old epoch.

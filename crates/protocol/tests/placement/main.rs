@@ -2,6 +2,7 @@
 
 mod histories;
 mod mixed;
+mod pairs;
 mod tight;
 
 use farline_protocol::map::{

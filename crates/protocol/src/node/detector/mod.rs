@@ -195,7 +195,7 @@ impl FailureDetector {
             }
             Ok(Some(Response::Status(other))) => {
                 observed.verdict = Verdict::Ended;
-                observed.is_succeeded = other.member.succeeds(&observed.member);
+                observed.is_succeeded = other.succeeds(&observed.member);
             }
             _ => {}
         }

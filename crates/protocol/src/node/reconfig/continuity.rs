@@ -55,9 +55,9 @@ impl Continuity {
         self.is_check_due &= !self.is_checked;
         let successors = match check.filter(|_| Rule::C10.holds() && Rule::C11.holds()) {
             Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
-            Some(StoreCheck::PartlyBroken) => Some(Successors::SpeakForAll),
-            Some(StoreCheck::Broken) => Some(Successors::SpeakForFew),
-            Some(StoreCheck::First) if has_map => Some(Successors::SpeakForFew),
+            Some(StoreCheck::PartlyBroken) => Some(Successors::OfAnyBoot),
+            Some(StoreCheck::Broken) => Some(Successors::Proven),
+            Some(StoreCheck::First) if has_map => Some(Successors::Proven),
             _ => None,
         };
         if let Some(successors) = successors {
@@ -90,7 +90,7 @@ impl Continuity {
                 observed.status.as_ref().filter(|_| observed.status_asked_at >= since).and_then(|it| it.map);
             map.is_some_and(|(_, epoch)| epoch == view.map().epoch || Some(epoch) == self.venture)
         };
-        if !have_every_shard(view.map(), |member| !knows_no_other(member)) {
+        if !view.map().have_every_shard(|member| !knows_no_other(member)) {
             (self.venture, self.withheld_since) = (None, None);
         }
     }
@@ -124,7 +124,7 @@ impl Continuity {
     pub fn admit(&mut self, old: &Map, next: &Map) -> bool {
         let is_left_out =
             |it: MemberIndex| next.index_of(old.members[it.index()].id).is_none_or(|it| !next.is_active(it));
-        if !have_every_shard(old, is_left_out) {
+        if !old.have_every_shard(is_left_out) {
             return true;
         }
         self.venture = Some(next.epoch).filter(|_| self.is_proven()).or(self.venture);
@@ -156,21 +156,16 @@ impl Map {
     }
 }
 
-/// C4: whether these members have what it takes to go on alone.
-fn have_every_shard(map: &Map, is_one: impl Fn(MemberIndex) -> bool) -> bool {
-    map.shards.iter().all(|placement| placement.replicas().any(&is_one))
-}
-
 impl<'a> View<'a> {
     /// Whether the members that do not vouch for this map could have gone on without the others.
     pub fn may_be_left_behind(&self, successors: Successors) -> bool {
-        have_every_shard(self.map(), |it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
+        self.map().have_every_shard(|it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
     }
 
     /// The same, once no more answers are to be expected.
     pub fn misses_those_who_may_have_gone_on(&self, successors: Successors) -> bool {
         let is_missing = |it: MemberIndex| self.detector.nodes[it.index()].is_missing();
-        have_every_shard(self.map(), is_missing) && self.may_be_left_behind(successors)
+        self.map().have_every_shard(is_missing) && self.may_be_left_behind(successors)
     }
 
     /// This view with only the answers to probes that were sent from that `moment` on.

@@ -12,6 +12,7 @@ use crate::model::ids::{Epoch, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
 use crate::timing::{LONG_STORE_OUTAGE, PROBATION, PUTTING_BACK_TIME};
+use crate::wire::message::Status;
 use std::sync::Arc;
 
 const LOST: &str = "the configuration store has lost the last map";
@@ -20,14 +21,14 @@ pub fn has_had_tables(replica: &Replica) -> bool {
     replica.metadata().is_some_and(|metadata| metadata.table_changes > 0)
 }
 
-/// Which of the members that have been restarted are vouched for by the processes at their addresses.
+/// Which processes may speak for the members whose addresses and last words they have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Successors {
-    /// Only a minority. Otherwise the cluster may have moved to other addresses.
+    /// Only those that prove the member's end. Any other may run on an image of its disk, as old as the store's backup.
     #[default]
-    SpeakForFew,
-    /// A part of the store has run on, so nobody has restored it. Its other machines have been restarted, with their nodes.
-    SpeakForAll,
+    Proven,
+    /// A part of the store has run on, so nobody has restored it. Its other machines have been rebooted, with their nodes.
+    OfAnyBoot,
 }
 
 #[derive(Debug, Default)]
@@ -161,34 +162,33 @@ impl View<'_> {
         maps.into_iter().any(|(_, epoch)| epoch > self.map().epoch)
     }
 
-    /// Whether a member knows of no later map. If it has been restarted, its successor may speak for it.
+    /// Whether a member has served under no later map. If it has been restarted, its successor may have its word for that.
     pub fn vouches(&self, member: MemberIndex, successors: Successors) -> bool {
-        let (map, nodes) = (self.map(), &self.detector.nodes);
-        let is_sure =
-            |node: usize| self.is_heard(node) && self.statuses[node].is_some_and(|it| !it.cannot_vouch);
-        let is_successor =
-            |node: usize| nodes[node].member.address == map.members[member.index()].address && is_sure(node);
-        let are_most_heard = || {
-            2 * map.machines_of(map.indexes().filter(|it| self.is_heard(it.index())))
-                > map.machines_of(map.indexes())
+        let (map, observed) = (self.map(), &self.detector.nodes[member.index()]);
+        let answer = |node: usize| self.statuses[node].filter(|_| self.is_heard(node));
+        let has_its_word = |status: &Status| {
+            let is_rebooted =
+                successors == Successors::OfAnyBoot && status.member.machine == observed.member.machine;
+            status.predecessor.is_some_and(|it| it.vouches_for(observed.member.id, map))
+                && (status.succeeds(&observed.member) || is_rebooted)
         };
-        is_sure(member.index())
-            || (self.has_ended(member.index())
-                && (map.members.len()..nodes.len()).any(is_successor)
-                && (successors == Successors::SpeakForAll || are_most_heard()))
+        answer(member.index()).is_some_and(|it| !it.cannot_vouch)
+            || (map.members.len()..self.statuses.len()).filter_map(answer).any(has_its_word)
     }
 
     /// Whether a later map may have served without those who vouch for this one. It has sealed a witness, unless this
     /// one made no cuts (C2, C9), and a replica of every shard (C4). Its reads need its witnesses to have opened it,
-    /// and its cuts all its active members. So a member that has been sealed counts only if too few others are left to be
+    /// and its cuts all its active members. So a member that may be sealed counts only if too few others are left to be
     /// its witnesses.
     pub fn may_be_outdated(&self, successors: Successors) -> bool {
         let map = self.map();
         let are_few_missed =
             map.machines_of(map.indexes().filter(|&it| !self.vouches(it, successors))) < COPIES;
-        let is_sealed = |it: MemberIndex| self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch);
+        let may_be_sealed = |it: MemberIndex| {
+            !self.is_heard(it.index()) || self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch)
+        };
         let took_no_part =
-            |it: MemberIndex| self.vouches(it, successors) && (are_few_missed || !is_sealed(it));
+            |it: MemberIndex| self.vouches(it, successors) && (are_few_missed || !may_be_sealed(it));
         let witnesses_vouch = map.makes_cuts() && map.witnesses().iter().copied().all(took_no_part);
         !witnesses_vouch && !map.shards.iter().any(|placement| placement.replicas().all(took_no_part))
     }
@@ -196,7 +196,7 @@ impl View<'_> {
     /// Whether the store may have gone back to this very map while it was out of reach, which nothing in it would show.
     /// The members that are missed may then have gone on, by themselves or, given the time, through a salvage.
     pub fn suspects(&self, store: &ConfigStore) -> bool {
-        let successors = Successors::SpeakForFew;
+        let successors = Successors::Proven;
         let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member, successors));
         store.outage.is_some_and(|it| {
             self.may_be_outdated(successors) || (it >= LONG_STORE_OUTAGE && is_any_missed())

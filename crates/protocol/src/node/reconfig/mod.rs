@@ -33,7 +33,7 @@ mod turns;
 mod watching;
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member};
+use crate::map::{Configuration, Map, Member, Predecessor};
 use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::{Effect, Settings, Shared, purpose};
 use crate::node::detector::FailureDetector;
@@ -49,6 +49,7 @@ use custody::Custody;
 use farline_verbs::{Fault, Outbox};
 use lease::Lease;
 use proposal::Proposal;
+use reasons::Room;
 use selection::View;
 use stall::Stall;
 use std::io;
@@ -61,7 +62,7 @@ pub struct Reconfiguration {
     store: ConfigStore,
     custody: Custody,
     continuity: Continuity,
-    predecessors_map: Option<(u64, Epoch)>,
+    predecessor: Option<Predecessor>,
     lease: Lease,
     casting: Casting,
     /// The cluster whose records this node has last dropped. No map of that may count on them.
@@ -90,8 +91,7 @@ pub struct Reconfiguration {
     heard_witness_at: Option<Time>,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
-    /// The count of changes to tables when the map opened.
-    table_changes: u64,
+    room: Room,
     next_tick: Time,
     next_application: Time,
     exit_at: Option<Time>,
@@ -104,7 +104,7 @@ impl Reconfiguration {
             store: ConfigStore::default(),
             custody: Custody::default(),
             continuity: Continuity::default(),
-            predecessors_map: settings.predecessors_map,
+            predecessor: settings.predecessor,
             lease: Lease::default(),
             casting: Casting::default(),
             forgotten: None,
@@ -121,7 +121,7 @@ impl Reconfiguration {
             probed_at: Time::ZERO,
             heard_witness_at: None,
             probes_until: Time::ZERO,
-            table_changes: 0,
+            room: Room::default(),
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
             exit_at: None,

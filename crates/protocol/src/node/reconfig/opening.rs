@@ -2,6 +2,7 @@
 
 use super::participant::{announce, tell};
 use super::proposal::Proposal;
+use super::reasons::Room;
 use super::{Reconfiguration, deputies, has_left};
 use crate::Time;
 use crate::map::{Configuration, Difference, Map, Opened};
@@ -139,6 +140,7 @@ impl Reconfiguration {
             old.as_ref().map(|old| old.cluster).filter(|&it| it != map.cluster).or(self.forgotten);
         self.store.outage = None;
         self.continuity.note_map();
+        self.predecessor.take_if(|_| map.index_of(shared.me.id).is_some());
         self.lease.note_map(shared.now, &map);
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
@@ -148,7 +150,7 @@ impl Reconfiguration {
         shared.me.draining |= map.members.iter().any(|member| member.id == shared.me.id && member.draining);
         // An application that was still on its way may have brought a drained node back.
         self.exit_at = has_left(&shared.me, &map).then(|| self.exit_at.unwrap_or(shared.now + FAREWELL));
-        self.table_changes = replica.metadata().map_or(0, |metadata| metadata.table_changes);
+        self.room = Room::at_opening(replica.metadata());
         // While bootstrapping a large cluster, the next poll may have been put off for long.
         self.store.next_poll = self.store.next_poll.min(shared.now + POLL_INTERVAL);
         let known = self.detector.take().filter(|detector| detector.map.cluster == map.cluster);

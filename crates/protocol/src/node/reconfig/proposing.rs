@@ -32,11 +32,11 @@ impl Reconfiguration {
         // A member that has no map may have found the store cleared.
         let may_be_cleared =
             detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
-        let have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
+        let have_made_room = replica.metadata().is_some_and(|it| self.room.has_been_made(&view, it));
         let growth_waits = shared.growth_waits_in == Some(map.epoch);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
         let reason = choice.as_ref().ok().and_then(|chosen| {
-            view.reason(chosen, Tables { shard_bytes, have_changed, growth_waits }, &self.casting)
+            view.reason(chosen, Tables { shard_bytes, have_made_room, growth_waits }, &self.casting)
         });
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.

@@ -4,6 +4,7 @@ use super::casting::Casting;
 use super::selection::{Fitness, View};
 use crate::map::Cause;
 use crate::model::ids::MemberIndex;
+use crate::model::metadata::Metadata;
 use std::collections::BTreeSet;
 
 /// Why there should be a new map. The first that holds is given.
@@ -42,7 +43,7 @@ impl Reason {
         (Reason::DrainBegins, "a node is draining"),
         (Reason::LogFillsOrEmpties, "a log has filled with images, or has room again"),
         (Reason::DrainEnds, "a node has been drained"),
-        (Reason::RoomForReplicas, "there may be room for more replicas"),
+        (Reason::RoomForReplicas, "there is room for more replicas"),
         (Reason::GrowthWaits, "old losses keep a table from growing"),
         (Reason::OthersAreSteadier, "steadier machines are to be the witnesses and primaries"),
     ];
@@ -53,10 +54,40 @@ impl Reason {
 pub struct Tables {
     /// The memory that one replica of one shard takes.
     pub shard_bytes: u64,
-    /// Whether any has been created or dropped under this map.
-    pub have_changed: bool,
+    /// Whether they have shrunk under this map, so that a replica which lacked room would find some.
+    pub have_made_room: bool,
     /// Whether one waits to grow until the map has forgotten its idle losses.
     pub growth_waits: bool,
+}
+
+/// Finds out whether changes to the tables have made room under one map. Only then are they worth a new one, which
+/// evicts every writer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Room {
+    /// The count of changes to tables when the map opened.
+    table_changes: u64,
+    /// A replica of this size has been found not to fit.
+    too_large_bytes: Option<u64>,
+}
+
+impl Room {
+    pub fn at_opening(metadata: Option<&Metadata>) -> Room {
+        Room { table_changes: metadata.map_or(0, |it| it.table_changes), too_large_bytes: None }
+    }
+
+    pub fn has_been_made(&mut self, view: &View, metadata: &Metadata) -> bool {
+        let (map, shard_bytes) = (view.map(), metadata.shard_bytes());
+        let is_news = metadata.table_changes != self.table_changes
+            && self.too_large_bytes.is_none_or(|it| shard_bytes < it);
+        if !is_news || !map.makes_cuts() || (map.has_placed_every_replica() && !view.waits_for_room()) {
+            return false;
+        }
+        let fits = map.has_room_for_a_copy(shard_bytes);
+        if !fits {
+            self.too_large_bytes = Some(shard_bytes);
+        }
+        fits
+    }
 }
 
 impl View<'_> {
@@ -99,11 +130,7 @@ impl View<'_> {
                 members.any(|it| self.is_full(it.index()) != map.standings[it.index()].is_full)
             }
             Reason::DrainEnds => self.floor >= map.began && map.active().any(|it| map.is_drained(it)),
-            Reason::RoomForReplicas => {
-                tables.have_changed
-                    && map.makes_cuts()
-                    && (!map.has_placed_every_replica() || self.waits_for_room())
-            }
+            Reason::RoomForReplicas => tables.have_made_room,
             Reason::GrowthWaits => tables.growth_waits,
             Reason::OthersAreSteadier => casting.is_due() && !map.is_rebuilding(),
         }

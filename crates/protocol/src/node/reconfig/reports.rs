@@ -3,7 +3,7 @@
 use super::Reconfiguration;
 use super::selection::View;
 use crate::Time;
-use crate::map::{Map, Member};
+use crate::map::Member;
 use crate::model::activity::Observation;
 use crate::model::ids::NodeId;
 use crate::node::context::Shared;
@@ -18,10 +18,6 @@ impl Reconfiguration {
         let members_at = |addresses: &[SocketAddr]| {
             let members = replica.map().into_iter().flat_map(|map| &map.members);
             members.filter(|it| addresses.contains(&it.address)).map(|it| it.id).collect()
-        };
-        let is_outdated = |map: &Map| {
-            self.predecessors_map.is_some_and(|(cluster, epoch)| cluster == map.cluster && epoch > map.epoch)
-                && map.index_of(shared.me.id).is_none()
         };
         Status {
             member: shared.me.clone(),
@@ -41,8 +37,8 @@ impl Reconfiguration {
             is_starved: shared.clock.is_starved(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
-            cannot_vouch: replica.map().is_some_and(|map| is_outdated(map))
-                || (self.store.is_asked() && self.continuity.has_ventured_on(&self.store.known)),
+            cannot_vouch: self.store.is_asked() && self.continuity.has_ventured_on(&self.store.known),
+            predecessor: self.predecessor,
             is_settling: shared.strain.is_settling(shared.now),
             is_log_overdue: shared.strain.is_log_overdue,
             witnesses_lateness_us: self.casting.report(),

@@ -144,3 +144,28 @@ fn no_table_changes_the_map_for_a_lost_member_that_has_been_replaced_while_anoth
     rig.run(5000);
     assert_eq!(rig.maps.len(), maps);
 }
+
+#[test]
+fn nor_does_any_change_to_the_tables_that_makes_no_room() {
+    let mut rig = Rig::with_many_shards_in(NODES, Settings::default(), 78 * (1 << 20) - 1);
+    let large = rig.create(1 << 20);
+    let mut small = rig.create(4);
+    rig.crash(NODES);
+    rig.run_until(2000, |rig| rig.cause(NODES) == Some(Cause::Lost));
+    rig.run_until(10_000, |rig| !rig.map().is_rebuilding());
+    rig.run(3000);
+    assert!(large.shard_bytes() == 1 << 20 && rig.map().short_shards() > 0);
+    let maps = rig.maps.len();
+    for count in 5..10 {
+        small = growth::grow(&mut rig, small, count);
+        rig.run(1000);
+        let brief = rig.create(4);
+        rig.run(1000);
+        rig.command(Command::Drop(brief.table));
+        rig.run(1000);
+        rig.add(small);
+    }
+    assert_eq!(rig.maps.len(), maps);
+    rig.command(Command::Drop(large.table));
+    rig.run_until(FAILOVER_MS, |rig| rig.map().short_shards() == 0);
+}

@@ -6,7 +6,7 @@ use super::*;
 use farline_protocol::wire::message::{Command, Rejection};
 
 #[track_caller]
-fn grow(rig: &mut Rig, table: Shape, record_count: u64) -> Shape {
+pub fn grow(rig: &mut Rig, table: Shape, record_count: u64) -> Shape {
     match rig.command(Command::Grow(table.table, record_count)) {
         Response::Described(description) => description.table(table.table).expect("it exists").shape,
         other => panic!("the response is {other:?}"),

@@ -4,7 +4,7 @@
 use crate::{CLUSTER, map, member};
 use farline_protocol::Time;
 use farline_protocol::client::ClientEngine;
-use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
+use farline_protocol::map::{Cause, Configuration, Map, Member, Opened, Predecessor};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
@@ -105,6 +105,8 @@ pub struct Rig {
     pub cut_off_from_store: Vec<u16>,
     /// How long the configuration store takes over each request.
     pub store_lag_ms: u64,
+    /// What the members that have ended have left for the next processes with their numbers.
+    pub last_words: BTreeMap<u16, Predecessor>,
     /// Every map so far, and when it was recorded.
     pub maps: Vec<(u64, Arc<Map>)>,
     /// Every RPC that a node has been given, and its sender.
@@ -172,6 +174,7 @@ impl Rig {
             store_break: StoreCheck::Broken,
             cut_off_from_store: Vec::new(),
             store_lag_ms: 0,
+            last_words: BTreeMap::new(),
             maps: vec![(0, Arc::clone(&map))],
             delivered: Vec::new(),
             is_held: Box::new(|_| false),
@@ -204,8 +207,9 @@ impl Rig {
         let (id, memory) = (NodeId(1000 * self.now_ms + u64::from(number)), Memory::default());
         let mut me = Member { id, ..member(number) };
         change(&mut me);
+        let predecessor = self.last_words.get(&number).copied();
         let host = Host {
-            node: Node::new(me, self.settings.clone(), memory.clone()),
+            node: Node::new(me, Settings { predecessor, ..self.settings.clone() }, memory.clone()),
             memory,
             id,
             is_frozen: false,
@@ -228,9 +232,16 @@ impl Rig {
     /// Ends a process. What it has sent and has not arrived is lost, and its address refuses connections.
     pub fn crash(&mut self, number: u16) {
         self.break_links(number);
-        let callers = self.hosts.remove(&number).expect("it is running").callers;
+        let Host { callers, node, id, .. } = self.hosts.remove(&number).expect("it is running");
+        self.last_words.extend(node.map().and_then(|map| Predecessor::under(map, id)).map(|it| (number, it)));
         callers.into_values().for_each(|(caller, tag)| self.wire.push(reset(number, caller, tag)));
         self.wire.retain(|message| message.to != number);
+    }
+
+    /// The same, for one that has had the time to leave word of its end.
+    pub fn terminate(&mut self, number: u16) {
+        self.crash(number);
+        self.last_words.get_mut(&number).expect("it was a member").has_ended = true;
     }
 
     /// Loses all that is on its way to or from a node, and tells those who wait for it.

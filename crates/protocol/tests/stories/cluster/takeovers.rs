@@ -315,6 +315,22 @@ fn a_client_asks_the_store_though_a_node_that_was_left_behind_tells_it_that_noth
     rig.assert_reads(table, 2);
 }
 
+#[test]
+fn updates_go_on_with_no_operator_after_the_last_active_members_were_shut_down_in_good_order() {
+    for (nodes, last) in [(3, 1), (3, 2), (4, 2)] {
+        let (mut rig, table) = down_to_two(nodes);
+        rig.freeze(last + 1);
+        rig.run_until(FAILOVER_MS, |rig| rig.map().active().count() == usize::from(last));
+        for node in 1..=last {
+            rig.terminate(node);
+            rig.start_as(node, |it| it.network = 2);
+        }
+        (last + 1..=nodes).for_each(|node| rig.thaw(node));
+        rig.add(table);
+        rig.assert_reads(table, 2);
+    }
+}
+
 /// Its successor cannot show that the only witness has ended, so three well nodes wait for an operator.
 #[test]
 #[ignore = "bug 107 is open, so checks/known runs this and expects it to fail"]

@@ -3,7 +3,8 @@
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
-use farline_protocol::map::Configuration;
+use farline_protocol::map::{Configuration, Predecessor};
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::node::StoreCheck;
 use farline_protocol::wire::message::Command;
@@ -229,7 +230,7 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
         let (mut rig, table) = crash_with_the_store(3, &crashed, StoreCheck::PartlyBroken);
         rig.run(FAILOVER_MS);
         assert!(rig.configuration.is_in_doubt);
-        crashed.iter().for_each(|&node| rig.start(node));
+        crashed.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
         rig.assert_reads(table, 1);
         rig.add(table);
     }
@@ -237,26 +238,62 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
 
 #[test]
 fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
-    restart_after_a_handover(true);
+    restart_after_a_handover(|rig, _| rig.start(3));
 }
 
 #[test]
-#[ignore = "it is a known issue: a new process with an old or empty disk knows nothing of the one before it"]
 fn nor_does_a_successor_that_has_lost_its_disk() {
-    restart_after_a_handover(false);
+    for found in [StoreCheck::Broken, StoreCheck::PartlyBroken] {
+        restart_after_a_handover(|rig, _| {
+            rig.store_break = found;
+            rig.last_words.clear();
+            rig.start(3);
+        });
+    }
 }
 
-fn restart_after_a_handover(keeps_disk: bool) {
+#[test]
+fn nor_does_one_that_has_booted_from_an_old_image_of_its_disk() {
+    restart_after_a_handover(|rig, old_word| {
+        rig.last_words.insert(3, old_word);
+        rig.start_as(3, |it| it.network = 2);
+    });
+}
+
+#[test]
+fn nor_does_one_that_has_the_word_of_an_earlier_process() {
+    restart_after_a_handover(|rig, old_word| {
+        rig.last_words.insert(3, Predecessor { node: NodeId(33), has_ended: true, ..old_word });
+        rig.start(3);
+    });
+}
+
+/// `restart` is given what node 3 had noted before it went on.
+fn restart_after_a_handover(restart: impl FnOnce(&mut Rig, Predecessor)) {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    let old_word = Predecessor::under(rig.map(), rig.hosts[&3].id).unwrap();
     go_on_with(&mut rig, table, &[3, 4, 5]);
-    rig.settings.predecessors_map = keeps_disk.then(|| (rig.map().cluster, rig.map().epoch));
     restore(&mut rig, backup);
     stay_with(&mut rig, &[1, 2, 3]);
     give_the_store_to(&mut rig, &[1, 2, 3]);
     rig.crash(3);
-    rig.start(3);
+    restart(&mut rig, old_word);
     rig.run(FAILOVER_MS);
     assert_no_read_ends(&mut rig, table);
+}
+
+#[test]
+fn machines_that_were_shut_down_in_good_order_need_no_operator_though_all_of_the_store_was() {
+    for rebooted in [&[3][..], &[1, 2]] {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(3));
+        rig.store_restarts += 1;
+        rebooted.iter().for_each(|&node| rig.terminate(node));
+        rig.run(FAILOVER_MS);
+        assert!(rig.configuration.is_in_doubt);
+        rebooted.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
+        rig.assert_reads(table, 1);
+        rig.add(table);
+    }
 }
 
 #[test]
