@@ -188,6 +188,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
         obstacle: None,
         stall: None,
         store_trouble: None,
+        asks_to_vouch: false,
     })
 }
 

@@ -42,6 +42,7 @@ impl Wire {
             obstacle: None,
             stall: None,
             store_trouble: None,
+            asks_to_vouch: false,
         };
         let Response::Status(status) = self.ask(node, &Request::Probe(probe)) else { panic!() };
         status.inventory

@@ -473,6 +473,8 @@ pub struct Probe {
     pub stall: Option<String>,
     /// What the monitor has found wrong with the configuration store's value.
     pub store_trouble: Option<String>,
+    /// Whether the monitor may take the answer as proof that no later map has served, or ever will (C10).
+    pub asks_to_vouch: bool,
 }
 
 /// How a node is.

@@ -41,6 +41,11 @@ pub struct Continuity {
     venture: Option<Epoch>,
     /// Since when it has kept from opening that, since the store may have gone back before it took the map.
     withheld_since: Option<Time>,
+    /// It has vouched for its map while it was sealed for this epoch, whose map the store may have forgotten.
+    renounced: Epoch,
+    /// Whether the request under way, or else the last, is older than that.
+    has_older_request: bool,
+    has_older_response: bool,
 }
 
 impl Continuity {
@@ -52,6 +57,7 @@ impl Continuity {
     pub fn note_response(&mut self, now: Time, found: &Configuration, has_map: bool) -> bool {
         let check = self.fresh.take();
         self.is_checked = check.is_some();
+        self.has_older_response = std::mem::take(&mut self.has_older_request);
         self.is_check_due &= !self.is_checked;
         let successors = match check.filter(|_| Rule::C10.holds() && Rule::C11.holds()) {
             Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
@@ -137,15 +143,27 @@ impl Continuity {
     }
 
     /// Whether the map of this `epoch` is this node's own, and a store that had gone back may have taken it.
-    pub fn withholds(&self, epoch: Epoch) -> bool {
+    fn withholds(&self, epoch: Epoch) -> bool {
         self.venture == Some(epoch) && self.withheld_since.is_some()
+    }
+
+    /// C10: from now on, only the store can have this node open a map up to the epoch for which it is `sealed`.
+    pub fn renounce(&mut self, sealed: Epoch, is_store_asked: bool) {
+        self.renounced = sealed;
+        self.has_older_request |= is_store_asked;
+    }
+
+    /// Whether another node's word is ground enough to open the map of this `epoch`.
+    pub fn takes_word_for(&self, epoch: Epoch) -> bool {
+        !self.withholds(epoch) && epoch > self.renounced
     }
 
     /// Whether the last response is ground enough to open the map of this `epoch`.
     pub fn lets_open(&mut self, epoch: Epoch) -> bool {
         let lacks_check = self.venture == Some(epoch) && !self.is_checked;
-        self.is_check_due |= lacks_check;
-        !lacks_check && !self.withholds(epoch)
+        let may_be_forgotten = self.has_older_response && epoch == self.renounced;
+        self.is_check_due |= lacks_check || may_be_forgotten;
+        !lacks_check && !may_be_forgotten && !self.withholds(epoch)
     }
 }
 

@@ -6,7 +6,7 @@
 use super::selection::View;
 use crate::Time;
 use crate::map::Map;
-use crate::model::ids::{Epoch, NodeId};
+use crate::model::ids::{Epoch, MemberIndex, NodeId};
 use crate::timing::{ASSURANCE_MAX, PROMISED_FAILOVER, TICK};
 use farline_verbs::rules::Rule;
 use std::time::Duration;
@@ -20,7 +20,7 @@ pub struct Lease {
     /// The epoch for which this node was last sealed, and when.
     sealed: (Epoch, Time),
     /// Every active member has granted the lease at this moment or later.
-    held_from: Time,
+    held_from: Option<Time>,
     /// When this node last did.
     granted_at: Time,
 }
@@ -32,10 +32,16 @@ impl Lease {
         }
     }
 
-    /// To open a map is to grant the lease, and nobody has done that before the sequencer was sealed for it.
-    pub fn note_map(&mut self, now: Time, map: &Map) {
+    /// To open a map is to grant the lease, and nobody has done that before the sequencer was sealed for it. But a sealed
+    /// member may yet vouch for the `old` map, and reckons with no witness that is new (C10). It must then answer first.
+    pub fn note_map(&mut self, now: Time, old: Option<&Map>, map: &Map) {
         let (epoch, sealed_at) = self.sealed;
-        (self.held_from, self.granted_at) = (if epoch == map.epoch { sealed_at } else { now }, now);
+        let is_new =
+            |it: &MemberIndex| old.is_some_and(|old| old.index_of(map.members[it.index()].id).is_none());
+        let awaits_answers =
+            map.witnesses().iter().any(is_new) && map.active().count() > map.witnesses().len();
+        self.held_from = (!awaits_answers).then_some(if epoch == map.epoch { sealed_at } else { now });
+        self.granted_at = now;
     }
 
     pub fn grant(&mut self, now: Time) {
@@ -45,17 +51,20 @@ impl Lease {
     pub fn note_answers(&mut self, view: &View) {
         let map = view.map();
         let granted_at = |node: usize| match view.statuses[node] {
-            Some(status) if status.sealed <= map.epoch => view.detector.nodes[node].status_asked_at,
-            _ => Time::ZERO,
+            Some(status) if status.sealed <= map.epoch => Some(view.detector.nodes[node].status_asked_at),
+            _ => None,
         };
         let others = map.active().filter(|member| !map.witnesses().contains(member));
         let earliest = others.map(|member| granted_at(member.index())).min();
-        self.held_from = self.held_from.max(earliest.unwrap_or(Time::MAX));
+        self.held_from = self.held_from.max(earliest.unwrap_or(Some(Time::MAX)));
     }
 
     /// The latest moment that the sequencer may publish under R13, unless only witnesses are active.
     pub fn readable_until(&self, now: Time) -> Option<Time> {
-        let end = self.held_from.checked_add(LEASE).filter(|_| Rule::C12.holds())?;
+        let end = self
+            .held_from
+            .map_or(Some(Time::ZERO), |it| it.checked_add(LEASE))
+            .filter(|_| Rule::C12.holds())?;
         Some(end.min(now + ASSURANCE_MAX))
     }
 

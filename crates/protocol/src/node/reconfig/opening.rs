@@ -33,7 +33,7 @@ impl Reconfiguration {
             own.cluster == opened.map.cluster && (opened.map.epoch <= own.epoch || opened.descends_from(own))
         };
         if replica.map().map_or(names_this_node, is_of_one_history)
-            && !self.continuity.withholds(opened.map.epoch)
+            && self.continuity.takes_word_for(opened.map.epoch)
         {
             return self.opened(shared, replica, outbox, opened);
         }
@@ -141,7 +141,7 @@ impl Reconfiguration {
         self.store.outage = None;
         self.continuity.note_map();
         self.predecessor.take_if(|_| map.index_of(shared.me.id).is_some());
-        self.lease.note_map(shared.now, &map);
+        self.lease.note_map(shared.now, old.as_deref(), &map);
         self.rank = deputies::rank(&map, shared.me.id);
         self.store.crowd = self.rank.map_or(0, |_| map.crowd());
         log_opening(shared, old.as_deref(), &map);

@@ -94,6 +94,7 @@ impl Reconfiguration {
                 obstacle: self.obstacle.clone(),
                 stall,
                 store_trouble: self.custody.trouble.clone(),
+                asks_to_vouch: self.continuity.is_broken() || self.store.known.is_in_doubt,
             };
             detector.probe(shared, outbox, probe, self.is_monitor);
         }

@@ -62,6 +62,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
                 obstacle: None,
                 stall: None,
                 store_trouble: None,
+                asks_to_vouch: false,
             })
         };
         let closed = rig.host(1).node.latest_cut().expect("it is a member");

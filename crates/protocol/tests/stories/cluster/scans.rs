@@ -41,6 +41,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         obstacle: None,
         stall: None,
         store_trouble: None,
+        asks_to_vouch: false,
     });
     [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
     rig.thaw(3);

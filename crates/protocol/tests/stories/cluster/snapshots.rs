@@ -89,6 +89,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
                 obstacle: None,
                 stall: None,
                 store_trouble: None,
+                asks_to_vouch: false,
             });
             [1, 2, 4].into_iter().for_each(|node| _ = rig.ask(Some(node), &probe));
             snapshot

@@ -164,6 +164,62 @@ fn a_map_that_the_store_takes_only_after_going_back_is_not_served() {
     assert!(rig.configuration.is_in_doubt);
 }
 
+/// Node 3 is sealed for a map of node 4, hears of it only after it has vouched for the old one, and changes sides then.
+#[test]
+fn a_sealed_member_that_has_vouched_does_not_open_the_map_that_the_store_has_forgotten() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(4));
+    stay_with(&mut rig, &[3, 4, 5]);
+    give_the_store_to(&mut rig, &[4, 5]);
+    rig.start(5);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > backup.proposed);
+    assert!(rig.map().makes_cuts() && !rig.is_active(1) && !rig.is_active(2));
+    stay_with(&mut rig, &[1, 2, 3]);
+    restore(&mut rig, backup);
+    give_the_store_to(&mut rig, &[1, 2]);
+    let (maps, before) = (rig.maps.len(), rig.configuration.proposed);
+    rig.run_until(2 * FAILOVER_MS, |rig| {
+        rig.wire.iter().any(|it| {
+            it.from <= 2 && matches!(it.request(), Some(Request::Seal { epoch, .. }) if *epoch > before)
+        })
+    });
+    stay_with(&mut rig, &[1, 2, 6]);
+    give_the_store_to(&mut rig, &[1, 2, 6]);
+    rig.start(6);
+    rig.run_until(2 * FAILOVER_MS, |rig| rig.maps.len() > maps && rig.is_active(6));
+    rig.describe();
+    rig.add(table);
+    stay_with(&mut rig, &[3, 4, 5]);
+    assert_no_read_ends(&mut rig, table);
+}
+
+/// Node 1 is sealed for a map whose witnesses are node 4 and two new nodes, and never hears of it.
+#[test]
+fn nor_do_new_witnesses_serve_reads_under_that_map() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(4));
+    stay_with(&mut rig, &[1, 4, 5, 6]);
+    give_the_store_to(&mut rig, &[5, 6]);
+    start_the_new(&mut rig, &[5, 6]);
+    rig.run(1500);
+    give_the_store_to(&mut rig, &[4, 5, 6]);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > backup.proposed);
+    assert!(rig.is_active(1) && rig.witnesses().iter().all(|&node| node >= 4));
+    stay_with(&mut rig, &[1, 2, 3]);
+    rig.run(10);
+    restore(&mut rig, backup);
+    give_the_store_to(&mut rig, &[1, 2, 3]);
+    rig.describe();
+    rig.add(table);
+    stay_with(&mut rig, &[4, 5, 6]);
+    rig.describe();
+    let map = std::sync::Arc::clone(&rig.client.description().unwrap().map);
+    let is_on_four =
+        |&id: &u64| map.members[map.primary(table.place(id).shard()).index()].address.port() == 4;
+    let id = (0..4).find(is_on_four).unwrap();
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(id)], None);
+    rig.run(FAILOVER_MS);
+    assert!(!rig.client.has_done(), "a read has ended");
+}
+
 /// These nodes crash while the store is out of reach for long. It comes back with its own data.
 fn crash_with_the_store(nodes: u16, crashed: &[u16], found: StoreCheck) -> (Rig, Shape) {
     let (mut rig, table, _) = backed_up(Rig::with_many_shards(nodes));
