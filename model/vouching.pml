@@ -22,9 +22,6 @@
 #if defined(WAITING) && defined(MAJORITY)
 #define NEEDED (N / 2 + 1)
 #define TOO_FEW MAX(2, N - NEEDED)
-#elif defined(WAITING) && defined(MAJORITY_OPENS)
-#define NEEDED (N / 2 + 1)
-#define TOO_FEW 2
 #elif defined(WAITING)
 #define NEEDED 3
 #define TOO_FEW 2
@@ -47,7 +44,7 @@ bool in_doubt, has_gone_back;
 
 byte own[N], sealed[N];
 byte crashed, vouchers;
-byte renounced;                   /* they have vouched since their seals */
+byte renounced[N];                /* the epoch for which it was sealed when it last vouched */
 
 inline record(low, high) {
     set = BIT(high + 1) - BIT(low);
@@ -57,7 +54,7 @@ inline record(low, high) {
         ancestors[latest] = ancestors[stored] | BIT(latest); members[latest] = set;
         witnesses[latest] = (high - low < 3 -> set : 7 << (low + high - 2) / 2);
         for (k : low .. high) { sealed[k] = latest };
-        renounced = renounced & ~set; stored = latest
+        stored = latest
     :: else
     fi
 }
@@ -66,7 +63,7 @@ inline record(low, high) {
 inline open(member, map) {
     if
     :: map > own[member] && map <= latest && descends(map, own[member]) && !IN(member, crashed) &&
-            (map == stored || map > sealed[member] || !IN(member, renounced)) ->
+            (map == stored || map > renounced[member]) ->
         holders[own[member]] = holders[own[member]] & ~BIT(member);
         own[member] = map;
         holders[map] = holders[map] | BIT(member);
@@ -85,7 +82,7 @@ inline vouch(member) {
     if
     :: !IN(member, crashed) && own[member] == stored ->
 #ifndef WITHOUT_C10_RENOUNCE
-        renounced = renounced | BIT(member);
+        renounced[member] = sealed[member];
 #endif
         vouchers = vouchers | BIT(member)
     :: IN(member, crashed) ->

@@ -218,8 +218,14 @@ impl World {
                 old.shard_ids().filter(|&shard| old.placement(shard).serving().contains(&index));
             its_shards.any(|shard| holders(new, shard).is_subset(&holders(old, shard)))
         };
-        let left_out =
-            old.indexes().zip(&old.members).filter(|(_, member)| new.index_of(member.id).is_none());
+        // The store may have forgotten the map that took a node in, before that heard of it. It then applies again.
+        let is_forgotten = self.config_store.holds.opened.as_ref().is_some_and(|it| !it.descends_from(old));
+        let has_yet_to_join = |node| {
+            let map = self.hosts.values().find(|it| it.member.id == node).and_then(|it| it.node.map());
+            is_forgotten && map.is_some_and(|map| map.index_of(node).is_none())
+        };
+        let left_out = (old.indexes().zip(&old.members))
+            .filter(|(_, member)| new.index_of(member.id).is_none() && !has_yet_to_join(member.id));
         for (_, member) in
             left_out.filter(|&(index, member)| self.addresses.contains(&member.address) || is_missed(index))
         {

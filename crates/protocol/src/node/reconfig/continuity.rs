@@ -41,10 +41,11 @@ pub struct Continuity {
     venture: Option<Epoch>,
     /// Since when it has kept from opening that, since the store may have gone back before it took the map.
     withheld_since: Option<Time>,
-    /// It has vouched for its map while it was sealed for this epoch, whose map the store may have forgotten.
-    renounced: Epoch,
-    /// Whether the request under way, or else the last, is older than that.
+    /// It has vouched for the first epoch while it was sealed for the second. The store may have forgotten maps up to that.
+    renounced: (Epoch, Epoch),
+    /// Whether the request under way was made before that.
     has_older_request: bool,
+    /// The same for the request that was answered last.
     has_older_response: bool,
 }
 
@@ -147,21 +148,25 @@ impl Continuity {
         self.venture == Some(epoch) && self.withheld_since.is_some()
     }
 
-    /// C10: from now on, only the store can have this node open a map up to the epoch for which it is `sealed`.
-    pub fn renounce(&mut self, sealed: Epoch, is_store_asked: bool) {
-        self.renounced = sealed;
+    /// C10: from now on, only the store can have this node open a map after its `own`, up to the epoch of its seal.
+    pub fn renounce(&mut self, own: Epoch, sealed: Epoch, is_store_asked: bool) {
+        self.renounced = (own, sealed);
         self.has_older_request |= is_store_asked;
+    }
+
+    fn has_renounced(&self, epoch: Epoch) -> bool {
+        self.renounced.0 < epoch && epoch <= self.renounced.1
     }
 
     /// Whether another node's word is ground enough to open the map of this `epoch`.
     pub fn takes_word_for(&self, epoch: Epoch) -> bool {
-        !self.withholds(epoch) && epoch > self.renounced
+        !self.withholds(epoch) && !self.has_renounced(epoch)
     }
 
     /// Whether the last response is ground enough to open the map of this `epoch`.
     pub fn lets_open(&mut self, epoch: Epoch) -> bool {
         let lacks_check = self.venture == Some(epoch) && !self.is_checked;
-        let may_be_forgotten = self.has_older_response && epoch == self.renounced;
+        let may_be_forgotten = self.has_older_response && self.has_renounced(epoch);
         self.is_check_due |= lacks_check || may_be_forgotten;
         !lacks_check && !may_be_forgotten && !self.withholds(epoch)
     }

@@ -46,8 +46,8 @@ impl Reconfiguration {
     }
 
     pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
-        if probe.asks_to_vouch && replica.is_sealed() {
-            self.continuity.renounce(replica.sealed, self.store.is_asked());
+        if let Some(map) = replica.map().filter(|_| probe.asks_to_vouch && replica.is_sealed()) {
+            self.continuity.renounce(map.epoch, replica.sealed, self.store.is_asked());
         }
         let outranks = probe.rank.is_some_and(|rank| Some(rank) < self.rank);
         if (probe.is_witness || outranks)

@@ -365,3 +365,28 @@ fn two_machines_that_have_joined_together_may_crash_during_a_break_of_the_store(
         rig.add(table);
     }
 }
+
+#[test]
+fn so_may_any_two_once_five_machines_have_come_to_rest() {
+    for crashed in pairs(5) {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(3));
+        [4, 5].into_iter().for_each(|node| rig.start(node));
+        rig.run(FAILOVER_MS);
+        rig.run_until_calm();
+        rig.store_restarts += 1;
+        crashed.into_iter().for_each(|node| rig.crash(node));
+        rig.add(table);
+    }
+}
+
+#[test]
+#[ignore = "it is a known issue: two machines that have every shard could have gone on alone"]
+fn two_of_five_may_crash_during_a_break_though_one_machine_has_no_shards() {
+    let (mut rig, table, _) = backed_up(Rig::with_many_shards(4));
+    rig.start_as(5, |it| it.memory_bytes = 0);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(5));
+    rig.run_until_calm();
+    rig.store_restarts += 1;
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.add(table);
+}
