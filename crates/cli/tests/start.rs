@@ -151,6 +151,19 @@ fn the_records_come_back_by_themselves_after_a_stop_and_only_then() {
 }
 
 #[test]
+fn a_supervisor_that_is_terminated_lets_its_node_leave_word_of_its_end() {
+    let machines = Machines::new(3);
+    (0..3).for_each(|machine| machines.start_together(machine..machine + 1));
+    machines.await_output("status", WHOLE);
+    let own = machines.processes_on(2);
+    let supervisor = machines.processes_with("\0supervisor\0").into_iter().find(|it| own.contains(it));
+    signal(supervisor.unwrap(), Signal::TERM);
+    wait_until("all its processes have ended", || machines.processes_on(2).is_empty());
+    let note = machines.secret(2).with_added_extension(format!("map-at-{}:7400", machines.hosts[2]));
+    assert!(fs::read_to_string(note).unwrap().contains(r#""has_ended":true"#));
+}
+
+#[test]
 fn a_member_of_etcd_whose_data_is_damaged_is_made_anew() {
     let machines = Machines::new(3);
     (0..3).for_each(|machine| machines.start_together(machine..machine + 1));
