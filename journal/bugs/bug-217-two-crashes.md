@@ -46,10 +46,12 @@ This is [bug 67](bug-67-long-replay.md#what-is-open), and it is **open**. A stor
 | 0.9 s | 5.2 s | 5.3 s |
 | 1.2 s | 6.2 s | 6.3 s |
 | 1.8 s | 9.8 s | 9.8 s |
-| `long-replay.py --still-slow --at-once --update` | 9.5 to 13.6 s | 12.8 and 12.9 s |
+| `long-replay.py --still-slow --at-once --update` | 8.6 to 14.2 s in 22 runs of 24 | 12.8 and 12.9 s |
 
 It took as many cuts as before, and was left out. Even with both of the middle trips gone, three of 1.8 s would be over 5 s.
 Any store needs that member for one trip at least, since it alone has the records. So the wait is not shown to be needed below trips of about 4.5 s, nor at all for the other shards. Those would need the maps of [bug 218](bug-218-third-crash.md).
+
+The other two runs took 22 and 33 s. In the first, whose logs were kept, the slow member itself set a healthy one aside, and so caused two more changes of map that each waited for it.
 
 ## No room for a lost node's shards
 

@@ -7,12 +7,13 @@ use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{ClusterName, write_private};
+use crate::ClusterName;
+use crate::secret::draft;
 
 /// Where the nodes at one address leave their notes.
 #[derive(Debug)]
@@ -52,11 +53,14 @@ impl LastWord {
     /// Replaces the note, through a power cut too. Any [`void`](Self::void) after `latest` was called holds for it.
     pub fn write<T: Serialize>(&self, latest: impl FnOnce() -> T) -> io::Result<()> {
         self.void()?;
-        self.stamp.sync_all()?;
         let lines = [self.imprint()?, serde_json::to_string(&latest())?];
-        let write = |path: &_, text: &_| write_private(path, text).ok();
+        // The next node in this boot should find it however slow the disk is. A torn note is no worse than none.
+        let write = |path: &Path, text: &_| {
+            let note = draft(path.parent()?, text).ok()?.persist(path).ok()?;
+            note.sync_all().and(File::open(path.parent()?)).ok()?.sync_all().ok()
+        };
         self.cluster.remember(&self.kind, self.cluster.name_on_links(), &lines, write);
-        Ok(())
+        self.stamp.sync_all()
     }
 
     fn imprint(&self) -> io::Result<String> {

@@ -83,7 +83,7 @@ impl ClusterName {
 }
 
 /// A temporary file is born with mode 0600, and gets its name only when it is whole.
-fn draft(parent: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
+pub(crate) fn draft(parent: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
     let mut file = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(parent)?;
     file.write_all(text.as_bytes()).map(|()| file)
 }

@@ -48,7 +48,10 @@ impl MapNote {
 
     /// Notes that the node has stopped serving for good, and waits until that is on the disk.
     pub fn bid_farewell(self) {
-        self.own.iter().for_each(|&word| self.leave(Predecessor { has_ended: true, ..word }));
+        let Some(farewell) = self.own.map(|word| Predecessor { has_ended: true, ..word }) else { return };
+        // The thread may be waiting for the disk, or be about to write an earlier word.
+        self.leave(farewell);
+        warn_of(self.place.write(|| farewell));
         drop(self.words);
         self.writer.join().expect("a panic ends the process");
     }

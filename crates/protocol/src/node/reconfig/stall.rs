@@ -47,7 +47,7 @@ impl Stall {
                 map.members.iter().filter(|it| map.unsealed.iter().flatten().any(|&id| id == it.id));
             format!(
                 "the nodes {:?} may still serve reads under an earlier map: bring one back, restart it on its \
-                 machine if that has not been rebooted, or see `farline salvage`",
+                 machine if that has not lost power, or see `farline salvage`",
                 Vec::from_iter(unsealed.map(|member| member.address))
             )
         } else {
