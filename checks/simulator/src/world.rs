@@ -105,9 +105,12 @@ impl World {
     }
 
     pub fn start_node(&mut self, address: SocketAddr) {
-        let id = NodeId(Dice::for_purpose(self.seed, &format!("node {}", self.lives.len())).u64(..));
+        let mut dice = Dice::for_purpose(self.seed, &format!("node {}", self.lives.len()));
+        let (id, has_lost_its_home) = (NodeId(dice.u64(..)), dice.one_in(3));
         let mut earlier = self.dead_hosts.iter().rev().filter(|(_, it)| it.member.address == address);
-        let predecessor = earlier.find_map(|(_, it)| Predecessor::under(it.node.map()?, it.member.id));
+        let predecessor = earlier
+            .find_map(|(_, it)| Predecessor::under(it.node.map()?, it.member.id))
+            .filter(|_| !has_lost_its_home);
         let settings =
             Settings { may_have_forerunner: !self.maps.is_empty(), predecessor, ..self.plan.settings() };
         let host = Host::start(&mut self.stage, &mut self.network, id, address, settings);
