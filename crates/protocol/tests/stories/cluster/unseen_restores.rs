@@ -3,7 +3,8 @@
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
-use farline_protocol::map::Configuration;
+use farline_protocol::map::{Configuration, Predecessor};
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::metadata::Pin;
 use farline_protocol::node::StoreCheck;
 use farline_protocol::wire::message::Command;
@@ -163,6 +164,62 @@ fn a_map_that_the_store_takes_only_after_going_back_is_not_served() {
     assert!(rig.configuration.is_in_doubt);
 }
 
+/// Node 3 is sealed for a map of node 4, hears of it only after it has vouched for the old one, and changes sides then.
+#[test]
+fn a_sealed_member_that_has_vouched_does_not_open_the_map_that_the_store_has_forgotten() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(4));
+    stay_with(&mut rig, &[3, 4, 5]);
+    give_the_store_to(&mut rig, &[4, 5]);
+    rig.start(5);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > backup.proposed);
+    assert!(rig.map().makes_cuts() && !rig.is_active(1) && !rig.is_active(2));
+    stay_with(&mut rig, &[1, 2, 3]);
+    restore(&mut rig, backup);
+    give_the_store_to(&mut rig, &[1, 2]);
+    let (maps, before) = (rig.maps.len(), rig.configuration.proposed);
+    rig.run_until(2 * FAILOVER_MS, |rig| {
+        rig.wire.iter().any(|it| {
+            it.from <= 2 && matches!(it.request(), Some(Request::Seal { epoch, .. }) if *epoch > before)
+        })
+    });
+    stay_with(&mut rig, &[1, 2, 6]);
+    give_the_store_to(&mut rig, &[1, 2, 6]);
+    rig.start(6);
+    rig.run_until(2 * FAILOVER_MS, |rig| rig.maps.len() > maps && rig.is_active(6));
+    rig.describe();
+    rig.add(table);
+    stay_with(&mut rig, &[3, 4, 5]);
+    assert_no_read_ends(&mut rig, table);
+}
+
+/// Node 1 is sealed for a map whose witnesses are node 4 and two new nodes, and never hears of it.
+#[test]
+fn nor_do_new_witnesses_serve_reads_under_that_map() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(4));
+    stay_with(&mut rig, &[1, 4, 5, 6]);
+    give_the_store_to(&mut rig, &[5, 6]);
+    start_the_new(&mut rig, &[5, 6]);
+    rig.run(1500);
+    give_the_store_to(&mut rig, &[4, 5, 6]);
+    rig.run_until(FAILOVER_MS, |rig| rig.map().epoch > backup.proposed);
+    assert!(rig.is_active(1) && rig.witnesses().iter().all(|&node| node >= 4));
+    stay_with(&mut rig, &[1, 2, 3]);
+    rig.run(10);
+    restore(&mut rig, backup);
+    give_the_store_to(&mut rig, &[1, 2, 3]);
+    rig.describe();
+    rig.add(table);
+    stay_with(&mut rig, &[4, 5, 6]);
+    rig.describe();
+    let map = std::sync::Arc::clone(&rig.client.description().unwrap().map);
+    let is_on_four =
+        |&id: &u64| map.members[map.primary(table.place(id).shard()).index()].address.port() == 4;
+    let id = (0..4).find(is_on_four).unwrap();
+    rig.client.read(Token { serial: 0, tag: 0 }, Time::MAX, &[table.place(id)], None);
+    rig.run(FAILOVER_MS);
+    assert!(!rig.client.has_done(), "a read has ended");
+}
+
 /// These nodes crash while the store is out of reach for long. It comes back with its own data.
 fn crash_with_the_store(nodes: u16, crashed: &[u16], found: StoreCheck) -> (Rig, Shape) {
     let (mut rig, table, _) = backed_up(Rig::with_many_shards(nodes));
@@ -229,7 +286,7 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
         let (mut rig, table) = crash_with_the_store(3, &crashed, StoreCheck::PartlyBroken);
         rig.run(FAILOVER_MS);
         assert!(rig.configuration.is_in_doubt);
-        crashed.iter().for_each(|&node| rig.start(node));
+        crashed.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
         rig.assert_reads(table, 1);
         rig.add(table);
     }
@@ -237,26 +294,62 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no
 
 #[test]
 fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
-    restart_after_a_handover(true);
+    restart_after_a_handover(|rig, _| rig.start(3));
 }
 
 #[test]
-#[ignore = "it is a known issue: a new process with an old or empty disk knows nothing of the one before it"]
 fn nor_does_a_successor_that_has_lost_its_disk() {
-    restart_after_a_handover(false);
+    for found in [StoreCheck::Broken, StoreCheck::PartlyBroken] {
+        restart_after_a_handover(|rig, _| {
+            rig.store_break = found;
+            rig.last_words.clear();
+            rig.start(3);
+        });
+    }
 }
 
-fn restart_after_a_handover(keeps_disk: bool) {
+#[test]
+fn nor_does_one_that_has_booted_from_an_old_image_of_its_disk() {
+    restart_after_a_handover(|rig, old_word| {
+        rig.last_words.insert(3, old_word);
+        rig.start_as(3, |it| it.network = 2);
+    });
+}
+
+#[test]
+fn nor_does_one_that_has_the_word_of_an_earlier_process() {
+    restart_after_a_handover(|rig, old_word| {
+        rig.last_words.insert(3, Predecessor { node: NodeId(33), has_ended: true, ..old_word });
+        rig.start(3);
+    });
+}
+
+/// `restart` is given what node 3 had noted before it went on.
+fn restart_after_a_handover(restart: impl FnOnce(&mut Rig, Predecessor)) {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    let old_word = Predecessor::under(rig.map(), rig.hosts[&3].id).unwrap();
     go_on_with(&mut rig, table, &[3, 4, 5]);
-    rig.settings.predecessors_map = keeps_disk.then(|| (rig.map().cluster, rig.map().epoch));
     restore(&mut rig, backup);
     stay_with(&mut rig, &[1, 2, 3]);
     give_the_store_to(&mut rig, &[1, 2, 3]);
     rig.crash(3);
-    rig.start(3);
+    restart(&mut rig, old_word);
     rig.run(FAILOVER_MS);
     assert_no_read_ends(&mut rig, table);
+}
+
+#[test]
+fn machines_that_were_shut_down_in_good_order_need_no_operator_though_all_of_the_store_was() {
+    for rebooted in [&[3][..], &[1, 2]] {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(3));
+        rig.store_restarts += 1;
+        rebooted.iter().for_each(|&node| rig.terminate(node));
+        rig.run(FAILOVER_MS);
+        assert!(rig.configuration.is_in_doubt);
+        rebooted.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
+        rig.assert_reads(table, 1);
+        rig.add(table);
+    }
 }
 
 #[test]
@@ -271,4 +364,29 @@ fn two_machines_that_have_joined_together_may_crash_during_a_break_of_the_store(
         newcomers.into_iter().for_each(|node| rig.crash(node));
         rig.add(table);
     }
+}
+
+#[test]
+fn so_may_any_two_once_five_machines_have_come_to_rest() {
+    for crashed in pairs(5) {
+        let (mut rig, table, _) = backed_up(Rig::with_many_shards(3));
+        [4, 5].into_iter().for_each(|node| rig.start(node));
+        rig.run(FAILOVER_MS);
+        rig.run_until_calm();
+        rig.store_restarts += 1;
+        crashed.into_iter().for_each(|node| rig.crash(node));
+        rig.add(table);
+    }
+}
+
+#[test]
+#[ignore = "it is a known issue: two machines that have every shard could have gone on alone"]
+fn two_of_five_may_crash_during_a_break_though_one_machine_has_no_shards() {
+    let (mut rig, table, _) = backed_up(Rig::with_many_shards(4));
+    rig.start_as(5, |it| it.memory_bytes = 0);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(5));
+    rig.run_until_calm();
+    rig.store_restarts += 1;
+    [1, 2].into_iter().for_each(|node| rig.crash(node));
+    rig.add(table);
 }
