@@ -1,11 +1,12 @@
 //! Turns a command into the events of a cut, or says why it must wait or can never be carried out.
 
+use super::address_space::Caller;
 use super::queue::Waiter;
 use super::{Commands, Owed, is_in_use, restore, tables};
 use crate::model::activity::Eviction;
 use crate::model::ids::Incarnation;
-use crate::model::metadata::Event;
-use crate::node::context::{Role, RpcId, Shared};
+use crate::model::metadata::{Event, Pin};
+use crate::node::context::{Role, Shared};
 use crate::node::sequencer::draft::Draft;
 use crate::node::sequencer::sessions::Sessions;
 use crate::wire::message::{
@@ -14,6 +15,17 @@ use crate::wire::message::{
 use std::sync::Arc;
 
 const NOT_YET_IN_USE: &str = "the new cluster has yet to record in the configuration store that it serves";
+/// Bounds the size of a cut. Further reads have their tables pinned.
+const PINNED_SLOTS_PER_CUT: usize = 8192;
+
+fn pin_tables(role: &Role, draft: &mut Draft, pin: Pin) -> Owed {
+    let pin = pin.narrowed(draft.metadata.next_table);
+    // An epoch that makes no cuts has pinned its one state already.
+    if role.map.makes_cuts() {
+        draft.record(Event::Pin(pin));
+    }
+    Owed::Snapshot(Some(pin))
+}
 
 impl Commands {
     /// As [`carry_out`](Self::carry_out), unless an earlier copy of the order has been, or its ticket has run out.
@@ -23,8 +35,9 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
-        &(caller, ref command, fence): &Waiter,
+        &(rpc, ref command, fence): &Waiter,
     ) -> Result<Option<Owed>, Box<Response>> {
+        let caller = fence.map_or(Caller::Rpc(rpc), |(fence, _)| Caller::Order(fence.order));
         let Some((fence @ Fence { order, sent_after, .. }, until)) = fence else {
             return self.carry_out(shared, role, draft, sessions, caller, command);
         };
@@ -46,7 +59,7 @@ impl Commands {
         role: &Role,
         draft: &mut Draft,
         sessions: &mut Sessions,
-        caller: RpcId,
+        caller: Caller,
         command: &Command,
     ) -> Result<Option<Owed>, Box<Response>> {
         // Until then any node may clear its map. Without cuts no table is made in any case.
@@ -108,18 +121,19 @@ impl Commands {
                 return Err(Response::NotNow(BOOTSTRAPPED_ANEW.into()).into());
             }
             // R13: these read the state after this cut.
-            Command::Pin(_) | Command::Scan(_)
+            Command::Pin(_) | Command::PinSlots(_) | Command::Scan(_)
                 if sessions.leaves_out_an_overdue_update(shared.now, draft) =>
             {
                 return Ok(None);
             }
-            Command::Pin(pin) => {
-                let pin = pin.narrowed(draft.metadata.next_table);
-                // An epoch that makes no cuts has pinned its one state already.
-                if role.map.makes_cuts() {
-                    draft.record(Event::Pin(pin));
+            Command::Pin(pin) => return Ok(Some(pin_tables(role, draft, pin))),
+            Command::PinSlots(ref slots) => {
+                let before: usize = draft.cut.events.iter().map(|event| event.pinned_slots().len()).sum();
+                if !role.map.makes_cuts() || before + slots.len() > PINNED_SLOTS_PER_CUT {
+                    return Ok(Some(pin_tables(role, draft, Pin::covering(slots.iter().map(|slot| slot.0)))));
                 }
-                return Ok(Some(Owed::Snapshot(pin)));
+                draft.record(Event::PinSlots(slots.clone()));
+                return Ok(Some(Owed::Snapshot(None)));
             }
             // The restore has yet to begin, or has stopped. The order is refused in the next cut.
             Command::Create(_) if shared.is_for_restore && draft.metadata.table_changes == 0 => {
@@ -212,7 +226,7 @@ impl Commands {
         shared: &mut Shared,
         role: &Role,
         draft: &Draft,
-        caller: RpcId,
+        caller: Caller,
         bytes: u64,
     ) -> Result<bool, Box<Response>> {
         Ok(self
