@@ -29,8 +29,12 @@ const PIECE_BYTES: usize = 128 << 10;
 /// What stands before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// The provider's first choice of key exchange is P-384, with which a handshake takes several times the processor's time.
+/// A failover makes thousands of them at once.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(ring::default_provider()));
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
+});
 
 /// One end of a link's TLS session.
 #[derive(Debug)]

@@ -5,7 +5,6 @@ use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::sizes::{SMALL_MAX, crowd};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 /// How many machines hold each record.
@@ -47,7 +46,10 @@ impl Member {
 
 /// How many machines these members are on.
 pub fn machines<'a>(members: impl IntoIterator<Item = &'a Member>) -> usize {
-    members.into_iter().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+    let mut machines: SmallVec<[_; 2 * COPIES]> = members.into_iter().map(|member| &member.machine).collect();
+    machines.sort_unstable();
+    machines.dedup();
+    machines.len()
 }
 
 /// Why a member trails.

@@ -247,6 +247,8 @@ pub struct Role {
     pub is_active: bool,
     pub takes_updates: bool,
     pub is_large: bool,
+    /// [`Map::short_shards`], which takes too long to count for each report.
+    pub short_shards: usize,
     /// Of how many shards it has a replica.
     pub shard_count: u64,
     /// The shards that it logs.
@@ -272,6 +274,7 @@ impl Role {
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
             is_large: map.is_large(),
+            short_shards: map.short_shards(),
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
             spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),

@@ -195,7 +195,7 @@ impl Replica {
             epoch: (serving.is_some() || !role.is_active).then_some(role.map.epoch.0),
             trailing: role.map.cause(role.me).map(|cause| cause.name().into()),
             takes_updates: role.takes_updates,
-            short_shards: role.map.short_shards() as u64,
+            short_shards: role.short_shards as u64,
             writers: serving.as_ref().and_then(|it| it.sequencer.as_ref()).map(Sequencer::writer_count),
             table_bytes: shard_bytes.saturating_mul(role.shard_count),
             rebuild_left_bytes: recovery.uncopied_bytes(&applier.tables),
