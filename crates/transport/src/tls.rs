@@ -245,6 +245,18 @@ mod tests {
         to.session.process_new_packets().map(drop)
     }
 
+    #[test]
+    fn keys_are_exchanged_by_x25519_in_one_round_trip() {
+        let (secret, address) = (Secret::generate(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let mut endpoint = Tls::for_endpoint(&secret, address, &[]);
+        let mut agent = Tls::for_agent(&secret, address);
+        pass(&mut endpoint, &mut agent).unwrap();
+        pass(&mut agent, &mut endpoint).unwrap();
+        assert!(!endpoint.is_shaking_hands());
+        let group = endpoint.session.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
+    }
+
     /// Someone who sits between two members can pass their proofs of the secret on, and then speak TLS.
     #[test]
     fn an_agent_accepts_only_an_endpoint_with_the_derived_key() {

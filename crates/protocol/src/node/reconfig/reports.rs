@@ -45,6 +45,7 @@ impl Reconfiguration {
                 || (self.store.is_asked() && self.continuity.has_ventured_on(&self.store.known)),
             is_settling: shared.strain.is_settling(shared.now),
             is_log_overdue: shared.strain.is_log_overdue,
+            own_trip_ms: self.detector.as_ref().map_or(0, |it| it.own_trip(shared).as_millis() as u32),
             witnesses_lateness_us: self.casting.report(),
         }
     }
