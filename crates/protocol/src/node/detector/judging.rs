@@ -10,7 +10,7 @@ use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
     DELAY_LIMIT, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT,
-    TAKEOVER_TRIP_MAX, WAITS_PER_MOVE,
+    WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -128,31 +128,28 @@ impl FailureDetector {
         self.nodes.iter().any(Observed::is_starved) && machines(well.map(|(it, _)| &it.member)) >= COPIES - 1
     }
 
-    /// How long requests queue on this node's own machine while its thread runs. Distance has no part in that.
+    /// How long this node's probes of itself take. They wait in its machine's queues, but go no distance.
     pub fn own_trip(&self, shared: &Shared) -> Duration {
-        let me = self.map.index_of(shared.me.id);
-        me.map_or(Duration::ZERO, |me| self.probes.gauges[me.index()].response_time(shared.clock.now))
+        self.find(shared.me.id).map_or(Duration::ZERO, |me| me.trip)
     }
 
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
     /// One that has paused starts afresh when it wakes.
     pub fn judge_paces(&mut self, shared: &Shared, closed: Option<CutNumber>) {
-        let are_cuts_slow = shared.strain.are_cuts_slow(shared.now);
+        let is_overloaded = shared.strain.are_cuts_slow(shared.now);
         let is_sequencer = self.map.index_of(shared.me.id) == Some(self.map.sequencer());
         for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
             let is_timed =
                 is_sequencer && self.map.cause(member) == Some(Cause::Late) && !observed.is_missing();
             let copies = observed.status.iter().flat_map(|status| &status.inventory.copies);
             let applied = copies.filter(|copy| copy.base == Base::Complete).map(|copy| copy.applied).min();
-            // Its machine's queue is of the clients' requests, and would drain while they waited for a takeover.
+            let lateness = observed.response_time.saturating_sub(2 * self.usual);
             let queue = Duration::from_millis(observed.status.as_ref().map_or(0, |it| it.own_trip_ms.into()));
-            let lateness = observed.response_time.saturating_sub(2 * self.usual + queue);
-            let is_overloaded = are_cuts_slow || queue >= TAKEOVER_TRIP_MAX;
             match (applied.filter(|_| is_timed), closed) {
                 (None, _) => observed.pace = Pace::default(),
                 (Some(applied), Some(closed)) => observed
                     .pace
-                    .note(shared.clock.now, Sighting { applied, closed, lateness, is_overloaded }),
+                    .note(shared.clock.now, Sighting { applied, closed, lateness, queue, is_overloaded }),
                 // The map is changing, and the next is drawn by what has been found so far.
                 (Some(_), None) => {}
             }

@@ -52,6 +52,8 @@ pub struct Observed {
     /// When the probe was sent that this answered, and the last probe, by the clock that counts this node's stops.
     pub status_asked_at: Time,
     pub(super) asked_at: Time,
+    /// How long that answer took, by the same clock.
+    pub(super) trip: Duration,
     pub verdict: Verdict,
     /// Whether the other process that last responded at its address [proves](Member::succeeds) that it has ended.
     pub is_succeeded: bool,
@@ -89,6 +91,7 @@ impl Observed {
             status: None,
             status_asked_at: Time::ZERO,
             asked_at: Time::ZERO,
+            trip: Duration::ZERO,
             verdict: Verdict::Prompt,
             is_succeeded: false,
             is_lost: false,

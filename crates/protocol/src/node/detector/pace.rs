@@ -2,6 +2,9 @@
 //!
 //! Its records and the log are a whole copy however slow it is. But every operation waits while it is sealed and replays
 //! what it must serve. So the sequencer keeps timing it over one [`TRIAL`] after another, and has it replaced if it fails one.
+//!
+//! A member is not blamed for the queue on its own machine, if cuts have been slow too. That queue is then of the clients'
+//! requests, and would drain while they waited for a takeover.
 
 use crate::Time;
 use crate::model::ids::CutNumber;
@@ -17,6 +20,8 @@ pub struct Sighting {
     pub closed: CutNumber,
     /// How much longer than is usual it takes to respond.
     pub lateness: Duration,
+    /// How long it takes to respond to itself.
+    pub queue: Duration,
     /// Whether the cuts are slow, so that all machines have too much to do.
     pub is_overloaded: bool,
 }
@@ -28,6 +33,8 @@ struct Trial {
     goal: CutNumber,
     /// The least, since a single pause says nothing of how it will do.
     lateness: Duration,
+    /// The sum over the sightings.
+    queues: Duration,
     sightings: u32,
     under_overload: u32,
 }
@@ -40,8 +47,19 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn note(&mut self, now: Time, Sighting { applied, closed, lateness, is_overloaded }: Sighting) {
-        let new = Trial { began: now, goal: closed, lateness, sightings: 0, under_overload: 0 };
+    pub fn note(
+        &mut self,
+        now: Time,
+        Sighting { applied, closed, lateness, queue, is_overloaded }: Sighting,
+    ) {
+        let new = Trial {
+            began: now,
+            goal: closed,
+            lateness,
+            queues: Duration::ZERO,
+            sightings: 0,
+            under_overload: 0,
+        };
         let trial = self.trial.get_or_insert(new);
         trial.lateness = trial.lateness.min(lateness);
         trial.sightings += 1;
@@ -49,8 +67,11 @@ impl Pace {
         self.is_too_slow &= trial.lateness >= TAKEOVER_TRIP_MAX || applied < trial.goal;
         if let Some(trial) = self.trial.take_if(|trial| now >= trial.began + TRIAL) {
             // Copying its shards would only add to an overload.
-            let is_excused = 4 * trial.under_overload > trial.sightings;
-            self.is_too_slow = trial.lateness >= TAKEOVER_TRIP_MAX || (applied < trial.goal && !is_excused);
+            let queue =
+                if trial.under_overload > 0 { trial.queues / trial.sightings } else { Duration::ZERO };
+            let is_excused = 4 * trial.under_overload > trial.sightings || queue >= TAKEOVER_TRIP_MAX;
+            self.is_too_slow =
+                trial.lateness >= TAKEOVER_TRIP_MAX + queue || (applied < trial.goal && !is_excused);
         }
     }
 }
