@@ -128,6 +128,11 @@ impl FailureDetector {
         self.nodes.iter().any(Observed::is_starved) && machines(well.map(|(it, _)| &it.member)) >= COPIES - 1
     }
 
+    /// How long this node's probes of itself take. They wait in its machine's queues, but go no distance.
+    pub fn own_trip(&self, shared: &Shared) -> Duration {
+        self.find(shared.me.id).map_or(Duration::ZERO, |me| me.trip)
+    }
+
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
     /// One that has paused starts afresh when it wakes.
     pub fn judge_paces(&mut self, shared: &Shared, closed: Option<CutNumber>) {
@@ -139,11 +144,12 @@ impl FailureDetector {
             let copies = observed.status.iter().flat_map(|status| &status.inventory.copies);
             let applied = copies.filter(|copy| copy.base == Base::Complete).map(|copy| copy.applied).min();
             let lateness = observed.response_time.saturating_sub(2 * self.usual);
+            let queue = Duration::from_millis(observed.status.as_ref().map_or(0, |it| it.own_trip_ms.into()));
             match (applied.filter(|_| is_timed), closed) {
                 (None, _) => observed.pace = Pace::default(),
                 (Some(applied), Some(closed)) => observed
                     .pace
-                    .note(shared.clock.now, Sighting { applied, closed, lateness, is_overloaded }),
+                    .note(shared.clock.now, Sighting { applied, closed, lateness, queue, is_overloaded }),
                 // The map is changing, and the next is drawn by what has been found so far.
                 (Some(_), None) => {}
             }
