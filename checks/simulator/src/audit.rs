@@ -200,7 +200,14 @@ impl World {
             self.remember_images(loss.from.shard);
         }
         for member in old.active().map(|member| &old.members[member.index()]) {
-            if self.watch.links_failed || self.watch.hurt.contains(&machine_of(member.address)) {
+            let is_hurt = self.watch.hurt.contains(&machine_of(member.address));
+            if self.watch.links_failed
+                && !is_hurt
+                && new.index_of(member.id).is_some_and(|it| !new.is_active(it))
+            {
+                self.stage.diary.count("slack: a node trails for the links of another");
+            }
+            if self.watch.links_failed || is_hurt {
                 continue;
             }
             match new.index_of(member.id).and_then(|it| new.cause(it)) {

@@ -98,6 +98,7 @@ impl Host {
         }
         let (now, is_prefaulting) = (stage.clock(self.id), stage.now < self.prefaulting_until);
         self.node.set_prefaulting(is_prefaulting);
+        network.knock(stage, self.id, &mut self.node);
         let wake = self
             .node
             .drive(now, &mut self.outbox)

@@ -164,6 +164,36 @@ fn the_ends_of_a_link_that_is_down_do_not_take_turns() {
     });
 }
 
+/// Each run must have `nodes` set aside, if they `must_go`, and nobody else.
+fn require_only_these_to_trail(nodes: &str, calls: &str, must_go: bool) {
+    let kill =
+        |worker| format!(r#"Strike(StopWorker(worker: {worker}, stop: Kill, at: Once, lasts: "10ms")),"#);
+    let text = include_str!("firewall.ron").replace("NODES", nodes).replace("CALLS", calls);
+    let script: Script = text.replace("KILLS", &String::from_iter((0..6).map(kill))).parse().unwrap();
+    let summary = require_runs_pass(0..24, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        let mut report = strictly(run(&script, Detail::Quiet));
+        let is_right = !report.counts.contains_key("slack: a node trails for the links of another")
+            && (!must_go || report.counts.contains_key(r#"logged: this node trails "late""#));
+        report.violation = report.violation.or((!is_right).then(|| format!("{nodes} were to trail")));
+        report
+    });
+    require_all_happened(&summary, ["fabric: knock answered"]);
+}
+
+#[test]
+fn machines_that_take_no_new_links_are_set_aside() {
+    ["Node(1)", "Node(1), Node(3)"]
+        .iter()
+        .for_each(|nodes| require_only_these_to_trail(nodes, "CallsIn", true));
+}
+
+#[test]
+fn two_machines_that_can_call_only_each_other_displace_nobody() {
+    require_only_these_to_trail("Node(1), Node(3)", "CallsOut", false);
+}
+
 /// No map can part the two ends, since that would leave two machines. So it is for the bridges to serve the workers.
 #[test]
 fn a_link_that_is_down_among_three_machines_of_which_two_are_slow_stops_nobody() {

@@ -17,11 +17,11 @@ use farline_config::{ClusterName, Generation, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
-use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{
-    Agent, AgentOptions, Controls, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker,
+    Agent, AgentOptions, Denials, Disorder, Endpoint, Knocker, Neighbours, Rpc, Secret, Waker,
 };
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
@@ -129,7 +129,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    let controls = Controls::new(secret.clone());
+    let knocker = Knocker::new(secret.clone());
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
@@ -158,7 +158,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,
-        controls,
+        knocks: Knocks::default(),
+        knocker,
         rpcs: HashMap::new(),
         last_rpc: 0,
     };
@@ -192,7 +193,8 @@ struct Host {
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
-    controls: Controls,
+    knocks: Knocks,
+    knocker: Knocker,
     config_client: ConfigClient,
     lookout: Lookout,
     map_note: Option<MapNote>,
@@ -219,8 +221,7 @@ impl Host {
             );
             self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
-            self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
-            self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
+            self.knock(origin.elapsed());
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             self.lookout.confer(&mut self.node);
             while let Some(effect) = self.node.next_effect() {
@@ -261,6 +262,12 @@ impl Host {
                 self.node.on_response(origin.elapsed(), tag, result);
             });
         }
+    }
+
+    fn knock(&mut self, now: Duration) {
+        self.knocker.take_answered().into_iter().for_each(|member| self.knocks.on_answer(member));
+        self.agent.take_sought().for_each(|member| self.knocks.begin(member));
+        self.knocks.turn(now, &mut self.node).into_iter().for_each(|member| self.knocker.knock(member));
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to

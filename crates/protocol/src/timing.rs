@@ -125,6 +125,8 @@ pub const PROBE_SPACING: Duration = Duration::from_micros(1500);
 pub const PROBE_INTERVAL_MAX: Duration = PROBE_SPACING.saturating_mul(256);
 /// How often a node that is no monitor probes another, once that has responded under the present map.
 pub const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// Between two rounds of a node's knocks.
+pub const KNOCK_INTERVAL: Duration = Duration::from_millis(250);
 /// A response is not overdue by less than this. Waiting for a core takes about as long.
 pub const MARGIN: Duration = Duration::from_millis(3);
 /// Where responses take long but hardly vary, one is overdue when it takes this much longer than is usual.

@@ -244,7 +244,8 @@ impl Hello {
         (zerocopy::transmute!([statement, own]), Replies { proof, withdrawal })
     }
 
-    /// The reply of an endpoint that began to call `agent` so long ago, if the agent's proof is right.
+    /// The reply of an endpoint that began to call `agent` so long ago, if the agent's proof is right. A call of
+    /// the greatest age is always withdrawn.
     pub fn respond(
         &self,
         secret: &Secret,

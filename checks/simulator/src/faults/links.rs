@@ -17,6 +17,8 @@ fn barriers(stops: Traffic, near: Machine, far: Machine) -> Vec<Barrier> {
         Traffic::PacketsIn => vec![Barrier::Packets(far, near)],
         Traffic::LinksOut => vec![Barrier::Links(near, far)],
         Traffic::LinksIn => vec![Barrier::Links(far, near)],
+        Traffic::CallsOut => vec![Barrier::Calls(near, far)],
+        Traffic::CallsIn => vec![Barrier::Calls(far, near)],
     }
 }
 

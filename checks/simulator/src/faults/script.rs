@@ -256,4 +256,7 @@ pub enum Traffic {
     /// Both directions of the links that it opens.
     LinksOut,
     LinksIn,
+    /// The same for new links only, as a firewall does.
+    CallsOut,
+    CallsIn,
 }

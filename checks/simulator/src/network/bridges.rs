@@ -117,6 +117,7 @@ impl Network {
             due.extend(fit.cycle().nth(caller.0 + ways.scouts_sent).map(|&(other, _)| Some(other)));
         }
         for way in due {
+            way.into_iter().for_each(|bridge| self.ask_for_bridge(stage, caller, bridge, address));
             let scout = self.open_over(stage, way, (purpose, caller, address));
             self.links[id].scouts.push(scout);
             self.ping_standby(stage, scout);

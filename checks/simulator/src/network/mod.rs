@@ -2,13 +2,14 @@
 //!
 //! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
 //! through a `relay` and its `gateways`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
-//! faults do, `stalls` is how they are noticed, and `bridges` go round them. `metering` charges each frame to
-//! its machines, and shows it to the `meter`.
+//! faults do, `stalls` and `knocks` are how they are noticed, and `bridges` go round them. `metering` charges each
+//! frame to its machines, and shows it to the `meter`.
 
 mod bridges;
 mod damage;
 mod endpoint;
 mod gateways;
+mod knocks;
 mod link;
 pub mod meter;
 mod metering;
@@ -83,6 +84,7 @@ pub struct Network {
     /// The relays that write to each agent.
     callers: HashMap<SocketAddr, Callers>,
     ways: HashMap<ProcessId, Ways>,
+    knockers: HashMap<ProcessId, knocks::Knocker>,
     /// The latest node at each address. Where there is none, not even a reset comes back.
     listeners: HashMap<SocketAddr, ProcessId>,
     /// The link that each call came on.
@@ -162,7 +164,8 @@ impl Network {
     }
 
     fn carry_outward(&mut self, stage: &mut Stage, id: LinkId) -> bool {
-        let is_passable = self.is_passable(stage, id, Paths::carry_requests);
+        let is_passable = self.is_passable(stage, id, Paths::carry_requests)
+            && (self.links[id].callee.is_some() || self.is_passable(stage, id, Paths::carry_calls));
         let link = &mut self.links[id];
         if link.unread_until > stage.now {
             stage.schedule(link.unread_until, Event::Link(LinkEvent::Outward(id)));

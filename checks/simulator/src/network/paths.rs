@@ -26,6 +26,8 @@ pub enum Barrier {
     Packets(Machine, Machine),
     /// Both directions of the links that the first machine opens to the second.
     Links(Machine, Machine),
+    /// Only those of them that are not open yet.
+    Calls(Machine, Machine),
 }
 
 /// The barriers that one fault has raised.
@@ -56,7 +58,7 @@ impl Paths {
         self.barriers.is_empty()
     }
 
-    fn lack(&self, barriers: [Barrier; 2]) -> bool {
+    fn lack<const COUNT: usize>(&self, barriers: [Barrier; COUNT]) -> bool {
         barriers.iter().all(|barrier| self.barriers.binary_search_by_key(barrier, |&(_, it)| it).is_err())
     }
 
@@ -68,8 +70,14 @@ impl Paths {
         self.lack([Barrier::Packets(callee, caller), Barrier::Links(caller, callee)])
     }
 
-    /// Whether `caller` gets answers from `callee`.
+    pub fn carry_calls(&self, caller: Machine, callee: Machine) -> bool {
+        self.lack([Barrier::Calls(caller, callee)])
+    }
+
+    /// Whether `caller` gets answers from `callee`, also on a new link.
     pub fn reach(&self, caller: Machine, callee: Machine) -> bool {
-        self.carry_requests(caller, callee) && self.carry_responses(caller, callee)
+        self.carry_requests(caller, callee)
+            && self.carry_responses(caller, callee)
+            && self.carry_calls(caller, callee)
     }
 }

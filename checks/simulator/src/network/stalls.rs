@@ -8,7 +8,7 @@ use farline_transport::stall_detector::{StallDetector, Step};
 use farline_transport::{SILENCE_LIMIT, WATCH_INTERVAL};
 
 /// A real standby connects, shakes hands, may set TLS up, and is pinged. Here each of those trips is a ping.
-const STANDBY_TRIPS: u32 = 5;
+pub const STANDBY_TRIPS: u32 = 5;
 
 impl Network {
     /// To be called before an answer comes to be owed on a link.

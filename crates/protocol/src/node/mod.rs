@@ -16,6 +16,7 @@ mod context;
 mod delays;
 mod detector;
 mod ending;
+mod knocks;
 mod live_clock;
 mod reconfig;
 mod recovery;
@@ -27,6 +28,7 @@ mod strain;
 mod waiting_clients;
 
 pub use context::{Effect, RpcId, Settings, ThreadPool};
+pub use knocks::Knocks;
 pub use reconfig::StoreCheck;
 pub use scan::{Scan, Visited};
 pub use sequencer::would_take_restore;

@@ -22,9 +22,8 @@ use crate::ferry::Offers;
 use crate::machine::CallPacer;
 use crate::path_finder::PathFinder;
 use crate::paths::Neighbours;
-use crate::relay::Relay;
 use crate::relay::cadence::Callers;
-use crate::relay::knocks::Findings;
+use crate::relay::{Relay, Sought};
 use crate::reverse_connections::Waiting;
 use crate::waker::{Mailbox, lock};
 use crate::{Disorder, Secret, Waker};
@@ -73,7 +72,7 @@ struct Shared {
     /// Those that the relay has yet to take over.
     neighbours: Mutex<Option<(Neighbours, Vec<SocketAddr>)>>,
     offers: Offers,
-    findings: Arc<Mutex<Findings>>,
+    sought: Sought,
     reverse_connections: Waiting,
     /// Those of the acceptor and the relay. Each serving thread has its own.
     counters: Mutex<AgentCounters>,
@@ -102,7 +101,7 @@ impl Agent {
             relay_mailbox: Mailbox::new()?,
             neighbours: Mutex::default(),
             offers: Offers::default(),
-            findings: Arc::default(),
+            sought: Sought::default(),
             reverse_connections: Waiting::default(),
             counters: Mutex::default(),
             acceptor_mailbox: Mailbox::new()?,
@@ -121,7 +120,7 @@ impl Agent {
         finder.table.local_agent = Some(own_address);
         let relay = Relay::new(
             finder,
-            shared.findings.clone(),
+            shared.sought.clone(),
             shared.reverse_connections.clone(),
             &shared.relay_mailbox.waker,
         )?;
@@ -144,16 +143,12 @@ impl Agent {
     /// Lets its relay reach one of these over another, when the uplink to it is down. It spares the `busy` ones the work of a gateway.
     pub fn set_neighbours(&self, neighbours: Neighbours, busy: Vec<SocketAddr>) {
         *lock(&self.shared.neighbours) = Some((neighbours, busy));
+        self.shared.relay_mailbox.waker.wake();
     }
 
-    /// Those of them to which it has been asked for a bridge, and which have taken no new link of its own since.
-    pub fn unanswering_neighbours(&self) -> Vec<SocketAddr> {
-        lock(&self.shared.findings).unanswering.clone()
-    }
-
-    /// Those of the unanswering that are to blame for it, since another has taken a new link meanwhile.
-    pub fn shut_neighbours(&self) -> Vec<SocketAddr> {
-        lock(&self.shared.findings).shut.clone()
+    /// Those of them to which it has been asked for a bridge, since this was last asked.
+    pub fn take_sought(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        std::mem::take(&mut *lock(&self.shared.sought)).into_iter()
     }
 
     /// From now on it calls these members and no others, so that their bridges need open no link to it.

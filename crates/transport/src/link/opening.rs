@@ -13,7 +13,7 @@ use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use zerocopy::IntoBytes;
 
 #[derive(Debug)]
@@ -22,11 +22,18 @@ pub struct Handshake {
     pub hello_sent: bool,
     /// No later than the connection began.
     pub started: Instant,
+    /// Whether the call is to end once the agent has proved itself.
+    is_knock: bool,
 }
 
 impl Handshake {
     fn new(purpose: Purpose, secret: &Secret) -> Handshake {
-        Handshake { hello: Hello::new(purpose, secret), hello_sent: false, started: Instant::now() }
+        Handshake {
+            hello: Hello::new(purpose, secret),
+            hello_sent: false,
+            started: Instant::now(),
+            is_knock: false,
+        }
     }
 }
 
@@ -37,8 +44,14 @@ impl Link {
         Ok(Link::on(connect(address)?, handshake, address, secret))
     }
 
-    /// The same, but it connects only when its [pacer](Self::paced_by) lets it. To its owner it
-    /// is a link that is slow to open, so whatever would be sent again after each failure waits here instead.
+    /// The same for a link that is to carry nothing. It counts as established without the cost of TLS.
+    pub fn knock(address: SocketAddr, secret: &Secret) -> Result<Link, Fault> {
+        let handshake = Handshake { is_knock: true, ..Handshake::new(Purpose::Serve, secret) };
+        Ok(Link::on(connect(address)?, handshake, address, secret))
+    }
+
+    /// As [`open`](Self::open), but it connects only when its [pacer](Self::paced_by) lets it. To its owner it is a link
+    /// that is slow to open, so whatever would be sent again after each failure waits here instead.
     pub fn hold(address: SocketAddr, secret: &Secret, purpose: Purpose) -> Result<Link, Fault> {
         let stream = unconnected().map_err(|error| broken(address, error))?.into();
         Ok(Link { is_held: true, ..Link::on(stream, Handshake::new(purpose, secret), address, secret) })
@@ -157,7 +170,8 @@ impl Link {
         let (reply, proof) = match self.connection.inbound.next_bare_frame() {
             Ok(None) => return Ok(()),
             Ok(Some((header, body))) if header.kind == frame::CHALLENGE => {
-                handshake.hello.respond(&self.secret, (called, handshake.started.elapsed()), body)?
+                let age = if handshake.is_knock { Duration::MAX } else { handshake.started.elapsed() };
+                handshake.hello.respond(&self.secret, (called, age), body)?
             }
             Ok(Some((header, body))) if header.kind == frame::CLOSING => {
                 return Err(frame::decode_fault(header, body));
@@ -167,7 +181,11 @@ impl Link {
         if reply == Reply::Withdrawal {
             // It only keeps the agent from counting a denial.
             let _ = (&self.connection.socket).write(proof.as_bytes());
-            return self.call_again();
+            return if self.handshake.take_if(|it| it.is_knock).is_some() {
+                Ok(())
+            } else {
+                self.call_again()
+            };
         }
         let [outbound, inbound] = handshake.hello.first_places();
         self.connection.count_from(outbound, inbound);

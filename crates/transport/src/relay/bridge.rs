@@ -3,17 +3,24 @@
 //! It has a link of its own to that agent, which ends with the caller's. So the agent sees a direct link like any other,
 //! and a bridge needs to know nothing of queues or of their order. Each of the two links has its own handshake,
 //! checksums and TLS.
+//!
+//! The agent may take no new link. If the relay has an uplink to it, the caller then becomes one of the relay's
+//! [clients](super::clients), and shares that.
 
+use super::uplinks::Uplinks;
 use super::{UNSENT_BYTES_MAX, goes_on};
 use crate::connection::Connection;
 use crate::handshake::Purpose;
 use crate::link::{Link, broken};
+use crate::paths::timing::{HEAD_START, SILENCE_LIMIT};
 use crate::poller::Poller;
 use crate::reserve::Reserve;
 use crate::reverse_connections::Waiting;
 use crate::{AgentCounters, Secret, frame};
 use farline_verbs::Fault;
 use farline_verbs::outbox::Header;
+use std::net::SocketAddr;
+use std::time::Instant;
 
 /// One side is not read while the other has this much unsent. So the slower hop sets the pace, as on a direct link.
 const AHEAD_BYTES_MAX: usize = 1 << 20;
@@ -48,27 +55,50 @@ impl Bridges {
     }
 
     pub fn add(&mut self, caller: Connection, onward: Link) {
-        self.open.push(Bridge { caller, onward });
+        self.open.push(Bridge { caller, onward, asked: Instant::now() });
     }
 
     pub fn register(&self, poller: &mut Poller) {
         self.open.iter().for_each(|bridge| bridge.register(poller));
     }
 
-    pub fn turn(&mut self, poller: &Poller, counters: &mut AgentCounters) {
-        self.open.retain_mut(|bridge| {
-            let turned = bridge.turn(poller);
-            goes_on(&mut bridge.caller, turned, counters)
-        });
+    /// Whether all have their links to the other side.
+    pub fn are_open(&self) -> bool {
+        self.open.iter().all(|bridge| bridge.onward.is_established())
+    }
+
+    /// Returns the callers that are to share an uplink instead, each with its agent. `looked` is a time before the wait.
+    pub fn turn(
+        &mut self,
+        poller: &Poller,
+        looked: Instant,
+        uplinks: &Uplinks,
+        counters: &mut AgentCounters,
+    ) -> Vec<(Connection, SocketAddr)> {
+        let mut sharers = Vec::new();
+        for mut bridge in std::mem::take(&mut self.open) {
+            let turned = bridge.turn(poller, looked);
+            let onward = &bridge.onward;
+            let is_in_vain =
+                !onward.is_established() && (turned.is_err() || looked >= bridge.asked + HEAD_START);
+            if is_in_vain && onward.purpose() == Purpose::Serve && uplinks.leads_straight_to(onward.address())
+            {
+                sharers.push((bridge.caller, onward.address()));
+            } else if goes_on(&mut bridge.caller, turned, counters) {
+                self.open.push(bridge);
+            }
+        }
         self.open
             .iter_mut()
             .for_each(|it| it.take_reverse_connection(&self.reverse_connections, self.reserve));
+        sharers
     }
 }
 
 struct Bridge {
     caller: Connection,
     onward: Link,
+    asked: Instant,
 }
 
 impl Bridge {
@@ -85,28 +115,36 @@ impl Bridge {
     fn register(&self, poller: &mut Poller) {
         let (caller, onward) = (&self.caller, self.onward.connection());
         let has_room = |connection: &Connection| connection.outbound.unsent_bytes() < AHEAD_BYTES_MAX;
-        poller.watch_if_reading(caller, has_room(onward));
+        poller.watch_if_reading(caller, has_room(onward) && self.onward.is_established());
         poller.watch_if_reading(onward, has_room(caller));
     }
 
     /// Passes on what has come from either side. An error ends the bridge. Silence does not: the caller times that.
-    fn turn(&mut self, poller: &Poller) -> Result<(), Fault> {
-        let Bridge { caller, onward } = self;
+    fn turn(&mut self, poller: &Poller, looked: Instant) -> Result<(), Fault> {
+        let Bridge { caller, onward, .. } = self;
         let (from_caller, from_agent) = (poller.found(caller), poller.found(onward.connection()));
         let lost = |error: std::io::Error| Fault::Broken(error.to_string());
-        let mut owes_word = from_agent.readable && onward.is_established();
+        let was_established = onward.is_established();
+        let mut owes_word = from_agent.readable && was_established;
         onward.turn(from_agent, |header, body| {
             owes_word = false;
             caller.outbound.push(header, body);
             Ok(())
         })?;
+        // The caller's frames wait where they are, since they may yet go by an uplink. So only its failure is found.
+        if !onward.is_established() {
+            onward.send();
+            let is_given_up =
+                (from_caller.readable && looked > self.asked) || looked > self.asked + SILENCE_LIMIT;
+            return if is_given_up { Err(broken(onward.address(), "it takes no new link")) } else { Ok(()) };
+        }
         // What came was a part of a long frame, or else a pong. The caller would have seen either on a direct link.
         if owes_word && onward.connection().inbound.waiting_bytes() > 0 {
             caller.outbound.push_alive();
         } else if owes_word {
             caller.outbound.push_pong();
         }
-        if from_caller.readable {
+        if from_caller.readable && was_established {
             caller.receive_as_called().map_err(lost)?;
         }
         while let Some((header, body)) = caller.inbound.next_frame()? {

@@ -8,7 +8,7 @@ use super::{UNSENT_BYTES_MAX, goes_on};
 use crate::AgentCounters;
 use crate::connection::Connection;
 use crate::frame::{self, QueueName};
-use crate::link::Link;
+use crate::link::{Link, broken};
 use crate::poller::{Poller, Token};
 use crate::waker::Readiness;
 use farline_verbs::Fault;
@@ -31,7 +31,7 @@ pub struct Clients {
     pacer: Pacer,
 }
 
-/// A local endpoint, or a relay whose gateway this one is.
+/// A local endpoint, a relay whose gateway this one is, or the caller of a bridge that could not be opened.
 struct Client {
     connection: Connection,
     /// Its unbroken queues, by its own numbers for their peers.
@@ -42,6 +42,10 @@ struct Client {
     last_told: Instant,
     /// If it has asked for a bridge, the link to the other side.
     onward: Option<Link>,
+    /// If that could not be opened, the agent to which all its frames go, RPCs and echoes too.
+    only_agent: Option<SocketAddr>,
+    /// Why the uplink to that one has broken. To such a client that is the end of its link.
+    lost: Option<Fault>,
 }
 
 impl Clients {
@@ -51,17 +55,24 @@ impl Clients {
     }
 
     pub fn adopt(&mut self, connection: Connection, poller: &mut Poller) {
-        let (token, queues, now) = (poller.watch(&connection), HashMap::default(), Instant::now());
-        let client = Client {
-            connection,
-            queues,
-            is_relay: false,
-            outstanding: 0,
-            last_heard: now,
-            last_told: now,
-            onward: None,
-        };
-        self.busy.insert(token, client);
+        self.busy.insert(poller.watch(&connection), Client::new(connection, None));
+    }
+
+    /// The same for one that has asked for a bridge to `agent`. It has a turn at once, since its next frames have been read.
+    pub fn adopt_for(
+        &mut self,
+        agent: SocketAddr,
+        connection: Connection,
+        poller: &mut Poller,
+        uplinks: &mut Uplinks,
+        bridges: &Bridges,
+        counters: &mut AgentCounters,
+    ) {
+        let (token, mut client) = (poller.watch(&connection), Client::new(connection, Some(agent)));
+        let turned = client.turn(token, Readiness::default(), uplinks, bridges, counters);
+        if goes_on(&mut client.connection, turned, counters) {
+            self.busy.insert(token, client);
+        }
     }
 
     /// Prepares a wait, and puts the idle ones aside.
@@ -137,6 +148,21 @@ impl Askers for Clients {
 }
 
 impl Client {
+    fn new(connection: Connection, only_agent: Option<SocketAddr>) -> Client {
+        let ((queues, is_relay, outstanding, onward, lost), now) = (Default::default(), Instant::now());
+        Client {
+            connection,
+            queues,
+            is_relay,
+            outstanding,
+            last_heard: now,
+            last_told: now,
+            onward,
+            only_agent,
+            lost,
+        }
+    }
+
     fn is_idle(&self, now: Instant) -> bool {
         let is_owed_bytes = self.connection.blocked || self.connection.outbound.unsent_bytes() > 0;
         self.outstanding == 0 && !is_owed_bytes && now >= self.last_heard + IDLE_AFTER
@@ -144,6 +170,12 @@ impl Client {
 
     /// Returns whether it had any to `address`.
     fn break_queues(&mut self, address: SocketAddr, fault: &Fault) -> bool {
+        if let Some(agent) = self.only_agent {
+            if agent == address && self.lost.replace(fault.clone()).is_none() {
+                self.connection.send_closing(fault);
+            }
+            return agent == address;
+        }
         let before = self.queues.len();
         for (peer, (name, _)) in self.queues.extract_if(|_, queue| queue.1 == address) {
             let header = frame::header(frame::QUEUE_BROKEN, peer, name.generation);
@@ -162,6 +194,7 @@ impl Client {
         counters: &mut AgentCounters,
     ) -> Result<(), Fault> {
         let lost = |error: io::Error| Fault::Broken(error.to_string());
+        self.lost.clone().map_or(Ok(()), Err)?;
         if readiness.writable {
             self.connection.send().map_err(lost)?;
         }
@@ -172,10 +205,22 @@ impl Client {
             self.last_heard = Instant::now();
             self.connection.receive_as_called().map_err(lost)?;
         }
+        let is_bridged = self.only_agent.is_some();
         while let Some((header, body)) = self.connection.inbound.next_frame()? {
+            if let (Some(agent), Header::RPC | frame::ECHO) = (self.only_agent, header.kind) {
+                let uplink =
+                    uplinks.to(agent, true, false).ok_or_else(|| broken(agent, "its uplink has failed"))?;
+                uplink.pass_on(Asked { asker: id, header, agent }, 0, body);
+                self.outstanding += 1;
+                continue;
+            }
             match (header.kind, self.queues.get(&header.peer)) {
                 (Header::REQUEST, Some(&(name, address))) => {
-                    if let Some(uplink) = uplinks.to(address, self.is_relay, header.tag & Tag::APART != 0) {
+                    if let Some(uplink) = uplinks.to(
+                        address,
+                        self.is_relay || is_bridged,
+                        !is_bridged && header.tag & Tag::APART != 0,
+                    ) {
                         uplink.forward(name, Asked { asker: id, header, agent: address }, body);
                         self.outstanding += 1;
                         counters.relayed_requests += 1;
@@ -184,7 +229,7 @@ impl Client {
                 // The queue broke, and the client fails this request itself when it hears of that.
                 (Header::REQUEST, None) => {}
                 (frame::QUEUE, _) => {
-                    let address = frame::decode_address(header, body)?;
+                    let address = self.only_agent.map_or_else(|| frame::decode_address(header, body), Ok)?;
                     self.queues.insert(header.peer, (QueueName::from_header(header), address));
                 }
                 (frame::BRIDGE, _) => {

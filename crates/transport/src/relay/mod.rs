@@ -8,13 +8,12 @@
 //!
 //! In a very large cluster most requests pass a second relay, as the [`grid`] says.
 //!
-//! Its thread also runs the [bridges](bridge) that other machines have asked for, and [knocks] where those lead.
+//! Its thread also runs the [bridges](bridge) that other machines have asked for.
 
 pub mod bridge;
 pub mod cadence;
 mod clients;
 pub mod grid;
-pub mod knocks;
 pub mod pacing;
 mod uplink;
 mod uplinks;
@@ -32,7 +31,7 @@ use crate::waker::{Mailbox, Waker, lock};
 use bridge::Bridges;
 use clients::Clients;
 use farline_verbs::Fault;
-use knocks::{Findings, Knocks};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -43,12 +42,15 @@ use uplinks::Uplinks;
 /// process hold up all who share a link with it.
 const UNSENT_BYTES_MAX: usize = 128 << 20;
 
+/// The neighbours to which a relay has been asked for a bridge, until its node takes them.
+pub type Sought = Arc<Mutex<BTreeSet<SocketAddr>>>;
+
 pub struct Relay {
     poller: Poller,
     clients: Clients,
     uplinks: Uplinks,
     bridges: Bridges,
-    knocks: Knocks,
+    sought: Sought,
     counters: AgentCounters,
 }
 
@@ -56,7 +58,7 @@ impl Relay {
     /// `waker` is that of the mailbox with which it will [run](Self::run).
     pub fn new(
         finder: PathFinder,
-        findings: Arc<Mutex<Findings>>,
+        sought: Sought,
         reverse_connections: Waiting,
         waker: &Waker,
     ) -> io::Result<Relay> {
@@ -65,7 +67,7 @@ impl Relay {
             clients: Clients::new(),
             bridges: Bridges::new(finder.secret.clone(), reverse_connections),
             uplinks: Uplinks::new(finder),
-            knocks: Knocks::new(findings),
+            sought,
             counters: AgentCounters::default(),
         })
     }
@@ -96,8 +98,8 @@ impl Relay {
     }
 
     fn wait(&mut self, timeout: Duration, now: Instant) {
-        let Relay { poller, clients, uplinks, bridges, knocks, .. } = self;
-        uplinks.links().chain(knocks.links()).for_each(|link| _ = poller.watch(link.connection()));
+        let Relay { poller, clients, uplinks, bridges, .. } = self;
+        uplinks.links().for_each(|link| _ = poller.watch(link.connection()));
         bridges.register(poller);
         clients.register(poller, now);
         poller.wait(timeout);
@@ -105,25 +107,27 @@ impl Relay {
 
     /// Acts on what the wait has found. `looked` is a time before it.
     fn receive(&mut self, looked: Instant) {
-        let Relay { poller, clients, uplinks, bridges, knocks, counters } = self;
+        let Relay { poller, clients, uplinks, bridges, sought, counters } = self;
         uplinks.finder.turn(|probe| poller.found(probe.connection()), looked);
-        knocks.turn(poller, looked, &uplinks.finder);
         uplinks.turn(poller, looked, clients);
         uplinks.replace_failed(clients);
         uplinks.review_ways(looked, clients);
         clients.turn(poller, uplinks, bridges, counters);
         uplinks.replace_failed(clients);
         for (caller, onward) in clients.take_bridged() {
-            knocks.begin(onward.address(), Instant::now());
+            lock(sought).extend(Some(onward.address()).filter(|&it| uplinks.finder.table.is_neighbour(it)));
             bridges.add(caller, onward);
         }
         // After the clients, since a new bridge's next frames may have come with its first.
-        bridges.turn(poller, counters);
+        for (caller, agent) in bridges.turn(poller, looked, uplinks, counters) {
+            clients.adopt_for(agent, caller, poller, uplinks, bridges, counters);
+        }
+        uplinks.replace_failed(clients);
     }
 
     /// Writes what is due, and returns how long the relay may then wait.
     fn send(&mut self) -> Duration {
-        let longest = if self.knocks.is_idle() { Duration::MAX } else { WATCH_INTERVAL };
+        let longest = if self.bridges.are_open() { Duration::MAX } else { WATCH_INTERVAL };
         longest
             .min(self.uplinks.send(&mut self.counters))
             .min(self.clients.send(self.uplinks.grid.write_weight()))

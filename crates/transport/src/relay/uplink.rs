@@ -79,6 +79,11 @@ impl Uplink {
             self.last_number = if self.outstanding.is_empty() { 0 } else { self.last_number };
             0
         };
+        self.pass_on(asked, peer, body);
+    }
+
+    /// On its own, this sends a frame that belongs to no queue.
+    pub fn pass_on(&mut self, asked: Asked, peer: u16, body: &[u64]) {
         self.last_number += 1;
         self.link.outbound().push(Header { tag: self.last_number, peer, ..asked.header }, body);
         self.outstanding.insert(self.last_number, asked);
@@ -103,13 +108,15 @@ impl Uplink {
         let is_to_gateway = self.is_to_gateway();
         self.link.turn(readiness, |header, body| {
             match header.kind {
-                frame::RESPONSE => match self.outstanding.remove(&header.tag) {
-                    Some(Asked { asker, header: Header { tag, peer, .. }, .. }) => {
-                        clients.answer(asker, Some((Header { tag, peer, ..header }, body)));
+                frame::RESPONSE | frame::RPC_RESPONSE | frame::ECHO => {
+                    match self.outstanding.remove(&header.tag) {
+                        Some(Asked { asker, header: Header { tag, peer, .. }, .. }) => {
+                            clients.answer(asker, Some((Header { tag, peer, ..header }, body)));
+                        }
+                        None if is_to_gateway => {}
+                        None => return Err(frame::unexpected(header)),
                     }
-                    None if is_to_gateway => {}
-                    None => return Err(frame::unexpected(header)),
-                },
+                }
                 frame::QUEUE_BROKEN if is_to_gateway => {
                     let queue = self.peers.values().find(|(peer, _)| *peer == header.peer);
                     lost.extend(queue.map(|&(_, agent)| (agent, broken(agent, "its gateway has lost it"))));

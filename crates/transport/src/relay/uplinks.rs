@@ -7,8 +7,8 @@ use crate::handshake::Purpose;
 use crate::link::{Link, broken};
 use crate::machine::DIRECT_GAP;
 use crate::path_finder::PathFinder;
-use crate::paths::Neighbours;
 use crate::paths::timing::WATCH_INTERVAL;
+use crate::paths::{Neighbours, Path};
 use crate::poller::Poller;
 use crate::{AgentCounters, frame};
 use farline_verbs::Fault;
@@ -21,6 +21,9 @@ use std::time::{Duration, Instant};
 /// Where an uplink leads: to the agent at an address, or to the relay there. And whether it is for the requests that travel
 /// [apart](farline_verbs::Tag::APART).
 type End = (SocketAddr, Purpose, bool);
+
+/// So many uplinks are opened before any request needs them. An agent that takes no new links can then still be reached.
+const STANDING_MAX: usize = 32;
 
 pub struct Uplinks {
     pub finder: PathFinder,
@@ -47,7 +50,17 @@ impl Uplinks {
             .local_agent
             .into_iter()
             .for_each(|own| self.grid.plan(own, &neighbours, busy, GRID_MIN));
+        // Each relay begins after its own address, so that every agent has its share of callers.
+        let mut active =
+            Vec::from_iter(neighbours.iter().filter(|it| it.1 && !self.grid.is_formed()).map(|it| it.0));
+        active.sort_by_key(|&agent| (Some(agent) < self.finder.table.local_agent, agent));
         self.finder.set_neighbours(neighbours);
+        active.into_iter().take(STANDING_MAX).for_each(|agent| _ = self.to(agent, true, false));
+    }
+
+    /// Whether an uplink to `agent` is open, and takes no bridge itself.
+    pub fn leads_straight_to(&self, agent: SocketAddr) -> bool {
+        self.open.get(&(agent, Purpose::Serve, false)).is_some_and(|uplink| is_straight(&uplink.link))
     }
 
     /// All that are to be waited on, the probes included.
@@ -122,7 +135,10 @@ impl Uplinks {
         let now = Instant::now();
         let (delay, mut writes) = (self.pacer.delay(now), 0);
         let is_sweep = delay.is_zero();
-        let is_idle = self.open.is_empty() && !self.finder.table.is_searching();
+        let is_idle = self.failed.is_empty()
+            && self.open.values().all(|it| it.outstanding.is_empty() && is_straight(&it.link))
+            && !self.grid.is_formed()
+            && !self.finder.table.is_searching();
         let mut timeout = if is_idle { Duration::MAX } else { WATCH_INTERVAL };
         if self.open.values().any(|uplink| uplink.link.is_held()) {
             timeout = DIRECT_GAP;
@@ -173,6 +189,10 @@ impl Uplinks {
             }
         }
     }
+}
+
+fn is_straight(link: &Link) -> bool {
+    link.is_established() && link.path() == Path::Direct
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use crate::gate::{Gated, client, write_in_the_end};
 use crate::rig::{Node, REGION, eventually, happens_within, listener, secret};
-use farline_transport::{AgentOptions, Controls, Disorder, Endpoint};
+use farline_transport::{AgentOptions, Disorder, Endpoint, Knocker, Secret};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -125,62 +125,82 @@ fn no_path_probe_is_sent_to_a_member_that_trails() {
     assert_eq!(nodes[1].node.agent.counters().links_accepted, 0);
 }
 
+fn refuse_all(node: &Gated) {
+    [&node.gate.refuses, &node.gate.refuses_others].iter().for_each(|it| it.store(true, SeqCst));
+}
+
 #[test]
-fn a_bridge_finds_that_an_agent_takes_no_new_links_and_reaches_it_when_it_calls_back() {
+fn a_bridge_names_the_agent_that_is_sought_and_reaches_it_when_it_calls_back() {
     for secret in [secret(), secret().with_tls(true)] {
         let nodes = [(); 2].map(|()| Gated::start(&secret));
         let [shut, bridge] = &nodes;
-        let refuse = |refuses| {
-            [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
-        };
+        refuse_all(shut);
         bridge.node.agent.set_neighbours(vec![(shut.address, true)], Vec::new());
-        refuse(true);
         let mut client = client(&secret, &nodes);
-        eventually("it is found shut", || {
+        eventually("it is sought", || {
             client.flush().unwrap_err();
-            bridge.node.agent.unanswering_neighbours() == [shut.address]
+            bridge.node.agent.take_sought().eq([shut.address])
         });
 
         shut.node.agent.call_back(vec![bridge.address]);
         // These are more than the calls that are made at a time.
         (1..=6).for_each(|word| write_in_the_end(&mut crate::gate::client(&secret, &nodes), word));
         assert_eq!(shut.node.region.load(0), 6);
-        assert_eq!(bridge.node.agent.unanswering_neighbours(), [shut.address]);
+    }
+}
 
-        refuse(false);
-        eventually("it is found open", || bridge.node.agent.unanswering_neighbours().is_empty());
+/// Two agents, of which the first takes no new links once the second has one to it.
+fn shut_and_its_neighbour(secret: &Secret) -> [Gated; 2] {
+    let [shut, bridge] = [(); 2].map(|()| Gated::start(secret));
+    bridge.node.agent.set_neighbours(vec![(shut.address, true)], Vec::new());
+    eventually("the uplink is open", || shut.node.agent.counters().links_accepted == 1);
+    refuse_all(&shut);
+    [shut, bridge]
+}
+
+#[test]
+fn new_clients_reach_an_agent_that_makes_no_connection_over_an_uplink_that_is_open() {
+    for secret in [secret(), secret().with_tls(true)] {
+        let nodes = shut_and_its_neighbour(&secret);
+        let mut clients = [1, 2].map(|word| (client(&secret, &nodes), word));
+        let mut rpcs = Vec::new();
+        for (client, word) in &mut clients {
+            write_in_the_end(client, *word);
+            assert_eq!(nodes[0].node.region.load(0), *word);
+            client.rpc(0, &[*word]);
+            client.poll_until("the RPC has come", |_| {
+                rpcs.extend(nodes[0].node.agent.next_rpc());
+                rpcs.len() as u64 == *word
+            });
+        }
+        for rpc in rpcs.into_iter().rev() {
+            let answer = 10 * rpc.message()[0];
+            rpc.respond(&[answer]);
+        }
+        for (client, word) in &mut clients {
+            client.poll_until("it is answered", |client| !client.responses.is_empty());
+            assert_eq!(client.outcome(), Ok(vec![10 * *word]));
+        }
     }
 }
 
 #[test]
-fn a_bridge_blames_an_agent_for_taking_no_new_links_only_while_another_takes_them() {
-    let nodes = [(); 3].map(|()| Gated::start(&secret()));
-    let [sought, bridge, other] = &nodes;
-    let refuse = |node: &Gated, refuses| {
-        [&node.gate.refuses, &node.gate.refuses_others].iter().for_each(|it| it.store(refuses, SeqCst))
-    };
-    let agent = &bridge.node.agent;
-    agent.set_neighbours(vec![(sought.address, true), (other.address, true)], Vec::new());
-    [sought, other].into_iter().for_each(|node| refuse(node, true));
-    let mut client = client(&secret(), &nodes[..2]);
-    eventually("its knocks are found to fail", || {
-        client.flush().unwrap_err();
-        agent.unanswering_neighbours() == [sought.address]
-    });
-    assert_eq!(agent.shut_neighbours(), [], "for all that it knows, it can open no connection");
-
-    refuse(other, false);
-    eventually("it is found shut", || agent.shut_neighbours() == [sought.address]);
-    refuse(other, true);
-    eventually("the blame is taken back", || agent.shut_neighbours().is_empty());
-    assert_eq!(agent.unanswering_neighbours(), [sought.address]);
+fn a_link_that_shares_an_uplink_breaks_with_it() {
+    let nodes = shut_and_its_neighbour(&secret());
+    let mut client = client(&secret(), &nodes);
+    write_in_the_end(&mut client, 1);
+    let [shut, _bridge] = nodes;
+    drop(shut);
+    client.rpc(0, &[1]);
+    client.post(1).flush(REGION);
+    assert!(client.collect(2).iter().all(|(_, outcome)| outcome.is_err()));
 }
 
 #[test]
 fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
     let nodes = [(); 2].map(|()| Gated::start(&secret()));
     let [shut, local] = &nodes;
-    [&shut.gate.refuses, &shut.gate.refuses_others].iter().for_each(|it| it.store(true, SeqCst));
+    refuse_all(shut);
     local.node.agent.set_neighbours(vec![(shut.address, true)], Vec::new());
     shut.node.agent.call_back(vec![local.address]);
     let (mut direct, mut relayed) = (client(&secret(), &nodes[..1]), shut.node.client_of(shut.address));
@@ -191,16 +211,14 @@ fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
 }
 
 #[test]
-fn controls_find_that_links_can_be_opened_for_as_long_as_any_member_takes_one() {
-    let (deaf, member) = (listener(), Gated::start(&secret()));
-    let (mut controls, members) = (Controls::new(secret()), [deaf.local_addr().unwrap(), member.address]);
-    assert_eq!(controls.opens_links(&members), None);
-    for opens_links in [true, false, true] {
-        member.gate.refuses_others.store(!opens_links, SeqCst);
-        eventually("it is found out", || {
-            std::thread::sleep(Duration::from_millis(5));
-            controls.opens_links(&members) == Some(opens_links)
-        });
-    }
-    assert_eq!([&[][..], &members].map(|members| controls.opens_links(members)), [None, None]);
+fn a_knock_is_answered_only_by_an_agent_that_shakes_hands() {
+    let (deaf, [shut, open]) = (listener(), [(); 2].map(|()| Gated::start(&secret())));
+    refuse_all(&shut);
+    let (mut knocker, mut answered) = (Knocker::new(secret()), Vec::new());
+    eventually("three knocks are answered", || {
+        [deaf.local_addr().unwrap(), shut.address, open.address].into_iter().for_each(|it| knocker.knock(it));
+        answered.extend(knocker.take_answered());
+        answered.len() >= 3
+    });
+    assert!(answered.iter().all(|&it| it == open.address), "{answered:?}");
 }
