@@ -18,11 +18,11 @@ use farline_config::{ClusterName, Generation, LastWord, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
-use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{
-    Agent, AgentOptions, Controls, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker,
+    Agent, AgentOptions, Denials, Disorder, Endpoint, Knocker, Neighbours, Rpc, Secret, Waker,
 };
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
@@ -130,7 +130,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    let controls = Controls::new(secret.clone());
+    let knocker = Knocker::new(secret.clone());
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
@@ -164,7 +164,8 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,
-        controls,
+        knocks: Knocks::default(),
+        knocker,
         rpcs: HashMap::new(),
         last_rpc: 0,
     };
@@ -198,7 +199,8 @@ struct Host {
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
-    controls: Controls,
+    knocks: Knocks,
+    knocker: Knocker,
     config_client: ConfigClient,
     lookout: Lookout,
     map_note: Option<MapNote>,
@@ -227,8 +229,7 @@ impl Host {
             );
             self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
-            self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
-            self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
+            self.knock(origin.elapsed());
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
             self.leave_word();
             self.lookout.confer(&mut self.node);
@@ -281,6 +282,12 @@ impl Host {
             self.map_note.take().into_iter().for_each(MapNote::bid_farewell);
             Termination::end_process();
         }
+    }
+
+    fn knock(&mut self, now: Duration) {
+        self.knocker.take_answered().into_iter().for_each(|member| self.knocks.on_answer(member));
+        self.agent.take_sought().for_each(|member| self.knocks.begin(member));
+        self.knocks.turn(now, &mut self.node).into_iter().for_each(|member| self.knocker.knock(member));
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to
