@@ -1,8 +1,8 @@
-"""An old job counts as new once it has taken a buffer that new work has put in a queue."""
+"""A thread with an old job counts as new once it has taken a buffer that new work has put in a queue."""
 
 import os
 import queue
-from concurrent.futures import ThreadPoolExecutor
+import threading
 
 from sandbox import conclude
 from sandbox import farline as command
@@ -19,10 +19,11 @@ def shows():
     with farline.Client(os.environ["FARLINE_CLUSTER"]) as client, farline.Group(client, "job") as group:
         table, buffers = client.create_table("t", [("value", "u8")], 1), queue.Queue()
         group.join()
-        with ThreadPoolExecutor(1) as pool:
-            pool.submit(job)
-            group.join()
-            buffers.put(bytearray(8))
+        thread = threading.Thread(target=job)
+        thread.start()
+        group.join()
+        buffers.put(bytearray(8))
+        thread.join()
         return client.read(table, 0)["value"] == 1
 
 

@@ -1,4 +1,4 @@
-"""A loop of ten rounds that are all alike keeps its place in memory. A change in the fourth has three left out."""
+"""A loop of ten rounds that are all alike keeps its place in memory, and loses three after a change."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A loop takes its round from its tasks' results, and not from the stage. So it skips a `forget`, and loses a round."""
+"""A loop takes its round from its tasks' results. So it skips a `forget`, and loses a round."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""A change skips the program's only `forget`, with no member knowing, and the next stage does all but its tasks."""
+"""A change skips the program's only `forget` unnoticed, and the next stage does all but its tasks."""
 
 import os
 

@@ -53,7 +53,19 @@ for its thread or job. The same rule frees the main thread that has taken an old
 No single rule was found that replaces the wrapping in `_work.py`. `work_for` alone is exact, but would stop every Python
 program that has a pool or a writer behind a `Queue`, and those are safe as they are.
 
-**What is left.** An old job passes if it reaches a thread that has new work unseen, or in Python takes a fresh item of new
+**The third fix.** Three ways remained by which old work became new without saying so, and they are closed as far as the library
+can tell them from right programs.
+
+- A thread that is older than the group was trusted again once that had finished. Now that holds only after Rust's `run`, which has
+  had the client to itself. A program in C that runs its group in a second thread must call `leave` in the first too.
+- No queue renews a job that was given to a pool. A consumer that is such a job, and serves several generations, needs `work_for`.
+- An awaited `join` renewed the task that waited, and every task that it had made meanwhile, since they shared one value. A task
+  now gets its own, and is not renewed if a generation's work has made it. If it keeps joining, the fifth `join` fails and names
+  `work_for`. A loop that is not built on asyncio's own, such as uvloop's, is not followed in this way.
+
+The last three tests of `test_fence.py` show these.
+
+**What is left.** An old job passes if it reaches a thread that has new work unseen, or in Python if its thread or task takes a fresh item of new
 work from a queue. A worker that takes its next job makes the same calls. `work_for` closes both.
 
 **Cost.** A client outside any group tests one empty list for each call. A `join` lists the process's threads. A program whose

@@ -2,13 +2,14 @@
 
 use crate::arguments::{chosen, duration, given, invalid, text};
 use crate::error::{FarlineError, give, guard};
+use crate::turn::Turn;
 use farline::{Client, Options, Result, Route};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::sync::{Mutex, MutexGuard, TryLockError};
+use std::sync::{MutexGuard, TryLockError};
 
 /// A connection to a cluster. While the program is away, a thread of the library carries its operations on.
-pub struct FarlineClient(Mutex<Client>);
+pub struct FarlineClient(pub(crate) Turn<Client>);
 
 /// How a client's requests reach the nodes.
 pub type FarlineRoute = u32;
@@ -84,7 +85,7 @@ pub(crate) fn enter(client: Option<&FarlineClient>) -> Result<MutexGuard<'_, Cli
 }
 
 fn boxed(client: Client) -> Box<FarlineClient> {
-    Box::new(FarlineClient(Mutex::new(client)))
+    Box::new(FarlineClient(Turn::new(client)))
 }
 
 /// The options that farline_connect uses.

@@ -7,19 +7,20 @@ use crate::error::{
     FarlineError, give, guard,
 };
 use crate::parcels::Received;
+use crate::turn::Turn;
 use crate::update::FarlineUpdate;
 use farline::{Client, Result};
 use farline_group::{Applied, Group, Operation, Plan, Policy, Reducible, View};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::MutexGuard;
 
 /// One worker's side of a group that survives the loss of its members. docs/groups.md explains it.
 ///
 /// Give all its calls the client that does the work, since that is the one that gets fenced. A client serves one
 /// group at a time. docs/groups.md says how the fence holds for threads that share it. All members must
 /// call barrier, all_reduce, gather, exchange_step, commit, forget and close in the same order.
-pub struct FarlineGroup(Mutex<Member>);
+pub struct FarlineGroup(Turn<Member>);
 
 pub(crate) struct Member {
     pub group: Group,
@@ -185,7 +186,7 @@ pub unsafe extern "C" fn farline_group_new(
         let client = &mut *enter(client)?;
         Group::create(client, name, &plan)?;
         let group = Group::open(client, name, number.copied())?;
-        Ok(Box::new(FarlineGroup(Mutex::new(Member { group, view: None, received: Received::default() }))))
+        Ok(Box::new(FarlineGroup(Turn::new(Member { group, view: None, received: Received::default() }))))
     })
 }
 
@@ -219,29 +220,43 @@ pub extern "C" fn farline_group_run(
     context: *mut c_void,
 ) -> FarlineError {
     let Some(work) = work else { return guard(|| given("work", None)) };
+    let refusal = guard(|| with(group, client, |_, _| Ok(())));
+    if refusal != FARLINE_OK {
+        return refusal;
+    }
     loop {
         let mut view = None;
-        let mut code = guard(|| join(group, client).map(|joined| view = Some(joined)));
+        let mut code = guard(|| in_run(group, client, join).map(|joined| view = Some(joined)));
         if let Some(view) = view.filter(|view| !view.is_closed) {
             code = work(context, &view);
             if code == FARLINE_OK {
-                code = farline_group_close(group, client);
+                code = guard(|| in_run(group, client, |it, client| it.group.close(client)));
             }
         }
         let is_own = [FARLINE_PAUSED, FARLINE_TIMED_OUT, FARLINE_UNKNOWN, FARLINE_PARTIAL].contains(&code);
         if code != FARLINE_GROUP_CHANGED
-            && !(is_own && member(group).is_ok_and(|mut it| it.group.may_retry()))
+            && !(is_own && in_run(group, client, |it, _| Ok(it.group.may_retry())).unwrap_or(false))
         {
             // The error of `work` is the one to tell.
-            let _ = leave(group, client);
+            let _ = in_run(group, client, leave);
             return code;
         }
     }
 }
 
-fn join(group: Option<&FarlineGroup>, client: Option<&FarlineClient>) -> Result<FarlineView> {
-    let member = &mut *member(group)?;
-    member.view = member.group.join(&mut *enter(client)?)?;
+/// A call that farline_group_run makes itself.
+fn in_run<T>(
+    group: Option<&FarlineGroup>,
+    client: Option<&FarlineClient>,
+    call: impl FnOnce(&mut Member, &mut Client) -> Result<T>,
+) -> Result<T> {
+    let (group, client) = (given("group", group)?, given("client", client)?);
+    let result = group.0.wait_for(|member| client.0.wait_for(|client| call(member, client)));
+    result.flatten().unwrap_or_else(|| invalid("the group or its client has met a bug".into()))
+}
+
+fn join(member: &mut Member, client: &mut Client) -> Result<FarlineView> {
+    member.view = member.group.join(client)?;
     let view = member.view.as_ref();
     let numbers = |pick: fn(&View) -> &[u32]| {
         view.map(pick).map_or((std::ptr::null(), 0), |it| (it.as_ptr(), it.len()))
@@ -269,11 +284,9 @@ fn join(group: Option<&FarlineGroup>, client: Option<&FarlineClient>) -> Result<
     })
 }
 
-fn leave(group: Option<&FarlineGroup>, client: Option<&FarlineClient>) -> Result<()> {
-    with(group, client, |group, client| {
-        group.leave(client);
-        Ok(())
-    })
+fn leave(member: &mut Member, client: &mut Client) -> Result<()> {
+    member.group.leave(client);
+    Ok(())
 }
 
 /// Waits for the next generation and all its members. By then, no update of an earlier one can happen any more.
@@ -283,7 +296,7 @@ pub extern "C" fn farline_group_join(
     client: Option<&FarlineClient>,
     view: Option<&mut MaybeUninit<FarlineView>>,
 ) -> FarlineError {
-    give("view", view, || join(group, client))
+    give("view", view, || join(&mut *member(group)?, &mut *enter(client)?))
 }
 
 /// Fails if the group is known to have changed. It asks nobody.
@@ -311,7 +324,7 @@ pub extern "C" fn farline_group_barrier(
     group: Option<&FarlineGroup>,
     client: Option<&FarlineClient>,
 ) -> FarlineError {
-    guard(|| with(group, client, Group::barrier))
+    collective(group, client, guard(|| with(group, client, Group::barrier)))
 }
 
 /// Waits for every member, and records where to go on. The first member's `state`, of up to 64 KiB, is kept with it.
@@ -453,7 +466,7 @@ pub extern "C" fn farline_group_close(
     group: Option<&FarlineGroup>,
     client: Option<&FarlineClient>,
 ) -> FarlineError {
-    guard(|| with(group, client, Group::close))
+    collective(group, client, guard(|| with(group, client, Group::close)))
 }
 
 /// Gives up this member's place, which the others learn at once. The client is then no longer fenced,
@@ -463,5 +476,5 @@ pub extern "C" fn farline_group_leave(
     group: Option<&FarlineGroup>,
     client: Option<&FarlineClient>,
 ) -> FarlineError {
-    guard(|| leave(group, client))
+    guard(|| leave(&mut *member(group)?, &mut *enter(client)?))
 }

@@ -22,6 +22,7 @@ pub mod pipeline;
 pub mod read;
 pub mod table;
 pub mod transaction;
+mod turn;
 pub mod update;
 
 #[cfg(test)]

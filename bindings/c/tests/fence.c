@@ -1,6 +1,7 @@
 // A group's fence holds for the threads that share its client, and no other group lifts it.
 
 #include <pthread.h>
+#include <time.h>
 
 #include "rig.h"
 
@@ -48,6 +49,36 @@ static void *serve(void *context) {
     return NULL;
 }
 
+typedef struct {
+    Bank *bank;
+    pthread_t thread;
+    int generations;
+    _Atomic bool is_over;
+} Run;
+
+static void *keep_visiting(void *context) {
+    for (Run *run = context; !run->is_over;) {
+        FarlineOutcome outcome;
+        FarlineUpdate *update = farline_update_new();
+        OK(farline_update_add(update, 0, run->bank->visits, I64(0)));
+        FarlineError error = farline_update(run->bank->client, update, &outcome);
+        EXPECT(error == FARLINE_OK || error == FARLINE_GROUP_CHANGED);
+        farline_update_free(update);
+        nanosleep(&(struct timespec){.tv_nsec = 200000}, NULL);
+    }
+    return NULL;
+}
+
+// It leaves a job running, which meets the calls that farline_group_run makes itself.
+static FarlineError leave_a_job(void *context, const FarlineView *view) {
+    Run *run = context;
+    EXPECT(!view->is_closed && (run->generations || !pthread_create(&run->thread, NULL, keep_visiting, run)));
+    if (++run->generations < 3) return FARLINE_GROUP_CHANGED;
+    run->is_over = true;
+    EXPECT(!pthread_join(run->thread, NULL));
+    return FARLINE_FAILED;
+}
+
 void test_fence(Bank *bank) {
     FarlineClient *client = bank->client;
     FarlinePlan plan = farline_default_plan(1);
@@ -77,9 +108,14 @@ void test_fence(Bank *bank) {
     EXPECT(!pthread_join(server, NULL));
     OK(farline_group_barrier(group, client));
 
+    EXPECT(farline_group_run(group, client, leave_a_job, &(Run){.bank = bank}) == FARLINE_FAILED);
+
     // A collective call that is refused for an argument ends the generation.
     OK(farline_group_join(group, client, &view));
     INVALID(farline_group_all_reduce_i64(group, client, NULL, 1, FARLINE_SUM), "null");
+    EXPECT(farline_group_barrier(group, client) == FARLINE_GROUP_CHANGED);
+    OK(farline_group_join(group, client, &view));
+    INVALID(farline_group_barrier(group, NULL), "null");
     EXPECT(farline_group_barrier(group, client) == FARLINE_GROUP_CHANGED);
 
     OK(farline_group_join(group, client, &view));

@@ -297,3 +297,46 @@ def test_the_callback_of_a_pools_job_belongs_to_that_job(client, graph, group):
         fenced, change = [], changes(client, graph)[0]
         pool.apply_async(int, callback=lambda _: fenced.append(is_fenced(change))).get(PATIENCE)
     assert fenced == [False]
+
+
+@pytest.mark.parametrize("way", [executor, thread_pool])
+def test_a_fresh_buffer_does_not_renew_a_pools_job(client, graph, group, way):
+    with way() as send:
+        group.join()
+        buffers = queue.Queue()
+        old = submit(send, lambda: buffers.get(timeout=PATIENCE) and is_fenced(changes(client, graph)[0]))
+        group.join()
+        buffers.put(bytearray(8))
+        assert old.result(PATIENCE)
+
+
+def test_a_thread_that_is_older_than_the_group_stays_fenced_once_that_has_finished(client, graph, group):
+    with server(queue.SimpleQueue) as send:
+        group.join()
+        finish_old = held_back(send, changes(client, graph))
+        group.run(lambda _: None)
+        assert finish_old() == {True}
+        assert held_back(send, [group.leave, *changes(client, graph)])() == {False}
+
+
+def test_no_awaited_join_renews_a_task_that_earlier_work_has_started(client, graph, group):
+    async def attempt(join):
+        await join
+        return is_fenced(changes(client, graph)[0])
+
+    async def keep_joining():
+        while await attempt(asyncio.to_thread(group.join)):
+            pass
+
+    async def main():
+        gate = threading.Event()
+        join = asyncio.get_running_loop().run_in_executor(None, lambda: gate.wait(PATIENCE) and group.join())
+        bystander = asyncio.create_task(attempt(join))
+        gate.set()
+        assert [await attempt(join), await bystander] == [False, True]
+        assert await asyncio.create_task(attempt(asyncio.to_thread(group.join)))
+        with pytest.raises(farline.InvalidError, match="work_for"):
+            await asyncio.create_task(keep_joining())
+
+    group.join()
+    asyncio.run(main())

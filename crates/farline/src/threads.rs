@@ -66,7 +66,7 @@ pub(crate) struct Threads {
     doubted: Option<Census>,
     /// From when the group set its first guard. No work of the group has started these.
     elders: Option<Census>,
-    /// Those of a group that has finished with this member.
+    /// Those of a group that has finished with this member, and has had the client to itself.
     freed: Option<Census>,
     pub are_all_trusted: bool,
     trusted: BTreeSet<Thread>,
@@ -96,7 +96,7 @@ impl Threads {
 
     /// The group has lifted its guard. The program goes on in the thread that calls.
     pub fn leave(&mut self, has_finished: bool) {
-        if let Some(elders) = self.elders.take().filter(|_| has_finished) {
+        if let Some(elders) = self.elders.take().filter(|_| has_finished && self.are_all_trusted) {
             self.freed = Some(elders);
         }
         self.are_all_trusted = false;

@@ -25,7 +25,7 @@ impl Committed {
             return Ok(Committed::default());
         };
         // A checkpoint may hold a stage without the last two numbers. These are then read as them.
-        bytes.extend([0, 0]);
+        bytes.extend([1, 0]);
         pages::decode(&bytes)
     }
 }

@@ -42,6 +42,11 @@ LATE_WORK = (
     "this generation stands, but its work relies on a thread, a task or a client of one that has ended; "
     "start them anew in each call of `work`, or have them call `work_for` before each job"
 )
+UNHEARD_JOIN = (
+    "a task or a job that an earlier generation's work has started keeps waiting for a `join` in another "
+    "thread, and stays fenced; have it call `work_for` with the new view's generation"
+)
+UNHEARD_JOINS_MAX = 3
 
 
 @dataclass(frozen=True)
@@ -157,6 +162,7 @@ class Group:
         # A group from an older checkpoint remembers its keys with the first byte of the prefix alone.
         self._key_prefix = KEY_PREFIX if self._group.has_marks() else KEY_PREFIX[:1]
         self._latest: tuple[int, _work.Beginnings] | None = None
+        self._unheard_joins = 0
         _work.follow_work()
 
     def __enter__(self) -> Group:
@@ -210,9 +216,15 @@ class Group:
 
         By then, no update of an earlier generation can happen any more.
         """
+        if self._unheard_joins and not self._group.stands():
+            self._unheard_joins = 0
+        if self._unheard_joins > UNHEARD_JOINS_MAX:
+            self._unheard_joins = 0
+            raise InvalidError(UNHEARD_JOIN)
         view = self._group.join()
         if self._group.has_joined():
             begun = _work.begin(self._client)
+            self._unheard_joins = self._unheard_joins + 1 if _work.is_unheard(begun) else 0
             self._latest = None if view is None else (view[0], begun)
         return None if view is None else View(*view)
 
@@ -225,6 +237,7 @@ class Group:
         latest = self._latest
         if latest is None or latest[0] != _whole(generation, "a generation"):
             raise GroupChangedError(f"this member does not work for generation {generation} any more")
+        self._unheard_joins = 0
         _work.take_on(latest[1], is_stated=True)
 
     def check(self) -> None:

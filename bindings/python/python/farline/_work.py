@@ -31,13 +31,16 @@ ASSIGNED = ContextVar[Beginnings | None]("farline_assigned_work", default=None)
 """The same for the work that the thread or task was given, before it took anything from a queue."""
 IS_STATED = ContextVar("farline_is_stated", default=False)
 """Whether the program has said which work this is, so that no wait and no queue changes it."""
+GIVEN_TO_TASK = ContextVar[Beginnings | None]("farline_given_to_task", default=None)
+"""The work that has started the present task of asyncio, which no wait renews."""
 TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
 """The ids of the last items that it has taken, each behind that of its queue."""
 TAKEN_MAX = 8
 JOB = threading.local()
 """Its `begun` collects the work that the thread's present job has begun, for whoever waits for that.
 
-Its `given` is the work that the job was handed, which no wait renews.
+Its `given` is the work that the job was handed, which no wait renews. Nor does a queue, unless the job
+`may_serve` others, as a thread may. Its `unheard` is the work that was given to whoever waits for it.
 """
 
 POOL_CALLS = ["apply_async", "imap", "imap_unordered", "map", "map_async", "starmap", "starmap_async"]
@@ -57,6 +60,17 @@ def take_on(work: Beginnings, *, is_stated: bool = False) -> None:
     TAKEN.set(())
 
 
+def _given() -> Beginnings:
+    given: Beginnings = getattr(JOB, "given", {})
+    # `to_thread` lends a task's variables to a job.
+    return given | (GIVEN_TO_TASK.get() or {}) if asyncio._get_running_loop() else given
+
+
+def is_unheard(begun: Beginnings) -> bool:
+    """Whether whoever waits for the present job goes on with older work than it has `begun`."""
+    return any(number in getattr(JOB, "unheard", {}) for number in begun)
+
+
 def _hand_back(begun: Beginnings) -> None:
     """The caller goes on as if it had begun this work itself, unless its own is later."""
     own = BEGINNINGS.get() or {}
@@ -65,12 +79,19 @@ def _hand_back(begun: Beginnings) -> None:
         getattr(JOB, "begun", {}).update(later)
 
 
-def bound(function: Callable[..., T], *waiting: Beginnings) -> Callable[..., T]:
+def bound(
+    function: Callable[..., T],
+    *waiting: Beginnings,
+    awaiting: Beginnings | None = None,
+    may_serve: bool = False,
+) -> Callable[..., T]:
     """Whichever thread calls the result takes on the present work for that call.
 
-    The work that it begins is added to each of `waiting` when it ends.
+    The work that it begins is added to each of `waiting` when it ends,
+    and renews the task that is `awaiting`.
     """
-    beginnings = BEGINNINGS.get()
+    beginnings, unheard = BEGINNINGS.get(), _given()
+    beginnings = beginnings and dict(beginnings)
 
     def run(*arguments: Any, **named: Any) -> T:
         tokens: list[Token[Any]] = [
@@ -78,14 +99,17 @@ def bound(function: Callable[..., T], *waiting: Beginnings) -> Callable[..., T]:
             ASSIGNED.set(beginnings),
             IS_STATED.set(False),
         ]
-        outer = getattr(JOB, "begun", {}), getattr(JOB, "given", {})
-        JOB.begun, JOB.given = {}, beginnings or {}
+        outer = dict(vars(JOB))
+        JOB.begun, JOB.given, JOB.unheard, JOB.may_serve = {}, beginnings or {}, unheard, may_serve
         try:
             return function(*arguments, **named)
         finally:
             for work in waiting:
                 work.update(JOB.begun)
-            JOB.begun, JOB.given = outer
+            if awaiting is not None:
+                awaiting.update({number: it for number, it in JOB.begun.items() if number not in unheard})
+            vars(JOB).clear()
+            vars(JOB).update(outer)
             for token in tokens:
                 token.var.reset(token)
 
@@ -97,6 +121,7 @@ def follow_work() -> None:
     """Two threads may come here at once, and to wrap twice does no harm."""
     _follow_into_threads(threading.Thread)
     _follow_into_jobs(ThreadPoolExecutor)
+    _follow_into_tasks(asyncio.BaseEventLoop)
     _follow_back(Future, "result")
     _follow_back(threading.Thread, "join")
     _follow_into_calls(Future, "add_done_callback", fn=0)
@@ -116,7 +141,7 @@ def _follow_into_threads(kind: Any) -> None:
     def start(thread: Any) -> None:
         if thread.ident is None:
             thread._farline_begun = {}
-            run = bound(thread.run, thread._farline_begun)
+            run = bound(thread.run, thread._farline_begun, may_serve=True)
 
             def run_once() -> None:
                 vars(thread).pop("run", None)
@@ -133,16 +158,34 @@ def _follow_into_jobs(kind: Any) -> None:
 
     @functools.wraps(plain_submit)
     def submit(self: Any, function: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
-        waiting: list[Beginnings] = [{}]
+        begun: Beginnings = {}
+        awaiting = None
         if asyncio._get_running_loop() is not None:
             # Nothing can set the variable of a task that waits, so it gets a value that the job changes.
-            waiting.append(dict(BEGINNINGS.get() or {}))
-            BEGINNINGS.set(waiting[1])
-        future = plain_submit(self, bound(function, *waiting), *arguments, **named)
-        future._farline_begun = waiting[0]
+            BEGINNINGS.set(awaiting := dict(BEGINNINGS.get() or {}))
+        future = plain_submit(self, bound(function, begun, awaiting=awaiting), *arguments, **named)
+        future._farline_begun = begun
         return future
 
     kind.submit = submit
+
+
+def _follow_into_tasks(kind: Any) -> None:
+    plain_create = kind.create_task
+
+    @functools.wraps(plain_create)
+    def create_task(loop: Any, /, *arguments: Any, **named: Any) -> Any:
+        # A loop's first task goes on with the work of the code that runs the loop.
+        if not (beginnings := BEGINNINGS.get()) or not loop.is_running():
+            return plain_create(loop, *arguments, **named)
+        tokens = [variable.set(dict(beginnings)) for variable in (BEGINNINGS, GIVEN_TO_TASK)]
+        try:
+            return plain_create(loop, *arguments, **named)
+        finally:
+            for token in tokens:
+                token.var.reset(token)
+
+    kind.create_task = create_task
 
 
 def _follow_back(kind: Any, method: str) -> None:
@@ -155,7 +198,7 @@ def _follow_back(kind: Any, method: str) -> None:
             return plain(self, *arguments, **named)
         finally:
             if not IS_STATED.get():
-                begun, given = getattr(self, "_farline_begun", {}), getattr(JOB, "given", {})
+                begun, given = getattr(self, "_farline_begun", {}), _given()
                 _hand_back({number: it for number, it in begun.items() if number not in given})
             # A job's exception holds this frame, which must not hold the job.
             del self
@@ -197,6 +240,8 @@ def _follow_through_queues(kind: Any) -> None:
         TAKEN.set(((id(self), id(item)), *TAKEN.get())[:TAKEN_MAX])
         if entries := waiting.get(id(item)):
             own, given = ASSIGNED.get() or {}, entries.popleft()
+            if not getattr(JOB, "may_serve", True):
+                given = {number: it for number, it in given.items() if number not in JOB.given}
             if not IS_STATED.get():
                 BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})
             if not entries:

@@ -1,4 +1,4 @@
-//! A group and a run that an earlier release has left unfinished go on in this one. `released/make.py` has made them.
+//! A group and a run that an earlier release has left unfinished go on in this one. The scripts in `released` have made them.
 
 use std::path::Path;
 use std::process::Command;
@@ -13,9 +13,10 @@ use super::{addition, counts, plan, table_names};
 
 const USERS_TABLES: [&str; 2] = ["job/results", "job/keys-9"];
 
-fn restored() -> (Sandbox, LocalCluster, Client) {
+fn restored(archive: &str) -> (Sandbox, LocalCluster, Client) {
     let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/group/released/disk.tar.gz");
+    let archive =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/group/released/{archive}.tar.gz"));
     succeed(Command::new("tar").arg("-xzf").arg(archive).current_dir(sandbox.path("")));
     succeed(sandbox.farline("restore --from").arg(sandbox.path("disk")).args(["--cluster", cluster.name()]));
     let client = common::connect(&cluster);
@@ -24,7 +25,7 @@ fn restored() -> (Sandbox, LocalCluster, Client) {
 
 #[test]
 fn its_group_keeps_its_stage_keys_tasks_and_parcels() {
-    let (_sandbox, _cluster, ref mut client) = restored();
+    let (_sandbox, _cluster, ref mut client) = restored("disk");
     let table = client.open_table("job/results").unwrap();
     let (count, mut large) = (table.field("count").unwrap(), Update::new());
     (0..1_000_000).for_each(|item| _ = large.add(100 + item % 100, count, 3 - item / 100 % 2));
@@ -45,8 +46,27 @@ fn its_group_keeps_its_stage_keys_tasks_and_parcels() {
 }
 
 #[test]
+fn its_loop_that_forgets_first_does_each_task_once() {
+    let (_sandbox, _cluster, ref mut client) = restored("loops");
+    for name in ["between", "within"] {
+        let table = client.open_table(name).unwrap();
+        let count = table.field("count").unwrap();
+        let ended = Group::open(client, name, Some(0)).unwrap().run(client, |group, client, view| {
+            (view.stage..3).try_for_each(|stage| {
+                group.forget(client, "tasks")?;
+                while let Some(task) = group.claim(client, "tasks", 4)? {
+                    group.finish(client, "tasks", task, &addition(stage, count))?;
+                }
+                group.commit(client, stage + 1, &[])
+            })
+        });
+        assert_eq!((ended.unwrap(), counts(client, &table)), (Some(()), vec![4; 3]));
+    }
+}
+
+#[test]
 fn its_group_leaves_nothing_to_a_new_one_if_its_removal_is_cut_short() {
-    let (_sandbox, _cluster, ref mut client) = restored();
+    let (_sandbox, _cluster, ref mut client) = restored("disk");
     let first = client.open_table("job/board").unwrap();
     client.drop_table(&first).unwrap();
     let ended = Group::new(client, "job", &plan(1, 1))
@@ -59,7 +79,7 @@ fn its_group_leaves_nothing_to_a_new_one_if_its_removal_is_cut_short() {
 
 #[test]
 fn its_run_goes_on_and_leaves_no_table() {
-    let (sandbox, cluster, ref mut client) = restored();
+    let (sandbox, cluster, ref mut client) = restored("disk");
     let mut run =
         sandbox.farline("louvain --vertices 2000 --edges 12000 --seed 1 --workers 2 --run old --out out");
     let output = run.args(["--cluster", cluster.name()]).output().unwrap();

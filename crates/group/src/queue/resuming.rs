@@ -92,7 +92,15 @@ impl Session {
                 }
             }
         }
-        Ok(self.rank == 0 && !tables.list(client, &self.generation.guard, "queue")?.is_empty())
+        if self.rank > 0 {
+            return Ok(false);
+        }
+        let all = tables.list(client, &self.generation.guard, "queue")?;
+        for (_, unnumbered) in all.iter().filter(|it| it.0.rfind('/') == Some(0)) {
+            let commits = Committed::read(client, &tables.board)?.commits;
+            self.adopt(client, unnumbered.clone(), commits)?;
+        }
+        Ok(!all.is_empty())
     }
 
     /// All members call it, as the last step of a join.

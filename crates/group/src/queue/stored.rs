@@ -2,12 +2,12 @@
 //!
 //! The table is `queue/NAME/COMMITS.TURN.GENERATION`: it was made after so many commits, when the stage had forgotten so
 //! many uses of that name. It counts only once a guarded update has opened it, since a member that wakes late can still
-//! make tables. A checkpoint may also hold a table `queue/NAME`, which is older than all those, and needs no opening.
+//! make tables. A checkpoint may also hold a table `queue/NAME`, which needs no opening. A join finds its stage.
 //!
 //! The record behind the tasks describes the use, in the fields of a ledger's entry.
 
 use farline::Comparison::Equal;
-use farline::{Client, Result, Update};
+use farline::{Client, Result, Table, Update};
 use serde::{Deserialize, Serialize};
 
 use super::TASKS_PER_READ;
@@ -142,6 +142,22 @@ fn version(numbers: &str) -> Option<Version> {
 }
 
 impl Session {
+    /// Gives a table `queue/NAME` to a stage, once: to the last that was committed if it is finished, or else to this one.
+    pub fn adopt(&self, client: &mut Client, table: Table, commits: u64) -> Result<()> {
+        let (last, ledger, mut update) = (table.record_count() - 1, Ledger::new(table)?, Update::new());
+        let records = client.read_set([ledger.table.record(last), self.generation.record_of(self.rank)])?;
+        update.require(last, ledger.claimed, Equal, BLANK).set(last, ledger.claimed, OPEN);
+        match commits.checked_sub(1).filter(|_| records.get(0, ledger.finished) == last) {
+            Some(commits) => update.set(
+                last,
+                ledger.key,
+                &key(Drained { finding: Finding::First, commits, generation: 0 })?,
+            ),
+            None => update.set(last, ledger.fingerprint, commits),
+        };
+        insist(client, &update).map(|_first_or_not| ())
+    }
+
     /// The uses of one name or of all, oldest first.
     pub fn uses(&self, client: &mut Client, tables: &Tables, wanted: Option<&str>) -> Result<Vec<Use>> {
         let mut all = Vec::new();
@@ -155,7 +171,7 @@ impl Session {
             let ledger = Ledger::new(table)?;
             all.push(Use {
                 name: name.into(),
-                version: version(numbers).unwrap_or_default(),
+                version: version(numbers).unwrap_or((records.get(1, ledger.fingerprint), 0)),
                 is_stand_in: numbers.ends_with(STAND_IN),
                 state: records.get(1, ledger.claimed).max(if numbers.is_empty() { OPEN } else { BLANK }),
                 commits: records.get(1, ledger.fingerprint),
