@@ -7,7 +7,9 @@ use farline::{Client, Result, Update};
 
 use super::Queue;
 use super::resuming::Lateness;
-use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, STAND_IN, Use, change_state};
+use super::stored::{
+    BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, SPANNING, STAND_IN, Use, change_state,
+};
 use crate::ledger::Ledger;
 use crate::meeting::Session;
 use crate::tables::Tables;
@@ -21,6 +23,13 @@ impl Use {
 }
 
 impl Session {
+    /// The present turn of a name that is in use.
+    fn turn(&mut self, client: &mut Client, name: &str) -> Result<u32> {
+        let (first, usage) = (self.first_turn(client, name)?, self.forgetting.usage(name));
+        usage.turn = usage.turn.max(first);
+        Ok(usage.turn)
+    }
+
     /// Finds the use that has this name at this point of the stage, or else makes it.
     pub fn open_queue(
         &mut self,
@@ -29,22 +38,30 @@ impl Session {
         name: &str,
         count: u64,
     ) -> Result<Queue> {
-        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
+        let (commits, turn) = (self.commits, self.turn(client, name)?);
         loop {
             let uses = self.uses(client, tables, Some(name))?;
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
-                let ending = if uses.iter().any(|it| it.turn(commits) >= Some(turn)) { STAND_IN } else { "" };
+                let other =
+                    uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
+                other.inspect(|_| self.following.note_other_count(name));
+                let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
+                let ending = if is_spent { STAND_IN } else { "" };
                 let purpose =
                     format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
                 let table = tables.provide(client, &purpose, &Ledger::schema(), count.saturating_add(1))?;
-                change_state(client, &Ledger::new(table)?, BLANK, OPEN)?;
+                match other.filter(|_| !is_spent) {
+                    Some(other) => other.pass_on(client, &Ledger::new(table)?)?,
+                    None => change_state(client, &Ledger::new(table)?, BLANK, OPEN)?,
+                }
                 continue;
             };
             if found.state == FORGOTTEN {
                 change_state(client, &found.ledger, FORGOTTEN, REPEATED)?;
             }
+            self.begin_turn(client, tables, found, turn)?;
             let is_repeated = found.state != OPEN && found.version.0 == commits;
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
@@ -65,8 +82,20 @@ impl Session {
             Finding::First | Finding::Doubtful if before.commits + 1 == commits => Finding::Doubtful,
             _ => Finding::Stale,
         };
+        self.forgetting.usage(name).is_doubtful |= finding == Finding::Doubtful;
+        self.following.note_drained(name);
         let drained = Drained { finding, commits, generation };
         if drained == before { Ok(()) } else { stored.set_drained(client, drained) }
+    }
+
+    /// For a commit: has the next arrival mark the uses which this member has not seen to their end.
+    pub fn mark_spanning(&mut self) {
+        for Queue { stored, .. } in
+            self.queues.values_mut().filter(|it| !it.is_drained && it.stored.lateness < SPANNING)
+        {
+            stored.lateness = SPANNING;
+            self.pending.max(stored.count(), stored.ledger.pieces, SPANNING);
+        }
     }
 
     /// `is_used` says whether any member has claimed from it in this turn. Only the first member learns the result.
@@ -78,6 +107,9 @@ impl Session {
         is_used: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
+        if is_used && self.turn(client, name)? == 0 {
+            self.following.note_first_forget(name);
+        }
         let usage = self.forgetting.usage(name);
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);
