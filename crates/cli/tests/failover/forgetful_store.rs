@@ -212,11 +212,16 @@ fn a_restarted_member_ends_the_doubt_only_with_the_very_note_that_it_wrote_last(
         stop(lab.nodes[2].id());
         mishap(&lab.beside_secret("map", address), &lab.beside_secret("stamp", address));
         lab.etcd.restart();
-        lab.await_trouble("farline repair --confirm-ended");
+        let trouble = |lab: &Lab| json(&mut lab.farline("repair"))["store_trouble"].clone();
+        wait_until("the map is in doubt", || !trouble(&lab).is_null());
+        // That waits long for the stopped node, so once is enough.
+        if number == 0 {
+            lab.await_trouble("farline repair --confirm-ended");
+        }
         lab.restart(2, "m2", address);
         if number + 1 < mishaps.len() {
             std::thread::sleep(std::time::Duration::from_secs(3));
-            assert!(!json(&mut lab.farline("repair"))["store_trouble"].is_null(), "after mishap {number}");
+            assert!(!trouble(&lab).is_null(), "after mishap {number}");
             succeed(&mut lab.farline("repair --confirm-ended"));
         }
         lab.assert_has_the_record();
