@@ -2,14 +2,15 @@
 //!
 //! The table is `queue/NAME/COMMITS.TURN.GENERATION`: it was made after so many commits, when the stage had forgotten so
 //! many uses of that name. It counts only once a guarded update has opened it, since a member that wakes late can still
-//! make tables. A checkpoint may also hold a table `queue/NAME`, which is older than all those, and needs no opening.
+//! make tables. A checkpoint may also hold a table `queue/NAME`, which needs no opening. A join finds its stage.
 //!
 //! The record behind the tasks describes the use, in the fields of a ledger's entry.
 
 use farline::Comparison::Equal;
-use farline::{Client, Result, Update};
+use farline::{Client, Result, Table, Update};
 use serde::{Deserialize, Serialize};
 
+use super::TASKS_PER_READ;
 use crate::ledger::{Key, Ledger};
 use crate::meeting::Session;
 use crate::pages;
@@ -26,8 +27,10 @@ const DISCARDED: u32 = 4;
 
 /// The program is known to forget this name right behind a commit.
 pub const ALWAYS_LATE: u32 = 1;
-/// It has tried to forget this very use.
-pub const OVERDUE: u32 = 2;
+/// A member has committed without asking for all the tasks of this use, so it may ask again.
+pub const SPANNING: u32 = 2;
+/// The program has tried to forget this very use.
+pub const OVERDUE: u32 = 3;
 
 /// Ends the name of a table that stands in for a finished use whose own table has gone.
 pub const STAND_IN: &str = ".again";
@@ -102,6 +105,23 @@ impl Use {
         insist(client, Update::new().max(self.count(), self.ledger.pieces, lateness)).map(drop)
     }
 
+    /// Has the blank ledger `next`, which has another count of tasks, take over those of this finished use.
+    pub fn pass_on(&self, client: &mut Client, next: &Ledger) -> Result<()> {
+        let last = next.table.record_count() - 1;
+        let shared = self.count().min(last);
+        let while_blank = || Update::new().require(last, next.claimed, Equal, BLANK).clone();
+        for first in (0..shared).step_by(TASKS_PER_READ as usize) {
+            let ids = first..shared.min(first + TASKS_PER_READ);
+            let (records, mut update) = (client.read_range(&self.ledger.table, ids.clone())?, while_blank());
+            ids.enumerate()
+                .for_each(|(index, id)| _ = update.set_record(&next.table, id, records.bytes(index)));
+            let _first_or_not = insist(client, &update)?;
+            client.renew_time();
+        }
+        insist(client, while_blank().add(last, next.finished, shared).set(last, next.claimed, REPEATED))
+            .map(drop)
+    }
+
     /// No guard stops a drop, so a guarded update first makes sure that no later generation takes the table up.
     pub fn discard(&self, client: &mut Client) -> Result<()> {
         unless_dropped(self.set_state(client, DISCARDED, self.commits))?;
@@ -122,6 +142,22 @@ fn version(numbers: &str) -> Option<Version> {
 }
 
 impl Session {
+    /// Gives a table `queue/NAME` to a stage, once: to the last that was committed if it is finished, or else to this one.
+    pub fn adopt(&self, client: &mut Client, table: Table, commits: u64) -> Result<()> {
+        let (last, ledger, mut update) = (table.record_count() - 1, Ledger::new(table)?, Update::new());
+        let records = client.read_set([ledger.table.record(last), self.generation.record_of(self.rank)])?;
+        update.require(last, ledger.claimed, Equal, BLANK).set(last, ledger.claimed, OPEN);
+        match commits.checked_sub(1).filter(|_| records.get(0, ledger.finished) == last) {
+            Some(commits) => update.set(
+                last,
+                ledger.key,
+                &key(Drained { finding: Finding::First, commits, generation: 0 })?,
+            ),
+            None => update.set(last, ledger.fingerprint, commits),
+        };
+        insist(client, &update).map(|_first_or_not| ())
+    }
+
     /// The uses of one name or of all, oldest first.
     pub fn uses(&self, client: &mut Client, tables: &Tables, wanted: Option<&str>) -> Result<Vec<Use>> {
         let mut all = Vec::new();
@@ -135,7 +171,7 @@ impl Session {
             let ledger = Ledger::new(table)?;
             all.push(Use {
                 name: name.into(),
-                version: version(numbers).unwrap_or_default(),
+                version: version(numbers).unwrap_or((records.get(1, ledger.fingerprint), 0)),
                 is_stand_in: numbers.ends_with(STAND_IN),
                 state: records.get(1, ledger.claimed).max(if numbers.is_empty() { OPEN } else { BLANK }),
                 commits: records.get(1, ledger.fingerprint),

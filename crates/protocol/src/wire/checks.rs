@@ -203,7 +203,9 @@ impl Metadata {
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)
+            | Event::RulingsTaken(..)
             | Event::Pin(_)
+            | Event::PinSlots(_)
             | Event::Scan(_)
             | Event::Stop(_)
             | Event::Ordered(_) => true,

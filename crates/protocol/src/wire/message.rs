@@ -7,7 +7,7 @@ use crate::model::ids::{
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::{Edition, Page, Rescued};
+use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
@@ -268,6 +268,8 @@ pub enum Command {
     },
     /// As `Describe`, but it is refused while tables are due back from a checkpoint.
     DescribeWhole,
+    /// As `Pin`, for these slots and this epoch alone, unless the answer says that their tables are pinned.
+    PinSlots(Vec<SlotId>),
 }
 
 impl Command {
@@ -279,6 +281,7 @@ impl Command {
             Command::Describe
                 | Command::DescribeWhole
                 | Command::Pin(_)
+                | Command::PinSlots(_)
                 | Command::Join { .. }
                 | Command::Stop(_, StopStep::Renew)
         )
@@ -522,6 +525,8 @@ pub struct Status {
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
     pub is_log_overdue: bool,
+    /// If it probes: how many milliseconds its last probe of itself took.
+    pub own_trip_ms: u32,
     /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
     pub witnesses_lateness_us: Vec<u32>,
 }
