@@ -213,7 +213,10 @@ fn a_restarted_member_ends_the_doubt_only_with_the_very_note_that_it_wrote_last(
         mishap(&lab.beside_secret("map", address), &lab.beside_secret("stamp", address));
         lab.etcd.restart();
         let trouble = |lab: &Lab| json(&mut lab.farline("repair"))["store_trouble"].clone();
-        wait_until("the map is in doubt", || !trouble(&lab).is_null());
+        wait_until("etcd is back, and has the map in doubt", || {
+            String::from_utf8_lossy(&lab.farline("repair --json").output().unwrap().stdout)
+                .contains("--confirm-ended")
+        });
         // That waits long for the stopped node, so once is enough.
         if number == 0 {
             lab.await_trouble("farline repair --confirm-ended");
