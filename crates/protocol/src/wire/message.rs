@@ -519,7 +519,7 @@ pub struct Status {
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
     pub is_log_overdue: bool,
-    /// If it probes: how many milliseconds its last probe of itself took.
+    /// If it probes: how many milliseconds its probes of itself take.
     pub own_trip_ms: u32,
     /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
     pub witnesses_lateness_us: Vec<u32>,

@@ -16,7 +16,8 @@ pub struct Clock {
     starved_until: Time,
     /// The same for any long pause.
     drowsy_until: Time,
-    last_read: Time,
+    /// By the clock that counts its pauses.
+    pub last_read: Time,
 }
 
 impl Clock {

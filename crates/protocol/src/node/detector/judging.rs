@@ -130,7 +130,8 @@ impl FailureDetector {
 
     /// How long this node's probes of itself take. They wait in its machine's queues, but go no distance.
     pub fn own_trip(&self, shared: &Shared) -> Duration {
-        self.find(shared.me.id).map_or(Duration::ZERO, |me| me.trip)
+        let Some(me) = self.find(shared.me.id) else { return Duration::ZERO };
+        me.probe.map_or(me.trip, |_| me.trip.max(shared.now - me.asked_at))
     }
 
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.

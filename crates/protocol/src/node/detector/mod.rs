@@ -187,7 +187,7 @@ impl FailureDetector {
                 }
                 self.rounds.on_answer(&mut observed.probed, observed.member.id == shared.me.id);
                 observed.needs_news = status.map.is_none_or(|(_, epoch)| epoch < self.map.epoch);
-                observed.trip = shared.now - observed.asked_at;
+                observed.trip = shared.clock.last_read - observed.asked_at;
                 let mut member = status.member.clone();
                 (observed.status, observed.status_asked_at) = (Some(status), observed.asked_at);
                 member.draining =
