@@ -62,6 +62,7 @@ impl Pace {
         };
         let trial = self.trial.get_or_insert(new);
         trial.lateness = trial.lateness.min(lateness);
+        trial.queues += queue;
         trial.sightings += 1;
         trial.under_overload += u32::from(is_overloaded);
         self.is_too_slow &= trial.lateness >= TAKEOVER_TRIP_MAX || applied < trial.goal;
