@@ -105,7 +105,8 @@ pub mod control {
     const HORIZONS: u64 = 24;
     /// On the sequencer: its clock, in milliseconds.
     pub const CLOCK: u64 = 40;
-    /// On the sequencer, in the next word: how many writers have a session.
+    /// On the sequencer, in the next word: how many writers have a session, and in the lower half among how many the
+    /// room is shared.
     pub const WRITERS: u64 = CLOCK + 8;
     const LASTING_HORIZON: u64 = WRITERS + 8;
     const READY: u64 = LINE_BYTES;

@@ -108,9 +108,10 @@ impl Writer {
             queues.park(map);
         }
         // Until it has heard how many writers there are, it knows that all lower ids were taken.
-        let writers = Some(self.acknowledgements.pulse.writers).filter(|&writers| writers > 0);
-        let writers = writers.unwrap_or(sender.session.writer_id.index());
-        self.window.set_share(share_bytes(map.active().count(), writers));
+        let pulse = &self.acknowledgements.pulse;
+        let [writers, sharers] = [pulse.writers, pulse.sharers]
+            .map(|count| if count > 0 { count } else { sender.session.writer_id.index() });
+        self.window.set_share(share_bytes(map.active().count(), sharers));
         self.steps_begun.extend((!queues.waiting.is_empty()).then_some(CommitStep::Lock));
         self.last_admitted = now;
         // A large cluster sets its slow members aside, and its combiner has too many machines to call to be a short cut.

@@ -158,7 +158,7 @@ impl Writer {
     fn has_its_share_of_the_combiner(&self, view: &View) -> bool {
         let forwarded = self.queues.forwarded.len() + self.queues.overflow.len();
         view.is_large
-            && forwarded * self.acknowledgements.pulse.writers > BACKLOGS_FOR_THE_COMBINER * self.updates()
+            && forwarded * self.acknowledgements.pulse.sharers > BACKLOGS_FOR_THE_COMBINER * self.updates()
     }
 
     /// When a loser should try again, unless it should go to the combiner.

@@ -21,8 +21,10 @@ pub enum Way {
 pub struct Pulse {
     /// When the next heartbeat is due.
     pub next: Time,
-    /// How many writers there are, or a multiple of that while cuts take long. It is zero before the first response of any session.
+    /// How many writers there are. It is zero before the first response of any session.
     pub writers: usize,
+    /// Among how many the cluster's room is shared. That is more than the writers while cuts take long.
+    pub sharers: usize,
     /// How long the last response took, if that came by the detour.
     pub detour_trip: Option<Duration>,
     /// The latest that it has seen of the sequencer's clock.
@@ -42,6 +44,7 @@ impl Pulse {
         Pulse {
             next: now + HEARTBEAT_INTERVAL,
             writers: self.writers,
+            sharers: self.sharers,
             detour_trip: self.detour_trip,
             ..Pulse::default()
         }
@@ -85,12 +88,12 @@ impl Pulse {
             .filter(|&sent| self.overtaking >= sent + LONG_QUEUE)
     }
 
-    /// Takes the sequencer's clock and its count of writers.
+    /// Takes the sequencer's clock and its counts of writers and sharers.
     pub fn learn(&mut self, now: Time, clock_ms: u64, writers: u64) {
         if Time::from_millis(clock_ms) > self.reading {
             (self.reading, self.read_by) = (Time::from_millis(clock_ms), None);
         }
-        self.writers = writers as usize;
+        (self.writers, self.sharers) = ((writers >> 32) as usize, writers as u32 as usize);
         // One of the two has stood still, so the last line may have been too old.
         if !self.last.reading.is_zero() && self.reading > self.last.reading + PATIENCE {
             self.next = now;
