@@ -136,6 +136,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     endpoint.take_ferries_at(&agent);
+    endpoint.set_local_agent(Some(address));
     // No later process will have a port that the kernel has chosen.
     let has_fixed_port = options.advertise.unwrap_or(options.listen).port() != 0;
     let map_note = has_fixed_port.then(|| MapNote::start(cluster.name(), address)).transpose()?;

@@ -1,7 +1,6 @@
 //! Makes a node's *knocks*: calls that only find out whether a new link to a member can be opened.
 
 use crate::Secret;
-use crate::handshake::Purpose;
 use crate::link::Link;
 use crate::paths::timing::SILENCE_LIMIT;
 use crate::waker::wait_for;
@@ -26,7 +25,7 @@ impl Knocker {
     /// kernel has taken when it wakes, and needs no crowd of them.
     pub fn knock(&mut self, member: SocketAddr) {
         if !self.calls.iter().any(|(link, _)| link.address() == member && link.is_connected())
-            && let Ok(mut link) = Link::open(member, &self.secret, Purpose::Serve)
+            && let Ok(mut link) = Link::knock(member, &self.secret)
         {
             link.send();
             self.calls.push((link, Instant::now()));

@@ -47,7 +47,7 @@ struct Controls {
     answered: BTreeMap<SocketAddr, u32>,
     /// Whose turn it is among the machines.
     turn: usize,
-    /// The last round in which this machine was in the clear.
+    /// The last round in which its clients' complaints were found fit to pass on.
     clear_in: Option<u32>,
 }
 
@@ -107,8 +107,12 @@ impl Controls {
         let active = map.active().map(|it| &map.members[it.index()]);
         let asked =
             BTreeSet::from_iter(active.filter(|it| called.contains(&it.address)).map(|it| &it.machine));
-        let is_clear = !near.is_empty() && asked.difference(&near).count() <= near.len() + 1;
-        self.clear_in = is_clear.then_some(self.round).or(self.clear_in);
+        let far = asked.difference(&near).count();
+        let is_clear = !near.is_empty() && far <= near.len() + 1;
+        // A complaint of several machines has this one set aside. So the others first have time to find that those are shut.
+        if is_clear && (far <= 1 || self.round >= ROUNDS_TO_TELL) {
+            self.clear_in = Some(self.round);
+        }
         is_clear
     }
 

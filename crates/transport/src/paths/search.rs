@@ -39,22 +39,14 @@ impl Aim {
     }
 
     /// The paths to `peer` that would do. Ferries are not among them, since they come only when they are offered.
-    pub fn candidates(
-        self,
-        peer: SocketAddr,
-        neighbours: &Neighbours,
-        local_agent: Option<SocketAddr>,
-    ) -> Vec<Path> {
+    pub fn candidates(self, peer: SocketAddr, neighbours: &Neighbours) -> Vec<Path> {
         if self == Aim::Direct {
             return vec![Path::Direct];
         }
         let fit = neighbours
             .iter()
             .filter(|&&(other, is_waited_for)| other != peer && (is_waited_for || self == Aim::Any));
-        fit.map(|&(other, _)| other)
-            .chain(local_agent.filter(|_| self == Aim::Any))
-            .map(Path::Bridge)
-            .collect()
+        fit.map(|&(other, _)| Path::Bridge(other)).collect()
     }
 }
 
@@ -68,6 +60,7 @@ pub struct Search<Probe, Purpose> {
     pub probes: Vec<Sent<Probe>>,
     /// The candidates that have had their turn.
     tried: Vec<Path>,
+    rounds: u32,
 }
 
 /// A probe that is under way, or has been answered.
@@ -82,8 +75,8 @@ pub struct Sent<Probe> {
 
 impl<Probe, Purpose> Search<Probe, Purpose> {
     pub fn begin(aim: Aim, purpose: Purpose, now: Instant) -> Self {
-        let (probes, tried) = Default::default();
-        Search { aim, purpose, wanted: now, last_sent: now, last_ferried: now, probes, tried }
+        let (probes, tried, rounds) = Default::default();
+        Search { aim, purpose, wanted: now, last_sent: now, last_ferried: now, probes, tried, rounds }
     }
 
     pub fn answered(&self) -> Option<Instant> {
@@ -102,12 +95,19 @@ impl<Probe, Purpose> Search<Probe, Purpose> {
         candidates: &[Path],
         mut rank: impl FnMut(Path) -> Rank,
     ) -> Option<Path> {
+        self.rounds += 1;
         if candidates.iter().all(|path| self.tried.contains(path)) {
             self.tried =
                 self.probes.iter().map(|probe| probe.path).filter(|&path| path != Path::Direct).collect();
         }
         let untried = candidates.iter().copied().filter(|path| !self.tried.contains(path));
         untried.min_by_key(|&path| rank(path)).inspect(|&path| self.tried.push(path))
+    }
+
+    /// The bridge on this machine, if it is to be probed too. Another has the first try, unless it `is_alone`.
+    pub fn local_path(&self, local_agent: Option<SocketAddr>, is_alone: bool) -> Option<Path> {
+        let is_due = self.aim == Aim::Any && (is_alone || self.rounds > 1);
+        local_agent.map(Path::Bridge).filter(|&path| is_due && self.probes.iter().all(|it| it.path != path))
     }
 
     /// The first probe to have been answered. A ferry comes last, since its client may end at any time.

@@ -43,7 +43,7 @@ pub struct LinkState<Purpose> {
 pub struct PathTable<Probe, Purpose> {
     /// The members that it may search for, and go over.
     pub neighbours: Neighbours,
-    /// The last bridge to be tried. It shares this machine's links, but may have reverse connections.
+    /// It shares this machine's faults, but may have an old uplink or reverse connections.
     pub local_agent: Option<SocketAddr>,
     /// Only the peers that are being searched for have an entry.
     searches: BTreeMap<SocketAddr, Vec<Search<Probe, Purpose>>>,
@@ -215,8 +215,9 @@ impl<Probe, Purpose: Copy + PartialEq> PathTable<Probe, Purpose> {
         let is_known = |address: &SocketAddr| self.neighbours.iter().any(|(known, _)| known == address);
         self.doubted.retain(|address, _| is_known(address));
         self.slow_paths.retain(is_known);
-        let candidates = search.aim.candidates(peer, &self.neighbours, self.local_agent);
-        if let Some(path) = search.next_path(&candidates, |path| self.rank(path)) {
+        let candidates = search.aim.candidates(peer, &self.neighbours);
+        let remote = search.next_path(&candidates, |path| self.rank(path));
+        for path in remote.into_iter().chain(search.local_path(self.local_agent, remote.is_none())) {
             let probe = network.send(peer, search.purpose, path);
             search.probes.extend(probe.map(|probe| Sent {
                 probe,
@@ -229,9 +230,9 @@ impl<Probe, Purpose: Copy + PartialEq> PathTable<Probe, Purpose> {
     }
 
     /// The lowest is probed first.
-    fn rank(&mut self, path: Path) -> (bool, Option<Instant>, u64) {
+    fn rank(&mut self, path: Path) -> (Option<Instant>, u64) {
         let Path::Bridge(bridge) = path else { return Default::default() };
-        (Some(bridge) == self.local_agent, self.doubted.get(&bridge).copied(), self.random.u64(..))
+        (self.doubted.get(&bridge).copied(), self.random.u64(..))
     }
 
     /// A ferry makes one offer at a time, so the search that has waited longest has the next that leads its way.

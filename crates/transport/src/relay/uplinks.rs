@@ -22,9 +22,6 @@ use std::time::{Duration, Instant};
 /// [apart](farline_verbs::Tag::APART).
 type End = (SocketAddr, Purpose, bool);
 
-/// So many uplinks are opened before any request needs them. An agent that takes no new links can then still be reached.
-const STANDING_MAX: usize = 32;
-
 pub struct Uplinks {
     pub finder: PathFinder,
     pub grid: Grid,
@@ -50,12 +47,12 @@ impl Uplinks {
             .local_agent
             .into_iter()
             .for_each(|own| self.grid.plan(own, &neighbours, busy, GRID_MIN));
-        // Each relay begins after its own address, so that every agent has its share of callers.
-        let mut active =
-            Vec::from_iter(neighbours.iter().filter(|it| it.1 && !self.grid.is_formed()).map(|it| it.0));
-        active.sort_by_key(|&agent| (Some(agent) < self.finder.table.local_agent, agent));
+        let active = Vec::from_iter(neighbours.iter().filter(|it| it.1).map(|it| it.0));
         self.finder.set_neighbours(neighbours);
-        active.into_iter().take(STANDING_MAX).for_each(|agent| _ = self.to(agent, true, false));
+        // They are opened before any request needs them, since by then it may be too late for a new link.
+        if !self.grid.is_formed() {
+            active.into_iter().for_each(|agent| _ = self.to(agent, true, false));
+        }
     }
 
     /// Whether an uplink to `agent` is open, and takes no bridge itself.

@@ -88,15 +88,20 @@ fn a_path_that_is_down_is_left_in_the_promised_time_though_one_bridge_is_down_to
 }
 
 #[test]
-fn every_bridge_has_its_turn_and_the_local_agent_comes_last() {
-    let (mut table, mut network) = (table(1, &[true, true, false, true]), working(&[over(9)]));
+fn every_bridge_has_its_turn_and_the_local_agent_comes_with_the_second() {
+    let (mut table, mut network) = (table(1, &[true, true, false, true]), working(&[]));
     table.local_agent = Some(member(9));
-    assert_eq!(change(&mut table, &mut network, down).unwrap().0, over(9));
-    assert!(
-        network.sent.len() == 4 && (1..4).all(|it| network.sent.contains(&over(it))),
-        "{:?}",
-        network.sent
-    );
+    assert_eq!(change(&mut table, &mut network, down), None);
+    let first = &network.sent[..4];
+    assert!(first[2] == over(9) && (1..4).all(|it| first.contains(&over(it))), "{first:?}");
+}
+
+#[test]
+fn the_local_agent_serves_in_the_promised_time_however_many_bridges_do_not() {
+    let (mut table, mut network) = (table(1, &[true; 40]), working(&[over(99)]));
+    table.local_agent = Some(member(99));
+    let (path, took) = change(&mut table, &mut network, down).unwrap();
+    assert!(path == over(99) && took <= PATH_CHANGE_MAX, "{path:?} after {took:?}");
 }
 
 #[test]
