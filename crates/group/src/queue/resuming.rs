@@ -2,13 +2,13 @@
 //!
 //! Members that resume from a stage never come to a `forget` that stood behind its commit. So a join makes up for those
 //! that it knows of. If one shows only later, a stage may have found its queue finished, and the group must not succeed.
-//! Nor may it if a stage ends at an earlier turn than a former try did, since its turns then meant other work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use farline::{Client, Error, Result, Update};
 
-use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
+use super::evidence::Former;
+use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OPEN, OVERDUE, REPEATED, Use};
 use crate::meeting::{Session, call};
 use crate::pages;
 use crate::stages::Committed;
@@ -36,6 +36,8 @@ pub struct LateForgets {
     names: VecDeque<String>,
     /// One that has failed, behind so many commits.
     pub failed: Option<(String, u64)>,
+    /// The last name from which it has tried to claim right behind a commit, so that no `forget` stood between.
+    pub claimed: Option<(String, u64)>,
 }
 
 impl LateForgets {
@@ -59,8 +61,8 @@ pub fn skipped_forget(name: &str) -> String {
 
 pub fn other_turns(name: &str) -> String {
     format!(
-        "a stage that was done again has used queue {name:?} fewer times than before, so its tasks were taken for \
-         earlier ones, and their updates left out; commit after each `forget`, or give each use its own name"
+        "a stage that uses queue {name:?} several times was done again, and its tasks cannot be told from those that \
+         had happened, so some may have been left out or done twice; commit after each `forget`, or give each use its own name"
     )
 }
 
@@ -75,19 +77,30 @@ impl Session {
     /// Before the members first meet, it tells the others what this one remembers. The first member says whether there
     /// is any need to [`resume_queues`](Self::resume_queues).
     pub fn recall_queues(&self, client: &mut Client, tables: &Tables, late: &LateForgets) -> Result<bool> {
-        if late.failed.is_some() || !late.names.is_empty() {
+        if late.failed.is_some() || late.claimed.is_some() || !late.names.is_empty() {
             let commits = Committed::read(client, &tables.board)?.commits;
-            let failed = late.failed.as_ref().filter(|it| it.1 == commits).map(|it| &it.0);
+            let [failed, claimed] = [&late.failed, &late.claimed]
+                .map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
             for found in self.uses(client, tables, None)?.iter().filter(|it| it.lasts(commits)) {
                 let Drained { finding, commits: then, .. } = found.drained;
                 if failed == Some(&found.name) && finding != Finding::Never && then < commits {
                     found.raise_lateness(client, OVERDUE)?;
+                } else if claimed == Some(&found.name) && finding == Finding::First && then < commits {
+                    found.set_drained(client, Drained { finding: Finding::Kept, ..found.drained })?;
                 } else if late.has(&found.name) {
                     found.raise_lateness(client, ALWAYS_LATE)?;
                 }
             }
         }
-        Ok(self.rank == 0 && !tables.list(client, &self.generation.guard, "queue")?.is_empty())
+        if self.rank > 0 {
+            return Ok(false);
+        }
+        let all = tables.list(client, &self.generation.guard, "queue")?;
+        for (_, unnumbered) in all.iter().filter(|it| it.0.rfind('/') == Some(0)) {
+            let commits = Committed::read(client, &tables.board)?.commits;
+            self.adopt(client, unnumbered.clone(), commits)?;
+        }
+        Ok(!all.is_empty())
     }
 
     /// All members call it, as the last step of a join.
@@ -103,14 +116,16 @@ impl Session {
             return Err(Error::Invalid(refusal));
         }
         let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
+        self.find_retries(client, tables, &uses)?;
         self.barrier(client, call("resume", ()))?;
         for found in uses {
             let Some(turn) = found.turn(commits) else { continue };
-            let is_habitual = found.lateness >= ALWAYS_LATE && found.was_just(Finding::First, commits);
+            let is_habitual =
+                matches!(found.lateness, ALWAYS_LATE | OVERDUE) && found.was_just(Finding::First, commits);
             if is_habitual || found.lateness == ALWAYS_LATE {
                 late.add(&found.name);
             }
-            self.forgetting.former_turns.insert(found.name.clone(), turn);
+            self.following.is_idle |= found.version.0 < commits;
             if self.rank > 0 {
                 continue;
             }
@@ -123,6 +138,36 @@ impl Session {
             }
         }
         self.barrier(client, call("resumed", ()))
+    }
+
+    /// Learns how far the earlier tries at this stage have come with each name.
+    fn find_retries(&mut self, client: &mut Client, tables: &Tables, uses: &[Use]) -> Result<()> {
+        let commits = self.commits;
+        let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
+        for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
+            self.following.unreached.insert(name.clone());
+            let (former, bookmarks) = match last.version.1 {
+                0 if last.state != OPEN => (Former::Turn(0), None),
+                0 if last.is_finished => (Former::Drained, None),
+                0 => continue,
+                turn => {
+                    let next = turn + u32::from(last.is_finished);
+                    (Former::Turn(turn), self.find_bookmarks(client, tables, name, [turn, next])?)
+                }
+            };
+            let is_unproven =
+                matches!(former, Former::Turn(_)) && self.has_started_afresh(client, tables, name)?;
+            self.following.add_retry(name, former, is_unproven, bookmarks);
+        }
+        Ok(())
+    }
+
+    /// All members call it, for a stage that has done nothing but find queues finished. It was there to do their tasks.
+    pub fn refuse_if_doubtful(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
+        match self.reduce(client, call("doubt", ()), self.forgetting.doubtful_name().cloned(), Option::or)? {
+            Some(name) => self.refuse(client, tables, &skipped_forget(&name)),
+            None => Ok(()),
+        }
     }
 
     /// Drops a use that an earlier stage has left, and that this one has not claimed from.

@@ -1,13 +1,13 @@
 //! The calls that a node answers. A client makes none for an ordinary read, or for a commit once it is seated.
 
-use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position};
+use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
 use crate::model::ids::{
     CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
 };
 use crate::model::job::{Job, Progress, RestoreCommand, ScanCommand, StateId};
 use crate::model::metadata::{Cut, Metadata, Pin};
-use crate::model::rescued::{Edition, Page, Rescued};
+use crate::model::rescued::{Edition, Page, Rescued, SlotId};
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::stop::{Dismissal, STOPPING, StopStep};
 use crate::model::table::{TableEntry, TableSpec};
@@ -268,6 +268,8 @@ pub enum Command {
     },
     /// As `Describe`, but it is refused while tables are due back from a checkpoint.
     DescribeWhole,
+    /// As `Pin`, for these slots and this epoch alone, unless the answer says that their tables are pinned.
+    PinSlots(Vec<SlotId>),
 }
 
 impl Command {
@@ -279,6 +281,7 @@ impl Command {
             Command::Describe
                 | Command::DescribeWhole
                 | Command::Pin(_)
+                | Command::PinSlots(_)
                 | Command::Join { .. }
                 | Command::Stop(_, StopStep::Renew)
         )
@@ -473,6 +476,8 @@ pub struct Probe {
     pub stall: Option<String>,
     /// What the monitor has found wrong with the configuration store's value.
     pub store_trouble: Option<String>,
+    /// Whether the monitor may take the answer as proof that no later map has served, or ever will (C10).
+    pub asks_to_vouch: bool,
 }
 
 /// How a node is.
@@ -512,15 +517,27 @@ pub struct Status {
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
     pub is_proposing: bool,
-    /// Whether a later map may be its own, of which the configuration store has yet to tell it, or was that of the last
-    /// process at its address.
+    /// Whether a later map may be its own, of which the configuration store has yet to tell it.
     pub cannot_vouch: bool,
+    /// Until it is a member: the last word of the member that had its address.
+    pub predecessor: Option<Predecessor>,
     /// From the sequencer: whether a change of map that can wait should do so.
     pub is_settling: bool,
     /// From the sequencer: whether even a member that responds should be replaced, if the log is being kept for it.
     pub is_log_overdue: bool,
+    /// If it probes: how many milliseconds its last probe of itself took.
+    pub own_trip_ms: u32,
     /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
     pub witnesses_lateness_us: Vec<u32>,
+}
+
+impl Status {
+    /// Whether it comes from a process at the address of `former`, and proves that that one has ended.
+    pub fn succeeds(&self, former: &Member) -> bool {
+        self.member.address == former.address
+            && (self.member.succeeds(former)
+                || self.predecessor.is_some_and(|it| it.is_farewell_of(former.id)))
+    }
 }
 
 /// How far a node came in the old epoch.

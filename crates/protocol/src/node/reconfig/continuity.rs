@@ -41,6 +41,12 @@ pub struct Continuity {
     venture: Option<Epoch>,
     /// Since when it has kept from opening that, since the store may have gone back before it took the map.
     withheld_since: Option<Time>,
+    /// It has vouched for the first epoch while it was sealed for the second. The store may have forgotten maps up to that.
+    renounced: (Epoch, Epoch),
+    /// Whether the request under way was made before that.
+    has_older_request: bool,
+    /// The same for the request that was answered last.
+    has_older_response: bool,
 }
 
 impl Continuity {
@@ -52,12 +58,13 @@ impl Continuity {
     pub fn note_response(&mut self, now: Time, found: &Configuration, has_map: bool) -> bool {
         let check = self.fresh.take();
         self.is_checked = check.is_some();
+        self.has_older_response = std::mem::take(&mut self.has_older_request);
         self.is_check_due &= !self.is_checked;
         let successors = match check.filter(|_| Rule::C10.holds() && Rule::C11.holds()) {
             Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
-            Some(StoreCheck::PartlyBroken) => Some(Successors::SpeakForAll),
-            Some(StoreCheck::Broken) => Some(Successors::SpeakForFew),
-            Some(StoreCheck::First) if has_map => Some(Successors::SpeakForFew),
+            Some(StoreCheck::PartlyBroken) => Some(Successors::OfAnyBoot),
+            Some(StoreCheck::Broken) => Some(Successors::Proven),
+            Some(StoreCheck::First) if has_map => Some(Successors::Proven),
             _ => None,
         };
         if let Some(successors) = successors {
@@ -90,7 +97,7 @@ impl Continuity {
                 observed.status.as_ref().filter(|_| observed.status_asked_at >= since).and_then(|it| it.map);
             map.is_some_and(|(_, epoch)| epoch == view.map().epoch || Some(epoch) == self.venture)
         };
-        if !have_every_shard(view.map(), |member| !knows_no_other(member)) {
+        if !view.map().have_every_shard(|member| !knows_no_other(member)) {
             (self.venture, self.withheld_since) = (None, None);
         }
     }
@@ -124,7 +131,7 @@ impl Continuity {
     pub fn admit(&mut self, old: &Map, next: &Map) -> bool {
         let is_left_out =
             |it: MemberIndex| next.index_of(old.members[it.index()].id).is_none_or(|it| !next.is_active(it));
-        if !have_every_shard(old, is_left_out) {
+        if !old.have_every_shard(is_left_out) {
             return true;
         }
         self.venture = Some(next.epoch).filter(|_| self.is_proven()).or(self.venture);
@@ -137,15 +144,31 @@ impl Continuity {
     }
 
     /// Whether the map of this `epoch` is this node's own, and a store that had gone back may have taken it.
-    pub fn withholds(&self, epoch: Epoch) -> bool {
+    fn withholds(&self, epoch: Epoch) -> bool {
         self.venture == Some(epoch) && self.withheld_since.is_some()
+    }
+
+    /// C10: from now on, only the store can have this node open a map after its `own`, up to the epoch of its seal.
+    pub fn renounce(&mut self, own: Epoch, sealed: Epoch, is_store_asked: bool) {
+        self.renounced = (own, sealed);
+        self.has_older_request |= is_store_asked;
+    }
+
+    fn has_renounced(&self, epoch: Epoch) -> bool {
+        self.renounced.0 < epoch && epoch <= self.renounced.1
+    }
+
+    /// Whether another node's word is ground enough to open the map of this `epoch`.
+    pub fn takes_word_for(&self, epoch: Epoch) -> bool {
+        !self.withholds(epoch) && !self.has_renounced(epoch)
     }
 
     /// Whether the last response is ground enough to open the map of this `epoch`.
     pub fn lets_open(&mut self, epoch: Epoch) -> bool {
         let lacks_check = self.venture == Some(epoch) && !self.is_checked;
-        self.is_check_due |= lacks_check;
-        !lacks_check && !self.withholds(epoch)
+        let may_be_forgotten = self.has_older_response && self.has_renounced(epoch);
+        self.is_check_due |= lacks_check || may_be_forgotten;
+        !lacks_check && !may_be_forgotten && !self.withholds(epoch)
     }
 }
 
@@ -156,21 +179,16 @@ impl Map {
     }
 }
 
-/// C4: whether these members have what it takes to go on alone.
-fn have_every_shard(map: &Map, is_one: impl Fn(MemberIndex) -> bool) -> bool {
-    map.shards.iter().all(|placement| placement.replicas().any(&is_one))
-}
-
 impl<'a> View<'a> {
     /// Whether the members that do not vouch for this map could have gone on without the others.
     pub fn may_be_left_behind(&self, successors: Successors) -> bool {
-        have_every_shard(self.map(), |it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
+        self.map().have_every_shard(|it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
     }
 
     /// The same, once no more answers are to be expected.
     pub fn misses_those_who_may_have_gone_on(&self, successors: Successors) -> bool {
         let is_missing = |it: MemberIndex| self.detector.nodes[it.index()].is_missing();
-        have_every_shard(self.map(), is_missing) && self.may_be_left_behind(successors)
+        self.map().have_every_shard(is_missing) && self.may_be_left_behind(successors)
     }
 
     /// This view with only the answers to probes that were sent from that `moment` on.

@@ -3,13 +3,13 @@
 
 use crate::{CLUSTER, map, member};
 use farline_protocol::Time;
-use farline_protocol::client::ClientEngine;
-use farline_protocol::map::{Cause, Configuration, Map, Member, Opened};
+use farline_protocol::map::{Cause, Configuration, Map, Member, Opened, Predecessor};
+use farline_protocol::client::{ClientEngine, Token};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
 use farline_protocol::node::{Effect, Node, RpcId, Scan, Settings, StoreCheck};
-use farline_protocol::wire::message::{self, Request};
+use farline_protocol::wire::message::{self, Command, Request};
 use farline_verbs::outbox::{self, Action, Header};
 use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 /// The client's number.
 pub const CLIENT: u16 = 0;
+const NEIGHBOUR: u16 = u16::MAX - 1;
 
 pub enum Body {
     Rpc(Box<Request>),
@@ -105,12 +106,16 @@ pub struct Rig {
     pub cut_off_from_store: Vec<u16>,
     /// How long the configuration store takes over each request.
     pub store_lag_ms: u64,
+    /// What the members that have ended have left for the next processes with their numbers.
+    pub last_words: BTreeMap<u16, Predecessor>,
     /// Every map so far, and when it was recorded.
     pub maps: Vec<(u64, Arc<Map>)>,
     /// Every RPC that a node has been given, and its sender.
     pub delivered: Vec<(u16, Request)>,
     is_held: Box<dyn Fn(&Message) -> bool>,
     client_outbox: Outbox,
+    /// A second client, which has no lag.
+    neighbour: Option<(ClientEngine, Outbox)>,
     pub settings: Settings,
 }
 
@@ -172,10 +177,12 @@ impl Rig {
             store_break: StoreCheck::Broken,
             cut_off_from_store: Vec::new(),
             store_lag_ms: 0,
+            last_words: BTreeMap::new(),
             maps: vec![(0, Arc::clone(&map))],
             delivered: Vec::new(),
             is_held: Box::new(|_| false),
             client_outbox: Outbox::default(),
+            neighbour: None,
             settings: Settings { large_inboxes: 256, ..settings.with_history(32 << 20) },
         };
         for founder in map.members.iter().filter(|founder| is_alive(founder.address.port())) {
@@ -204,8 +211,9 @@ impl Rig {
         let (id, memory) = (NodeId(1000 * self.now_ms + u64::from(number)), Memory::default());
         let mut me = Member { id, ..member(number) };
         change(&mut me);
+        let predecessor = self.last_words.get(&number).copied();
         let host = Host {
-            node: Node::new(me, self.settings.clone(), memory.clone()),
+            node: Node::new(me, Settings { predecessor, ..self.settings.clone() }, memory.clone()),
             memory,
             id,
             is_frozen: false,
@@ -228,9 +236,16 @@ impl Rig {
     /// Ends a process. What it has sent and has not arrived is lost, and its address refuses connections.
     pub fn crash(&mut self, number: u16) {
         self.break_links(number);
-        let callers = self.hosts.remove(&number).expect("it is running").callers;
+        let Host { callers, node, id, .. } = self.hosts.remove(&number).expect("it is running");
+        self.last_words.extend(node.map().and_then(|map| Predecessor::under(map, id)).map(|it| (number, it)));
         callers.into_values().for_each(|(caller, tag)| self.wire.push(reset(number, caller, tag)));
         self.wire.retain(|message| message.to != number);
+    }
+
+    /// The same, for one that has had the time to leave word of its end.
+    pub fn terminate(&mut self, number: u16) {
+        self.crash(number);
+        self.last_words.get_mut(&number).expect("it was a member").has_ended = true;
     }
 
     /// Loses all that is on its way to or from a node, and tells those who wait for it.
@@ -246,6 +261,18 @@ impl Rig {
                 _ => reset(message.to, message.from, message.tag),
             };
         }
+    }
+
+    /// A second client, which has no lag. It connects when it is first used.
+    pub fn neighbour(&mut self) -> &mut ClientEngine {
+        if self.neighbour.is_none() {
+            let mut engine = ClientEngine::new(NEIGHBOUR.into());
+            engine.introduce(self.configuration.addresses());
+            engine.ask(Token { serial: 0, tag: 0 }, Time::MAX, None, &Request::Command(Command::Describe));
+            self.neighbour = Some((engine, Outbox::default()));
+            self.run_until(5000, |rig| rig.neighbour().next_done().is_some());
+        }
+        &mut self.neighbour.as_mut().expect("it has connected").0
     }
 
     pub fn host(&mut self, number: u16) -> &mut Host {
@@ -362,6 +389,11 @@ impl Rig {
         }
         self.client.steps_begun().for_each(drop);
         let mut sent = take_messages(CLIENT, &mut self.client_outbox);
+        if let (now, Some((engine, outbox))) = (self.now(), &mut self.neighbour) {
+            engine.drive(now, outbox);
+            engine.steps_begun().for_each(drop);
+            sent.extend(take_messages(NEIGHBOUR, outbox));
+        }
         for number in Vec::from_iter(self.hosts.keys().copied()) {
             if !(self.host(number).is_frozen || self.host(number).is_stuck) {
                 self.serve_configuration(number);
@@ -388,6 +420,7 @@ impl Rig {
                 match host {
                     Some(host) => host.node.on_response(now, tag, result),
                     None if to == CLIENT => self.client.on_response(tag, result),
+                    None if to == NEIGHBOUR => self.neighbour().on_response(tag, result),
                     None => {}
                 }
             }
