@@ -288,7 +288,7 @@ impl Host {
     fn knock(&mut self, now: Duration) {
         self.knocker.take_answered().into_iter().for_each(|member| self.knocks.on_answer(member));
         self.agent.take_sought().for_each(|member| self.knocks.begin(member));
-        self.knocks.turn(now, &mut self.node).into_iter().for_each(|member| self.knocker.knock(member));
+        self.node.knock(now, &mut self.knocks).into_iter().for_each(|member| self.knocker.knock(member));
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to

@@ -9,7 +9,6 @@
 //!
 //! Rounds of knocks are counted and not timed, so that a pause of its own is nobody's failure.
 
-use super::Node;
 use crate::Time;
 use crate::map::{Map, Member};
 use crate::timing::KNOCK_INTERVAL;
@@ -65,10 +64,8 @@ impl Knocks {
         }
     }
 
-    /// Tells `node` what has been found, and returns the members to call now.
-    pub fn turn(&mut self, now: Time, node: &mut Node) -> Vec<SocketAddr> {
-        let has_complaints = !node.controls().is_empty();
-        let (Some(map), me) = (node.map(), &node.shared.me) else { return Vec::new() };
+    /// Returns the members to call now.
+    pub(super) fn turn(&mut self, now: Time, map: &Map, me: &Member, has_complaints: bool) -> Vec<SocketAddr> {
         self.doors.retain(|&address, _| map.members.iter().any(|it| it.address == address));
         let is_due = now >= self.next_round && (has_complaints || !self.doors.is_empty());
         if !has_complaints && self.doors.values().all(|door| door.knocks == 0) {
@@ -90,11 +87,18 @@ impl Knocks {
             let controls = self.controls.as_mut().map(|it| it.next_round(map, me, &due));
             due.extend(controls.into_iter().flatten());
         }
+        due
+    }
+
+    /// The members that are unanswering, and those of them that are shut.
+    pub(super) fn unanswering(&self) -> (Vec<SocketAddr>, Vec<SocketAddr>) {
         let unanswering = self.doors.iter().filter(|(_, door)| door.knocks > ROUNDS_TO_TELL);
         let shut = unanswering.clone().filter(|(_, door)| door.clear_rounds >= CLEAR_ROUNDS_TO_BLAME);
-        node.set_unanswering(unanswering.map(|it| *it.0).collect(), shut.map(|it| *it.0).collect());
-        node.set_opens_links(self.controls.as_ref().and_then(Controls::opens_links));
-        due
+        (unanswering.map(|it| *it.0).collect(), shut.map(|it| *it.0).collect())
+    }
+
+    pub(super) fn opens_links(&self) -> Option<bool> {
+        self.controls.as_ref().and_then(Controls::opens_links)
     }
 }
 

@@ -185,6 +185,16 @@ impl Node {
         self.shared.live_clock = Some(live_clock::LiveClock(Box::new(clock)));
     }
 
+    /// Takes what its host's `knocks` have found, and returns the members at which that is to knock now.
+    pub fn knock(&mut self, now: Time, knocks: &mut Knocks) -> Vec<SocketAddr> {
+        let Some(map) = self.map() else { return Vec::new() };
+        let due = knocks.turn(now, map, &self.shared.me, !self.controls().is_empty());
+        let (unanswering, shut) = knocks.unanswering();
+        self.set_unanswering(unanswering, shut);
+        self.set_opens_links(knocks.opens_links());
+        due
+    }
+
     /// Says at which members' addresses the host keeps failing to open a new link. Those that are `shut` are to blame
     /// for it, since the host can open links to others.
     pub fn set_unanswering(&mut self, addresses: Vec<SocketAddr>, shut: Vec<SocketAddr>) {
