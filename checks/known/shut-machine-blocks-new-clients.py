@@ -1,9 +1,7 @@
-"""Four nodes of 36 stop taking new connections, and their old ones go on working. With --apart, each node is
-a machine of its own. They are then not set aside, so a new client's update of 32 records waits for far more
-than 5 s, often for as long as the fault lasts.
+"""Eight machines of 128 stop taking new connections, and their old ones go on working. They are not set aside,
+and few relays have uplinks to them, so a new client's update of 32 records waits for over 5 s.
 
-Without that option the four are one machine, which is set aside. With --control, there are only 32 nodes.
-It needs root.
+With --control, there are only 40 machines. It needs root.
 """
 
 import sys
@@ -13,11 +11,10 @@ import hosts_lab
 
 
 class Lab(hosts_lab.Racks):
-    racks = 8 if "--control" in sys.argv else 9
+    racks = 5 if "--control" in sys.argv else 16
 
     def boot(self):
-        if "--apart" in sys.argv:
-            self.machine = {it: it for it in self.members}
+        self.machine = {it: it for it in self.members}
         super().boot()
 
 
@@ -41,4 +38,4 @@ def scenario(lab, control):
     )
 
 
-hosts_lab.run(scenario, 4 * Lab.racks, Lab, options="--history 4MiB --log 64MiB --agent-threads 1")
+hosts_lab.run(scenario, 8 * Lab.racks, Lab, options="--history 4MiB --log 64MiB --agent-threads 1")

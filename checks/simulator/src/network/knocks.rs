@@ -53,7 +53,8 @@ impl Network {
             }
             !is_answered && stage.now < sent + SILENCE_LIMIT
         });
-        calls.extend(node.knock(stage.clock(id), &mut knocks).into_iter().map(|address| (address, stage.now)));
+        calls
+            .extend(node.knock(stage.clock(id), &mut knocks).into_iter().map(|address| (address, stage.now)));
         self.knockers.insert(id, Knocker { knocks, calls });
     }
 }

@@ -65,7 +65,13 @@ impl Knocks {
     }
 
     /// Returns the members to call now.
-    pub(super) fn turn(&mut self, now: Time, map: &Map, me: &Member, has_complaints: bool) -> Vec<SocketAddr> {
+    pub(super) fn turn(
+        &mut self,
+        now: Time,
+        map: &Map,
+        me: &Member,
+        has_complaints: bool,
+    ) -> Vec<SocketAddr> {
         self.doors.retain(|&address, _| map.members.iter().any(|it| it.address == address));
         let is_due = now >= self.next_round && (has_complaints || !self.doors.is_empty());
         if !has_complaints && self.doors.values().all(|door| door.knocks == 0) {

@@ -206,7 +206,7 @@ impl Node {
         self.reconfig.shut_to()
     }
 
-    /// While its clients complain of some members, the others. The host is to find out whether it can call any of these.
+    /// While it or its clients miss some members, the others. The host is to find out whether it can call any of these.
     pub fn controls(&self) -> Vec<SocketAddr> {
         self.reconfig.controls(&self.shared)
     }

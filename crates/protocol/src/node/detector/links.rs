@@ -56,27 +56,50 @@ impl FailureDetector {
         }
     }
 
-    /// While its clients complain, the active members on other machines of which they do not.
-    pub fn controls(&self, shared: &Shared) -> Vec<SocketAddr> {
-        let is_complained_of = |observed: &Observed| observed.is_complained_of(shared.clock.now);
-        if !self.nodes.iter().any(is_complained_of) {
-            return Vec::new();
-        }
-        let active = self.map.active().map(|member| &self.nodes[member.index()]);
-        let others = active.filter(|it| it.member.machine != shared.me.machine && !is_complained_of(it));
-        others.map(|observed| observed.member.address).collect()
+    fn trails(&self, node: NodeId) -> bool {
+        self.map.index_of(node).is_some_and(|it| !self.map.is_active(it))
     }
 
-    /// The members that this node or its clients cannot reach. If this machine can open no link, its clients only happen
+    /// The members that would be set aside on this node's word: those of which its clients complain, and if it trails,
+    /// the active ones that it misses on a single machine.
+    fn accused(&self, shared: &Shared) -> Vec<NodeId> {
+        let now = shared.clock.now;
+        let mut accused = Vec::new();
+        if self.trails(shared.me.id) {
+            let missed = BTreeSet::from_iter(self.missed(now, shared.me.id));
+            let active = self.map.active().map(|it| &self.nodes[it.index()].member);
+            accused.extend(active.filter(|it| missed.contains(&it.id)));
+            if machines(accused.iter().copied()) > 1 {
+                accused.clear();
+            }
+        }
+        accused.extend(self.nodes.iter().filter(|it| it.is_complained_of(now)).map(|it| &it.member));
+        accused.into_iter().map(|it| it.id).collect()
+    }
+
+    /// While it accuses some members, the other active ones on other machines.
+    pub fn controls(&self, shared: &Shared) -> Vec<SocketAddr> {
+        let accused = self.accused(shared);
+        if accused.is_empty() {
+            return Vec::new();
+        }
+        let active = self.map.active().map(|member| &self.nodes[member.index()].member);
+        let others = active.filter(|it| it.machine != shared.me.machine && !accused.contains(&it.id));
+        others.map(|member| member.address).collect()
+    }
+
+    /// The members that this node or its clients cannot reach. If this machine can open no link, they only happen
     /// to have links to the members that they do not miss. So it names those too, and is the one to step aside.
     pub fn unreachable(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
-        let (now, controls) = (shared.clock.now, self.controls(shared));
-        let missed = Vec::from_iter(self.missed(now, shared.me.id));
+        let (accused, controls) = (self.accused(shared), self.controls(shared));
+        let missed = Vec::from_iter(self.missed(shared.clock.now, shared.me.id));
         let opens_links = if controls.is_empty() { Some(false) } else { shared.opens_links };
-        let is_unreachable = move |observed: &&Observed| {
-            missed.contains(&observed.member.id)
-                || (opens_links.is_some() && observed.is_complained_of(now))
-                || (opens_links == Some(false) && controls.contains(&observed.member.address))
+        let trails = self.trails(shared.me.id);
+        let is_unreachable = move |Observed { member, verdict, .. }: &&Observed| {
+            if accused.contains(&member.id) {
+                return opens_links.is_some() || (*verdict == Verdict::Silent && !trails);
+            }
+            missed.contains(&member.id) || (opens_links == Some(false) && controls.contains(&member.address))
         };
         self.nodes[..self.map.members.len()].iter().filter(is_unreachable).map(|observed| observed.member.id)
     }
@@ -84,7 +107,7 @@ impl FailureDetector {
     /// The members that this node itself cannot reach. One that trails says so within its shortest
     /// probation, of those that have not responded under this map. The others may only be slow.
     pub fn missed(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
-        let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
+        let trails = self.trails(me);
         let map = Some((self.map.cluster, self.map.epoch));
         let has_responded =
             move |observed: &Observed| observed.status.as_ref().is_some_and(|it| it.map == map);
