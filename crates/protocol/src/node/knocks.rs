@@ -9,7 +9,6 @@
 //!
 //! Rounds of knocks are counted and not timed, so that a pause of its own is nobody's failure.
 
-use super::Node;
 use crate::Time;
 use crate::map::{Map, Member};
 use crate::timing::KNOCK_INTERVAL;
@@ -47,7 +46,7 @@ struct Controls {
     answered: BTreeMap<SocketAddr, u32>,
     /// Whose turn it is among the machines.
     turn: usize,
-    /// The last round in which this machine was in the clear.
+    /// The last round in which its clients' complaints were found fit to pass on.
     clear_in: Option<u32>,
 }
 
@@ -65,10 +64,14 @@ impl Knocks {
         }
     }
 
-    /// Tells `node` what has been found, and returns the members to call now.
-    pub fn turn(&mut self, now: Time, node: &mut Node) -> Vec<SocketAddr> {
-        let has_complaints = !node.controls().is_empty();
-        let (Some(map), me) = (node.map(), &node.shared.me) else { return Vec::new() };
+    /// Returns the members to call now.
+    pub(super) fn turn(
+        &mut self,
+        now: Time,
+        map: &Map,
+        me: &Member,
+        has_complaints: bool,
+    ) -> Vec<SocketAddr> {
         self.doors.retain(|&address, _| map.members.iter().any(|it| it.address == address));
         let is_due = now >= self.next_round && (has_complaints || !self.doors.is_empty());
         if !has_complaints && self.doors.values().all(|door| door.knocks == 0) {
@@ -90,11 +93,18 @@ impl Knocks {
             let controls = self.controls.as_mut().map(|it| it.next_round(map, me, &due));
             due.extend(controls.into_iter().flatten());
         }
+        due
+    }
+
+    /// The members that are unanswering, and those of them that are shut.
+    pub(super) fn unanswering(&self) -> (Vec<SocketAddr>, Vec<SocketAddr>) {
         let unanswering = self.doors.iter().filter(|(_, door)| door.knocks > ROUNDS_TO_TELL);
         let shut = unanswering.clone().filter(|(_, door)| door.clear_rounds >= CLEAR_ROUNDS_TO_BLAME);
-        node.set_unanswering(unanswering.map(|it| *it.0).collect(), shut.map(|it| *it.0).collect());
-        node.set_opens_links(self.controls.as_ref().and_then(Controls::opens_links));
-        due
+        (unanswering.map(|it| *it.0).collect(), shut.map(|it| *it.0).collect())
+    }
+
+    pub(super) fn opens_links(&self) -> Option<bool> {
+        self.controls.as_ref().and_then(Controls::opens_links)
     }
 }
 
@@ -107,8 +117,12 @@ impl Controls {
         let active = map.active().map(|it| &map.members[it.index()]);
         let asked =
             BTreeSet::from_iter(active.filter(|it| called.contains(&it.address)).map(|it| &it.machine));
-        let is_clear = !near.is_empty() && asked.difference(&near).count() <= near.len() + 1;
-        self.clear_in = is_clear.then_some(self.round).or(self.clear_in);
+        let far = asked.difference(&near).count();
+        let is_clear = !near.is_empty() && far <= near.len() + 1;
+        // A complaint of several machines has this one set aside. So the others first have time to find that those are shut.
+        if is_clear && (far <= 1 || self.round >= ROUNDS_TO_TELL) {
+            self.clear_in = Some(self.round);
+        }
         is_clear
     }
 
