@@ -28,8 +28,6 @@ pub struct Touched(BTreeMap<TableId, InTable>);
 struct InTable {
     /// A read has no span.
     named: Vec<(Place, Option<Span>)>,
-    /// The same for the same touches, in any order.
-    sum: u64,
 }
 
 /// Up to a word of a record, named in a way that outlasts a restore.
@@ -61,33 +59,25 @@ impl InTable {
 
 impl Touched {
     fn add(&mut self, place: Place, span: Option<Span>) {
-        let table = self.0.entry(place.table()).or_default();
-        table.name((place, span));
-        table.sum = table.sum.wrapping_add(place.offset() + 1);
+        self.0.entry(place.table()).or_default().name((place, span));
     }
 
     pub fn merge(&mut self, other: &Touched) {
         for (&id, more) in &other.0 {
             let table = self.0.entry(id).or_default();
             more.named.iter().for_each(|&touch| table.name(touch));
-            table.sum = table.sum.wrapping_add(more.sum);
         }
     }
 
     /// By numbers that are the same for all the clients of a cluster.
     pub fn tables(&self) -> BTreeSet<u32> {
-        self.tables_unlike(&Touched::default())
+        self.0.keys().map(|id| id.0).collect()
     }
 
-    /// Those in which `other` has not touched just the same.
-    pub fn tables_unlike(&self, other: &Touched) -> BTreeSet<u32> {
-        let unlike = self.0.iter().filter(|(id, own)| other.0.get(id).is_none_or(|it| it.sum != own.sum));
-        unlike.map(|(id, _)| id.0).collect()
-    }
-
-    /// Whether `record` is one of a few that were touched in its table.
-    pub fn singles_out(&self, record: RecordId) -> bool {
-        self.few().any(|(place, _)| place == record.0)
+    pub fn may_include(&self, record: RecordId) -> bool {
+        let includes =
+            |it: &InTable| it.named.len() > NAMED_MAX || it.named.iter().any(|touch| touch.0 == record.0);
+        self.0.get(&record.0.table()).is_some_and(includes)
     }
 
     fn few(&self) -> impl Iterator<Item = (Place, Option<Span>)> {

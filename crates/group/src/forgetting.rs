@@ -64,10 +64,6 @@ impl Forgetting {
         !self.usages.is_empty()
     }
 
-    pub fn doubtful_name(&self) -> Option<&String> {
-        self.usages.iter().find(|it| it.1.is_doubtful).map(|it| it.0)
-    }
-
     fn is_behind_commit(&self, name: &str) -> bool {
         self.has_committed && self.usages.get(name).is_none_or(|it| !it.has_claimed && it.turn == 0)
     }
@@ -131,11 +127,13 @@ impl Session {
         self.forgetting.drop_due(client)?;
         self.forgetting.has_advanced = true;
         let own = self.forget_queue(client, tables, name, users > 0)?;
-        self.forget_parcels(client, tables, name)?;
-        let lateness = self.meet(client, call("forgotten", ()), own as u64, Update::new())?;
-        if lateness == Lateness::Suspect as u64 {
+        let own =
+            [own == Lateness::Habitual, own == Lateness::Suspect, self.forget_parcels(client, tables, name)?];
+        let [is_habitual, is_suspect, has_hidden] = self.vote(client, call("forgotten", ()), own)?;
+        self.forgetting.usage(name).are_parcels_hidden |= has_hidden;
+        if is_suspect {
             self.forgetting.suspects.insert(name.into());
         }
-        Ok(lateness == Lateness::Habitual as u64)
+        Ok(is_habitual)
     }
 }

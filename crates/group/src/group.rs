@@ -353,7 +353,7 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
-        self.session.iter_mut().for_each(|session| session.following.end_stage(false));
+        self.session.iter_mut().for_each(|session| session.following.end_stage());
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)
@@ -451,7 +451,6 @@ impl Group {
             }
             session.settle_turns(client, &tables)?;
             let result = call(session, client)?;
-            session.following.is_idle = false;
             session.forgetting.drop_due(client).map(|()| result)
         });
         result.map_err(|error| self.give_up(error))

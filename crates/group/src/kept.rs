@@ -138,17 +138,18 @@ impl Session {
     }
 
     /// Those from before the stage are only hidden, read or not, since a member that resumes may have to read them.
-    pub fn forget_parcels(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<()> {
+    /// The first member says whether there were any.
+    pub fn forget_parcels(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         self.shelves.remove(name);
         self.forgetting.replacements.remove(name);
         let usage = self.forgetting.usage(name);
-        usage.are_parcels_hidden |= !usage.has_kept;
         if self.rank > 0 {
-            return Ok(());
+            return Ok(false);
         }
-        let (are_hidden, mut all) = (usage.are_parcels_hidden, self.unhidden(client, tables, name)?);
+        let (are_hidden, mut all) = (!usage.has_kept, self.unhidden(client, tables, name)?);
         // An index goes before its extents, so that what is left never seems whole.
         all.sort_by_key(|(rest, _)| !rest.ends_with(INDEX));
+        let has_hidden = are_hidden && !all.is_empty();
         for (rest, table) in all {
             if !are_hidden {
                 client.drop_table(&table)?;
@@ -160,7 +161,7 @@ impl Session {
             }
             self.forgetting.hide(table, mark);
         }
-        Ok(())
+        Ok(has_hidden)
     }
 
     fn unhidden(&self, client: &mut Client, tables: &Tables, name: &str) -> Result<Vec<(String, Table)>> {

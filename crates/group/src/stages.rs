@@ -35,22 +35,20 @@ impl Group {
     ///
     /// If it fails, the next view says whether it happened.
     pub fn commit(&mut self, client: &mut Client, stage: u64, state: &[u8]) -> Result<()> {
-        let (tables, is_later) = (self.tables.clone(), stage != self.stage);
-        let [has_begun, is_new] = self.together(client, |session, client| {
+        let is_new = self.together(client, |session, client| {
             check_state(state)?;
             let known = &session.forgetting;
-            let is_new = known.has_committed
-                || known.has_advanced
-                || session.rank == 0 && state != session.first_state;
-            let own = [known.has_begun(), is_new, is_new || !session.following.is_idle];
-            session.mark_spanning();
-            let [has_begun, is_new, has_worked] = session.vote(client, call("commit", stage), own)?;
-            if is_later && has_begun && !has_worked {
-                session.refuse_if_doubtful(client, &tables)?;
-            }
-            Ok([has_begun, is_new])
+            let own = [
+                known.has_begun(),
+                known.has_committed || known.has_advanced,
+                session.rank == 0 && state != session.first_state,
+            ];
+            let [has_begun, has_advanced, has_other_state] =
+                session.vote(client, call("commit", stage), own)?;
+            session.following.has_passed &= has_other_state;
+            Ok(has_begun && (has_advanced || has_other_state))
         })?;
-        let ends_stage = self.prepare_commit(stage, state, has_begun && is_new)?;
+        let ends_stage = self.prepare_commit(stage, state, is_new)?;
         let board = self.tables.board.clone();
         self.together(client, |session, client| match session.barrier(client, call("committed", ())) {
             // The change came too late to stop the commit, so the program goes on to what it does behind that.
@@ -76,12 +74,13 @@ impl Group {
     fn prepare_commit(&mut self, stage: u64, state: &[u8], may_be_new: bool) -> Result<bool> {
         let (board, before) = (self.tables.board.clone(), self.stage);
         let session = self.checked_session()?;
-        let has_caught_up = std::mem::take(&mut session.following.unreached).is_empty();
+        let has_caught_up =
+            std::mem::take(&mut session.following.unreached).is_empty() || session.following.has_passed;
         let ends_stage = stage != before || may_be_new && has_caught_up;
         (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
         if ends_stage {
             session.forgetting.end_stage();
-            session.following.end_stage(stage.saturating_sub(before) > 1);
+            session.following.end_stage();
         }
         session.mark_spanning();
         session.forgetting.mark_due(&mut session.pending);

@@ -5,7 +5,7 @@ from __future__ import annotations
 import operator
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Literal, NamedTuple, NoReturn, SupportsIndex, TypeAlias, TypeVar
 
 import numpy as np
@@ -163,6 +163,7 @@ class Group:
         self._key_prefix = KEY_PREFIX if self._group.has_marks() else KEY_PREFIX[:1]
         self._latest: tuple[int, _work.Beginnings] | None = None
         self._unheard_joins = 0
+        self._view: View | None = None
         _work.follow_work()
 
     def __enter__(self) -> Group:
@@ -216,17 +217,18 @@ class Group:
 
         By then, no update of an earlier generation can happen any more.
         """
-        if self._unheard_joins and not self._group.stands():
-            self._unheard_joins = 0
         if self._unheard_joins > UNHEARD_JOINS_MAX:
             self._unheard_joins = 0
             raise InvalidError(UNHEARD_JOIN)
-        view = self._group.join()
+        fields = self._group.join()
+        before, view = self._view, None if fields is None else View(*fields)
+        self._view = view
         if self._group.has_joined():
             begun = _work.begin(self._client)
-            self._unheard_joins = self._unheard_joins + 1 if _work.is_unheard(begun) else 0
-            self._latest = None if view is None else (view[0], begun)
-        return None if view is None else View(*view)
+            is_same = view and before and replace(before, generation=view.generation, lost=[]) == view
+            self._unheard_joins = self._unheard_joins + 1 if is_same and _work.is_unheard(begun) else 0
+            self._latest = None if view is None else (view.generation, begun)
+        return view
 
     def work_for(self, generation: int) -> None:
         """Says that what this thread or task does next belongs to the `generation` of some view.

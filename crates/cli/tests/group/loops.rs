@@ -264,25 +264,18 @@ fn a_stage_that_is_done_again_with_fewer_sweeps_is_refused() {
 }
 
 #[test]
-fn a_skipped_forget_is_refused_also_if_no_other_stands_behind_a_commit() {
+fn a_skipped_forget_is_refused_if_the_next_stage_has_two_sweeps() {
     let cluster = common::cluster(Disorder::Mild);
-    let in_the_last_stage: Work = |member, first| {
-        if first == 0 {
-            member.sweep("a", 0)?.sweep("b", 1)?.sweep("q", 2)?.commit(1)?.forget("q")?;
-        }
-        member.sweep("q", 3)?.commit(2).map(drop)
-    };
     let with_two_sweeps: Work = |member, first| {
         if first == 0 {
             member.sweep("q", 0)?.forget("q")?.sweep("q", 1)?.commit(1)?.forget("q")?;
         }
         member.sweep("q", 2)?.forget("q")?.sweep("q", 3)?.commit(2).map(drop)
     };
-    for (work, call) in [(in_the_last_stage, 3 * SWEEP_CALLS + 2), (with_two_sweeps, 2 * SWEEP_CALLS + 3)] {
-        let ends =
-            [false, true].map(|is_fatal| run(cluster.name(), work, &[vec![Change { call, is_fatal }]]));
-        assert_eq!(ends.map(|end| end.is_some()), [true, false]);
-    }
+    let ends = [false, true].map(|is_fatal| {
+        run(cluster.name(), with_two_sweeps, &[vec![Change { call: 2 * SWEEP_CALLS + 3, is_fatal }]])
+    });
+    assert_eq!(ends.map(|end| end.is_some()), [true, false]);
 }
 
 #[test]

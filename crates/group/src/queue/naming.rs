@@ -23,13 +23,6 @@ impl Use {
 }
 
 impl Session {
-    /// The present turn of a name that is in use.
-    fn turn(&mut self, client: &mut Client, name: &str) -> Result<u32> {
-        let (first, usage) = (self.first_turn(client, name)?, self.forgetting.usage(name));
-        usage.turn = usage.turn.max(first);
-        Ok(usage.turn)
-    }
-
     /// Finds the use that has this name at this point of the stage, or else makes it.
     pub fn open_queue(
         &mut self,
@@ -38,7 +31,7 @@ impl Session {
         name: &str,
         count: u64,
     ) -> Result<Queue> {
-        let (commits, turn) = (self.commits, self.turn(client, name)?);
+        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
         loop {
             let uses = self.uses(client, tables, Some(name))?;
             // The count may come from records that the finished tasks have changed.
@@ -46,7 +39,9 @@ impl Session {
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
                 let other =
                     uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
-                other.inspect(|_| self.following.note_other_count(name));
+                if other.is_some_and(|it| it.count() < count) {
+                    self.following.note_more_tasks(name);
+                }
                 let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
                 let ending = if is_spent { STAND_IN } else { "" };
                 let purpose =
@@ -61,7 +56,7 @@ impl Session {
             if found.state == FORGOTTEN {
                 change_state(client, &found.ledger, FORGOTTEN, REPEATED)?;
             }
-            self.begin_turn(client, tables, found, turn)?;
+            self.begin_turn(client, tables, name, turn)?;
             let is_repeated = found.state != OPEN && found.version.0 == commits;
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
@@ -107,9 +102,7 @@ impl Session {
         is_used: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
-        if is_used && self.turn(client, name)? == 0 {
-            self.following.note_first_forget(name);
-        }
+        self.following.has_passed |= self.following.unreached.contains(name);
         let usage = self.forgetting.usage(name);
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use farline::{Client, Error, Result, Update};
 
-use super::evidence::Former;
 use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OPEN, OVERDUE, REPEATED, Use};
 use crate::meeting::{Session, call};
 use crate::pages;
@@ -116,7 +115,7 @@ impl Session {
             return Err(Error::Invalid(refusal));
         }
         let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
-        self.find_retries(client, tables, &uses)?;
+        self.find_retries(&uses);
         self.barrier(client, call("resume", ()))?;
         for found in uses {
             let Some(turn) = found.turn(commits) else { continue };
@@ -125,7 +124,6 @@ impl Session {
             if is_habitual || found.lateness == ALWAYS_LATE {
                 late.add(&found.name);
             }
-            self.following.is_idle |= found.version.0 < commits;
             if self.rank > 0 {
                 continue;
             }
@@ -141,32 +139,14 @@ impl Session {
     }
 
     /// Learns how far the earlier tries at this stage have come with each name.
-    fn find_retries(&mut self, client: &mut Client, tables: &Tables, uses: &[Use]) -> Result<()> {
+    fn find_retries(&mut self, uses: &[Use]) {
         let commits = self.commits;
         let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
         for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
             self.following.unreached.insert(name.clone());
-            let (former, bookmarks) = match last.version.1 {
-                0 if last.state != OPEN => (Former::Turn(0), None),
-                0 if last.is_finished => (Former::Drained, None),
-                0 => continue,
-                turn => {
-                    let next = turn + u32::from(last.is_finished);
-                    (Former::Turn(turn), self.find_bookmarks(client, tables, name, [turn, next])?)
-                }
-            };
-            let is_unproven =
-                matches!(former, Former::Turn(_)) && self.has_started_afresh(client, tables, name)?;
-            self.following.add_retry(name, former, is_unproven, bookmarks);
-        }
-        Ok(())
-    }
-
-    /// All members call it, for a stage that has done nothing but find queues finished. It was there to do their tasks.
-    pub fn refuse_if_doubtful(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
-        match self.reduce(client, call("doubt", ()), self.forgetting.doubtful_name().cloned(), Option::or)? {
-            Some(name) => self.refuse(client, tables, &skipped_forget(&name)),
-            None => Ok(()),
+            if last.version.1 > 0 || last.state != OPEN {
+                self.following.add_retry(name, last.version.1);
+            }
         }
     }
 

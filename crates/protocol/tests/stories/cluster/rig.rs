@@ -3,8 +3,8 @@
 
 use crate::{CLUSTER, map, member};
 use farline_protocol::Time;
-use farline_protocol::map::{Cause, Configuration, Map, Member, Opened, Predecessor};
 use farline_protocol::client::{ClientEngine, Token};
+use farline_protocol::map::{Cause, Configuration, Map, Member, Opened, Predecessor};
 use farline_protocol::model::activity::Activity;
 use farline_protocol::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use farline_protocol::model::limits::FIRST_TABLE;
