@@ -23,15 +23,17 @@ the first program, the group fails with the step to take, and so does every late
 refused, and that the rest end right. `a_skipped_forget_behind_two_commits_is_refused` has a later `forget`, and
 `a_queue_that_every_call_of_the_work_begins_with` is the second program.
 
-**The second fix.** Two more things show that a doubtful queue was not kept on purpose, and both are refused. One is that
-the stage forgets it and uses its name again. The other is that the stage does nothing else at all before it commits.
-`a_skipped_forget_is_refused_also_if_no_other_stands_behind_a_commit` has both.
+**The second fix.** A stage that forgets a doubtful queue and uses its name again has not kept it on purpose, and is refused.
+`a_skipped_forget_is_refused_if_the_next_stage_has_two_sweeps` shows that.
+
+To refuse a stage that does nothing but find that queue finished was built too. It caught `skipped-forget.py`, but a tester (a model)
+showed that it refuses the second program if its stages only write files. So it was taken out.
 
 To hand the doubtful tasks out again, and compare their digests, was thought through. The second program's tasks may load
 records before they finish, and would then overwrite the work of later stages.
 
-**What is left.** If nobody knew of the skipped `forget`, the program makes no other, and the next stage has other work too,
-its calls are those of the second program to the very end. `checks/known/skipped-forget-in-a-busy-stage.py` shows that case.
+**What is left.** If nobody knew of the skipped `forget`, and the program makes no other,
+its calls are those of the second program to the very end. `checks/known/skipped-forget.py` shows that case.
 
 **Cost.** The second program is refused if it forgets its queue right behind its second commit, and the change came just
-before that. So it is if its second stage neither reads, nor changes anything, nor meets the others. Each member makes up to one more update when it finds a queue finished.
+before that. Each member makes up to one more update when it finds a queue finished.

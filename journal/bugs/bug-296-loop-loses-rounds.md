@@ -12,24 +12,26 @@ loop whose rounds are all alike has the same digests wherever it goes on. A loop
 reads, so that is the missing evidence. The stamps of the records that it has read would say most, but a read does not return
 them, and a restore changes them.
 
-**Fix.** The client traces what the program reads and changes between the group's calls (`farline/trace.rs`).
+**The first fix, which was taken out.** The client traces what the program reads and changes between the group's calls. A later
+try that read a field which had been changed between the turns went on at the turn that its value stood for. And a stage counted
+only if the evidence showed that each turn had meant the same work, which took seven cases. That ran this bug's loop rightly. Of 1,500
+drawn loops and changes, 90 ended wrong with its first build, and 33 with its second.
 
-- At each turn, a member notes the few fields that it has changed since the last. A later try that reads one goes on at the
-  turn which its value stands for (`group/queue/bookmarks.rs`). That is right also if the change comes between the `forget`
-  and the note of the place, where 1839ed06 did a round twice.
-- A stage that was done again counts only if the members' evidence shows that each turn meant the same work
-  (`group/queue/evidence.rs`). Each task's entry keeps the digest of its update for that. This is one decision in one place,
-  but it has seven cases. No simpler rule was found that neither loses work nor refuses loops that converge.
+A tester (a model) broke it in twenty minutes. A loop that began afresh, and had a heartbeat or a sum beside its setting, did
+rounds twice with no error. Eight right loops were refused for good, the simplest among them. Until its first turn is over, such a
+loop makes the same calls as this bug's.
 
-**Tests.** `crates/cli/tests/group/shapes.rs` draws ten ways to keep the place, three kinds of task, three places for the
-`forget`, three lengths of a stage, one or two members, and one or two changes for each. Its first 1,500 seeds had 90 wrong results
-with the first build of the fix, and 33 with the second. They showed three gaps. A second change wiped out what the second try
-had seen. A loop could run past its own commit. And a slow member noted a place that a quick one had moved on already.
+**Fix.** Nothing is guessed any more, and a stage is refused only for what shows. At each turn, a member notes the few fields that
+it has changed since the last (`farline/trace.rs`, `group/queue/bookmarks.rs`). If a later try has read one, and it counts on where
+a note of progress would begin again, the group fails with the step to take. A step other than one could be a sum of like rounds, so
+that also takes an update whose digest differs from that of its task (`group/queue/evidence.rs`).
 
-**What is left.** The two scripts in `checks/known` make the same calls as right programs that begin their stage afresh. The
-property test leaves those two cases out.
+**Test.** `crates/cli/tests/group/shapes.rs` draws seven ways to keep the place, three kinds of task, three places for the
+`forget`, three lengths of a stage, and one or two members. A loop that begins afresh must end right, and any other right or refused.
+
+**What is left.** This loop now fails, where 1839ed06 ran it rightly. It still loses a round silently if the change comes before its
+second, and so do loops whose place the library cannot see. The property test leaves those out, and `checks/known` has two. One idea is
+untried: keep the first turn's left-out updates in memory, and carry them out once the field has counted on.
 
 **Cost.** A `finish` hashes its changes. A turn that follows a few plain changes takes a listing of the tables, a read and an
-update more. A stage that is done again takes one reduction for each name. Where the evidence does not decide, the group now
-fails although the loop may have been right: see the table in docs/groups.md. Of the drawn cases with a place in a record, about a
-quarter are refused. In a stage's first round, the group does not yet know the record.
+update more. A stage that is done again takes one reduction for each name that it had forgotten.

@@ -5,7 +5,8 @@ change before the commit, the input was gone, or the stage read its own output i
 
 **Cause.** The fix of bug 234 hid only the parcels that some member had read in that stage.
 
-**Fix.** All parcels from before the stage stay until its commit.
+**Fix.** All parcels from before the stage stay until its commit. The first try also held new parcels back after a `forget` that
+had found none, and a tester saw them vanish in a program with no commit.
 
 **Test.** `parcels_that_a_stage_forgets_unread_stay_until_its_commit` in `crates/cli/tests/group/resumed.rs`.
 

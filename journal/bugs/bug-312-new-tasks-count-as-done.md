@@ -5,7 +5,7 @@ grown, and the updates of the new tasks were left out too.
 
 **Cause.** A turn with another count of tasks got a stand-in, in which every task has happened.
 
-**Fix.** If no later turn has begun, a new table takes over the old one's entries, and the further tasks are open. If an old
-task then has another update than before, the tasks have been numbered anew, and the stage is refused.
+**Fix.** If no later turn has begun, a new table takes over the old one's entries, and the further tasks are open. Another tester (a model)
+showed that the count may have grown by the tasks' own results. So the stage is refused if it has first read a table that they change.
 
 **Test.** `a_forgotten_queue_that_has_gained_tasks_does_each_once` in `crates/cli/tests/group/resumed.rs`.

@@ -5,7 +5,8 @@ A tester (a model) found it. The stage's tasks then happened twice. It took `com
 **Cause.** The first always counted as the end of a stage, and so did a `commit` with another state once any name had been used.
 
 **Fix.** A commit of the stage from which the members have resumed ends nothing until they have come to one of the queues that
-the stage had used. The members vote on that, so both calls go by the same answer.
+the stage had used. The members vote on that, so both calls go by the same answer. A tester then lost a round whose second try
+needed no queue, so a `forget` of one counts too if the state is new.
 
 **Test.** `a_commit_at_the_top_ends_no_stage_when_it_is_made_again` in `crates/cli/tests/group/resumed.rs`.
 

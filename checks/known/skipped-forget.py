@@ -1,4 +1,4 @@
-"""A change skips the program's only `forget` unnoticed, and the next stage does all but its tasks."""
+"""A change skips the program's only `forget`, with no member knowing, and the next stage does no task."""
 
 import os
 
@@ -13,7 +13,6 @@ def shows():
         for stage in range(view.stage, 2):
             for task in group.tasks("tasks", 1):
                 group.finish("tasks", task, farline.Update().add(stage, table.field("done"), 1))
-            group.barrier()
             group.commit(stage + 1)
             if view.generation == 1:
                 return
