@@ -21,6 +21,7 @@ struct Note {
     /// Stands for a name in one stage.
     subject: u64,
     spot: Spot,
+    turn: u32,
     value: u64,
     /// By how much it has last moved, or from zero.
     step: u64,
@@ -39,10 +40,11 @@ impl Note {
     fn counting(&self, value: u64, turns: u64) -> Option<Counting> {
         let is_reached =
             |step: u64| (1..=turns).any(|it| self.value.wrapping_add(step.wrapping_mul(it)) == value);
-        if [1, self.value].contains(&self.step) && value < ROUNDS_MAX && is_reached(1) {
+        if self.step == 1 && value < ROUNDS_MAX && is_reached(1) {
             return Some(Counting::Rounds);
         }
-        (self.step != 0 && is_reached(self.step)).then_some(Counting::Evenly)
+        (self.step != 0 && is_reached(self.step) || self.step == self.value && is_reached(1))
+            .then_some(Counting::Evenly)
     }
 }
 
@@ -53,7 +55,7 @@ impl Session {
         &self,
         client: &mut Client,
         tables: &Tables,
-        name: &str,
+        (name, turn): (&str, u32),
         changes: &Touched,
         retry: Option<(&Touched, u32)>,
     ) -> Result<Option<Counting>> {
@@ -75,10 +77,11 @@ impl Session {
                 (Some(before), Some((reads, turns))) if reads.may_include(record) => {
                     counting = counting.max(before.counting(value, u64::from(turns) + 2));
                 }
-                (Some(before), _) if retry.is_some() || before.value == value => {}
+                // The member that has noted it first may have moved it on already.
+                (Some(before), _) if retry.is_some() || before.turn >= turn => {}
                 _ => {
                     let step = value.wrapping_sub(before.map_or(0, |it| it.value));
-                    let mut bytes = pages::encode(&Note { subject, spot, value, step })?;
+                    let mut bytes = pages::encode(&Note { subject, spot, turn, value, step })?;
                     bytes.resize(NOTE_BYTES, 0);
                     update.set(id(spot), field, &bytes);
                 }

@@ -129,7 +129,13 @@ impl Session {
         let gap = gaps.iter().find(|gap| gap.0 == name && !gap.1.tables().is_empty());
         // A later try leaves the notes as the first has made them.
         let counting = gap.filter(|_| retry.is_none_or(|it| !it.has_compared)).map(|(_, changes)| {
-            self.follow_bookmarks(client, tables, name, changes, retry.map(|it| (&it.reads, it.reached)))
+            self.follow_bookmarks(
+                client,
+                tables,
+                (name, turn),
+                changes,
+                retry.map(|it| (&it.reads, it.reached)),
+            )
         });
         let counting = counting.transpose()?;
         self.following.gaps.retain(|gap| gap.0 != name);
