@@ -83,9 +83,9 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let tables = client.description().tables.clone();
     let is_unfinished = tables.iter().any(|it| RestoreCommand::attempt_of(&it.spec.name).is_some());
     let mut awaited = Awaited::of(&configuration, client.description());
-    // The same disks may have served another cluster since.
+    // The same disks may have served another cluster since, or the store may have been restored from a snapshot.
     let name = awaited.as_ref().filter(|it| !it.is_under_way).and_then(|it| it.checkpoint.as_ref());
-    if let Some(name) = name.filter(|&name| status.checkpoint.last.as_ref() != Some(name)) {
+    if let Some(name) = name {
         let nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.answering).map(|it| it.address));
         if restore::sources::has_successor(&mut client, &nodes, name.parse().map_err(Error::Failed)?)? {
             awaited = None;

@@ -7,6 +7,7 @@ use crate::safety::quoted;
 /// What they wait for, with the command that an operator can run in the last line.
 pub fn explain(
     Awaited { checkpoint, missing_nodes, is_under_way, failure }: &Awaited,
+    last_on_disk: Option<&String>,
     cluster: &str,
 ) -> String {
     let mut lines = vec![match checkpoint {
@@ -17,6 +18,8 @@ pub fn explain(
         Some(name) => format!("the tables are due back from checkpoint {name}"),
         None => "the tables are due back from a restore that has not finished".into(),
     }];
+    let other = last_on_disk.filter(|&last| checkpoint.as_ref().is_some_and(|it| it != last));
+    lines.extend(other.map(|it| format!("but the last checkpoint on the nodes' disks is {it}")));
     lines.extend(
         failure.iter().map(|it| format!("the last try FAILED, and `farline start` tries again: {it}")),
     );

@@ -103,7 +103,7 @@ fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, is_empt
     if let Some(outage) = &status.outage {
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
     } else if let Some(awaited) = awaited {
-        println!("{}", awaited::explain(awaited, cluster));
+        println!("{}", awaited::explain(awaited, status.checkpoint.last.as_ref(), cluster));
     } else if let Some(restoring) = safety::restoring(&status.checkpoint, cluster, "")
         && is_empty
         && !status.checkpoint.is_own

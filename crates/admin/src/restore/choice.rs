@@ -6,6 +6,7 @@ use farline_config::ConfigStore;
 use farline_protocol::model::job::{Folder, Saved, StateId};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::path::Path;
 
 /// What the configuration store knows.
 #[derive(Clone, Copy, Default)]
@@ -13,13 +14,16 @@ pub struct Known {
     saved: Option<Saved>,
     /// Its clusters that may have confirmed a checkpoint while it was away. A stop would have made up for that.
     clusters: [Option<u64>; 2],
+    /// The checkpoint of the stop that came before its present cluster.
+    stop: Option<StateId>,
 }
 
 impl Known {
     pub fn read(store: &mut ConfigStore) -> Known {
         let stored = super::read_configuration(store).map(|(_, it)| it).unwrap_or_default();
         let forerunner = surveyed::forerunner(&stored).filter(|_| stored.stopped.is_none());
-        Known { saved: stored.saved, clusters: [stored.map().map(|map| map.cluster), forerunner] }
+        let stop = stored.stopped.as_ref().and_then(|it| it.checkpoint.as_ref()?.parse().ok());
+        Known { saved: stored.saved, clusters: [stored.map().map(|map| map.cluster), forerunner], stop }
     }
 
     /// Whether `state` is of one of its clusters, and its record is from before that cluster.
@@ -33,7 +37,7 @@ impl Known {
 #[derive(Clone, Copy)]
 pub struct Found<'a>(pub &'a [(SocketAddr, Folder)]);
 
-impl Found<'_> {
+impl<'a> Found<'a> {
     /// One mark is enough, since none is made before every shard is synced.
     pub fn confirmed(self) -> BTreeSet<StateId> {
         self.0.iter().filter(|(_, it)| it.confirmed).map(|(_, it)| it.state).collect()
@@ -55,10 +59,27 @@ impl Found<'_> {
         ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
     }
 
-    /// Whether some cluster has been restored from `state`, and has saved what it made of that.
+    /// Whether a later cluster has gone on from `state`, or has saved anything on the same disks. That may have gone back
+    /// to an earlier state, or begun empty.
     pub fn has_successor(self, state: StateId) -> bool {
         let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
-        others.any(|other| self.has_come_of(other, state))
+        self.0.iter().any(|(_, it)| it.state == state && it.sequel.is_some())
+            || others.any(|other| {
+                self.has_come_of(other, state) || (state < other && self.share_a_disk(other, state))
+            })
+    }
+
+    /// Whether `later` is of a cluster that went on from `earlier`, on most of that one's disks that are left. A trial with
+    /// a copy has other disks. If `earlier` is of a `stop`, the next cluster may also have gone back to a state before it.
+    fn has_replaced(self, later: StateId, earlier: StateId, stop: Option<StateId>) -> bool {
+        let (old, new) = (self.disks(earlier), self.disks(later));
+        let has_its_disks = 2 * old.intersection(&new).count() > old.len();
+        let is_in_its_place = if self.has_come_of(later, earlier) {
+            has_its_disks || old.is_empty()
+        } else {
+            has_its_disks && stop == Some(earlier) && self.are_related(later, earlier)
+        };
+        earlier < later && !later.is_of_cluster(earlier.history) && is_in_its_place
     }
 
     fn has_come_of(self, later: StateId, earlier: StateId) -> bool {
@@ -88,8 +109,12 @@ impl Found<'_> {
         // A new store knows nothing, but a folder may know that it is not the last.
         let last = self.newest(&confirmed);
         let noted = || self.0.iter().filter(|(_, it)| Some(it.state) == last).find_map(|(_, it)| it.sequel);
-        let missed =
-            last.filter(|&it| known.has_missed(it)).map(|it| noted().unwrap_or(Saved::Checkpoint(it)));
+        // A store that has been restored from a snapshot may not even know the cluster.
+        let is_news = |&it: &StateId| {
+            known.has_missed(it)
+                || matches!(known.saved, Some(Saved::Checkpoint(old)) if self.has_replaced(it, old, known.stop))
+        };
+        let missed = last.filter(is_news).map(|it| noted().unwrap_or(Saved::Checkpoint(it)));
         // A table that was dropped is just what the restore of one table is for.
         let saved =
             missed.or(known.saved).or_else(noted).filter(|&it| !is_for_one_table || it != Saved::NoTables);
@@ -126,7 +151,7 @@ impl Found<'_> {
             Some(Saved::Checkpoint(last))
                 if !newest.is_of_cluster(last.history) && !is_forerunner_of(last) =>
             {
-                Some(format!("is of another cluster than {last}, which this one has saved last"))
+                Some(format!("is of another cluster than {last}, the last that the configuration store knows of"))
             }
             None if let Some(other) = stranger() => {
                 Some(format!("is of another cluster and other disks than {other}"))
@@ -139,11 +164,12 @@ impl Found<'_> {
 
     /// Only then has the later of two clusters taken the other's place.
     fn share_a_disk(self, one: StateId, other: StateId) -> bool {
-        let disks = |state| {
-            let folders = self.0.iter().filter(move |(_, it)| it.state == state);
-            BTreeSet::from_iter(folders.map(|(node, it)| (node, it.path.parent())))
-        };
-        !disks(one).is_disjoint(&disks(other))
+        !self.disks(one).is_disjoint(&self.disks(other))
+    }
+
+    fn disks(self, state: StateId) -> BTreeSet<(SocketAddr, Option<&'a Path>)> {
+        let folders = self.0.iter().filter(|(_, it)| it.state == state);
+        folders.map(|(node, it)| (*node, it.path.parent())).collect()
     }
 
     /// The checkpoint that `newest` would displace without anybody's having chosen so: nobody has restored one into its

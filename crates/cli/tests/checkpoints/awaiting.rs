@@ -4,6 +4,7 @@ use std::process::Child;
 use std::time::Duration;
 
 use farline::{Client, Error};
+use farline_admin::Stage;
 use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::model::job::Saved;
@@ -101,15 +102,62 @@ fn a_stop_saves_a_users_table_that_is_named_like_a_restores() {
     assert!(json(&mut lab.farline("stop"))["checkpoint"]["name"].is_string());
 }
 
-/// Makes it as if the store had been away ever since it recorded this checkpoint.
-fn turn_the_record_back(lab: &Lab, checkpoint: &str) {
+fn amend_the_store(lab: &Lab, change: impl Fn(&mut Configuration)) {
     let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
     wait_until("it is written", || {
         let (version, bytes) = store.read_proven().unwrap();
         let mut stored = Configuration::from_stored(&bytes.unwrap()).unwrap();
-        stored.saved = Some(Saved::Checkpoint(checkpoint.parse().unwrap()));
+        change(&mut stored);
         store.swap_sealed(version, &stored.to_stored()).unwrap().is_some()
     });
+}
+
+/// Makes it as if the store had been away ever since it recorded this checkpoint.
+fn turn_the_record_back(lab: &Lab, checkpoint: &str) {
+    amend_the_store(lab, |stored| stored.saved = Some(Saved::Checkpoint(checkpoint.parse().unwrap())));
+}
+
+/// A cluster is stopped, runs the `commands`, and is stopped again. It then starts with the store as the first stop left it.
+fn with_a_stop_forgotten(commands: &[&str]) -> (Lab, Vec<Child>) {
+    let (lab, mut nodes) = serving();
+    let early = json(&mut lab.farline("checkpoint"))["name"].take();
+    succeed(&mut lab.farline("stop"));
+    let (_, snapshot) = lab.name().parse::<ClusterName>().unwrap().config_store().read_proven().unwrap();
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    for command in commands.iter().chain(&["stop"]) {
+        succeed(&mut lab.farline(&command.replace("EARLY", early.as_str().unwrap())));
+    }
+    amend_the_store(&lab, |stored| *stored = Configuration::from_stored(snapshot.as_ref().unwrap()).unwrap());
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    (lab, nodes)
+}
+
+const UPDATE: &str = "update graph 7.label=43";
+
+#[test]
+fn an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last() {
+    for commands in [
+        ["restore --checkpoint EARLY", UPDATE],
+        ["restore --empty", "table create other --records 9 label:u64"],
+        ["restore", "table drop graph"],
+    ] {
+        let (lab, _nodes) = with_a_stop_forgotten(&commands);
+        wait_until("it leaves the choice to the operator", || {
+            let stage = farline_admin::stage(&lab.name().parse().unwrap(), lab.map().members[0].address);
+            assert!(!matches!(stage, Ok(Stage::Due { .. })), "after {commands:?}");
+            matches!(stage, Ok(Stage::Serving { is_empty: true, .. }))
+        });
+    }
+}
+
+#[test]
+fn a_plain_restore_takes_the_last_stop_though_the_store_has_forgotten_it() {
+    let removing = ["restore", "checkpoint --keep 1", UPDATE];
+    for commands in [&["restore", UPDATE][..], &["restore --checkpoint EARLY", UPDATE], &removing] {
+        let (lab, _nodes) = with_a_stop_forgotten(commands);
+        succeed(&mut lab.farline("restore"));
+        assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
+    }
 }
 
 #[test]

@@ -553,3 +553,32 @@ fn a_salvage_goes_on_from_a_node_that_trails_and_says_first_that_every_record_wo
     replenish(&mut cluster, 3);
     assert_serves(cluster.name());
 }
+
+#[test]
+fn the_checkpoint_from_before_a_second_loss_stays_and_later_ones_do_not_pile_up() {
+    let mut cluster = cluster_with(Plan::default());
+    Tally::create(&mut patient_client(&cluster), 1000);
+    let (mut lost, mut taken) = (0, Vec::new());
+    for checkpoints in [1, 2] {
+        let before = wait_until_whole(cluster.name(), 5);
+        let shard = before.shard_ids().find(|&it| before.losses.iter().all(|loss| loss.from.shard != it));
+        let holders = before.complete_replicas(shard.unwrap());
+        let gone = Vec::from_iter(holders.map(|it| before.members[it.index()].clone()));
+        kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+        let count = give_up(&cluster, &gone, &["--confirm-ended"])["lost_records"]["tally"].as_u64().unwrap();
+        assert!(count > std::mem::replace(&mut lost, count));
+        replenish(&mut cluster, 5);
+        for _ in 0..checkpoints {
+            wait_until("every member has saved its part", || {
+                wait_until_whole(cluster.name(), 5);
+                let report = json(farline(&cluster).args(["checkpoint", "--keep", "1"]));
+                let is_full = report["short_shards"] == 0 && report["absent"] == serde_json::json!([]);
+                taken.extend(is_full.then(|| report["name"].as_str().unwrap().to_owned()));
+                is_full
+            });
+        }
+    }
+    let kept = farline_admin::checkpoints(cluster.name(), &[]).unwrap().checkpoints;
+    let are_kept = taken.iter().map(|name| kept.iter().any(|it| it.name == *name));
+    assert_eq!(Vec::from_iter(are_kept), [true, false, true]);
+}

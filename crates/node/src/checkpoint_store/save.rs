@@ -139,11 +139,12 @@ impl Writer<'_> {
 
 /// The tables that farline has made for one owner are of use only together, so all count as damaged if one is.
 fn saved_tables(scan: &Scan) -> Vec<TableSpec> {
-    let owners = Vec::from_iter(scan.damaged.iter().filter_map(|entry| owner_of(&entry.spec)));
+    let owners = Vec::from_iter(scan.damaged.iter().filter_map(|(entry, _)| owner_of(&entry.spec)));
     let mut tables = Vec::from_iter(scan.tables.iter().map(|entry| entry.spec.clone()));
     for (index, entry) in scan.tables.iter().enumerate() {
-        if scan.damaged.contains(entry) || owner_of(&entry.spec).is_some_and(|it| owners.contains(&it)) {
-            damaged::make_copy(&mut tables, index);
+        let lost = scan.damaged.iter().find(|(it, _)| it == entry).map(|&(_, count)| count);
+        if lost.is_some() || owner_of(&entry.spec).is_some_and(|it| owners.contains(&it)) {
+            damaged::make_copy(&mut tables, index, lost.unwrap_or(0));
         }
     }
     tables

@@ -261,6 +261,10 @@ impl Metadata {
             stop: None,
             ..self.clone()
         };
+        // An empty table may have grown, and would pass for whole. One lost record stands for all that it may have had.
+        for (&table, _) in self.tables.iter().filter(|(_, entry)| entry.shape.record_count == 0) {
+            metadata.record(&Event::Grow(table, 1));
+        }
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
             let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: cut.0 };

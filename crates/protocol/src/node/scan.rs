@@ -111,8 +111,8 @@ pub struct Scan {
     pub restored_from: Option<StateId>,
     /// Its tables, by rising id.
     pub tables: Vec<Arc<TableEntry>>,
-    /// Those that have lost records, which are not visited.
-    pub damaged: Vec<Arc<TableEntry>>,
+    /// Those that have lost records, each with how many. Those records are not visited.
+    pub damaged: Vec<(Arc<TableEntry>, u64)>,
     /// The shards of which this node is a complete replica, in rising order.
     pub shards: Vec<ShardId>,
     /// One for each table and shard, in the order of the scan.

@@ -274,7 +274,8 @@ impl Tables {
             let tables = metadata.tables.values().cloned().zip(regions).collect();
             let mut scan = Scan::new(state, tables, shards.collect(), HANDED_BYTES_MAX / 8);
             scan.restored_from = restored_from;
-            scan.damaged = scan.tables.iter().filter(|entry| losses.affect(entry.shape)).cloned().collect();
+            let damaged = scan.tables.iter().filter(|entry| losses.affect(entry.shape));
+            scan.damaged = damaged.map(|entry| (Arc::clone(entry), losses.lost_count(entry.shape))).collect();
             (scan.lost, scan.rescued) = (lost, metadata.rescued.clone());
             self.handover = Some(Arc::clone(&scan.handover));
             Ok(Box::new(scan))

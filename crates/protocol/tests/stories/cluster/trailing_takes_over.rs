@@ -232,8 +232,29 @@ fn a_checkpoint_counts_as_damaged_after_a_salvage_that_may_have_lost_tables_of_w
     let Command::Scan(scan) = super::scans::SCAN else { unreachable!("it scans") };
     rig.command(Command::Scan(ScanCommand { save: true, ..scan }));
     let [scan] = &rig.host(3).scans[..] else { panic!("one scan was ordered") };
-    let damaged = Vec::from_iter(scan.damaged.iter().map(|entry| &entry.spec.name));
+    let damaged = Vec::from_iter(scan.damaged.iter().map(|(entry, _)| &entry.spec.name));
     assert_eq!(damaged, [farline_protocol::model::metadata::UNKNOWN_TABLES]);
+}
+
+#[test]
+fn a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage() {
+    let mut rig = Rig::new(4);
+    let table = rig.create(0).table;
+    rig.run(200);
+    rig.freeze(3);
+    rig.run_until(2000, |rig| !rig.is_active(3));
+    rig.command(Command::Grow(table, 1000));
+    [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+    rig.thaw(3);
+    rig.run(4000);
+    rig.give_up_the_missing(3);
+    [5, 6].into_iter().for_each(|node| rig.start(node));
+    rig.run_until_calm();
+    let shape = rig.describe().tables[0].shape;
+    assert_eq!(shape.record_count, 1);
+    assert_eq!(rig.read_at(shape, [0], None), Err(Failure::Lost(table, 0)));
+    let growth = rig.command(Command::Grow(table, 1000));
+    assert!(matches!(growth, Response::Rejected(_)), "{growth:?}");
 }
 
 /// Every operation waits for the shards that it has to serve alone, and for no others.
