@@ -8,6 +8,6 @@
 
 **Fix.** It also holds back if a later cluster has saved anything on one of that checkpoint's disks, or has left a note of a sequel in its folder. `status` names the disks' last checkpoint if that is not the awaited one.
 
-**Test.** `an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last` in `crates/cli/tests/checkpoints/awaiting.rs` has all three cases.
+**Test.** `an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last` in `crates/cli/tests/checkpoints/awaiting.rs` and the test after it have the three cases.
 
-**Cost.** The disks are listed before every such restore. If an unrelated cluster has saved to a stopped cluster's data directory, the operator must name the checkpoint, since that looks just like `restore --empty` and a restored etcd.
+**Cost.** The machine that restores lists the disks once more. To have every machine do so at each look was dropped, since that grows with the square of their number. If an unrelated cluster has saved to a stopped cluster's data directory, the operator must name the checkpoint, since that looks just like `restore --empty` and a restored etcd.

@@ -4,7 +4,7 @@ use std::process::Child;
 use std::time::Duration;
 
 use farline::{Client, Error};
-use farline_admin::Stage;
+use farline_admin::{Resumer, Stage};
 use farline_config::ClusterName;
 use farline_protocol::map::Configuration;
 use farline_protocol::model::job::Saved;
@@ -139,7 +139,6 @@ fn an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last() {
     for commands in [
         ["restore --checkpoint EARLY", UPDATE],
         ["restore --empty", "table create other --records 9 label:u64"],
-        ["restore", "table drop graph"],
     ] {
         let (lab, _nodes) = with_a_stop_forgotten(&commands);
         wait_until("it leaves the choice to the operator", || {
@@ -148,6 +147,14 @@ fn an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last() {
             matches!(stage, Ok(Stage::Serving { is_empty: true, .. }))
         });
     }
+}
+
+#[test]
+fn nor_are_tables_that_were_dropped_before_a_stop_which_the_store_has_forgotten() {
+    let (lab, _nodes) = with_a_stop_forgotten(&["restore", "table drop graph"]);
+    let name = json(&mut lab.farline("status"))["awaited"]["checkpoint"].take();
+    let turn = Resumer::default().take_turn(&lab.name().parse().unwrap(), name.as_str().unwrap(), |_| {});
+    assert!(turn.unwrap_err().to_string().contains("a cluster has run since"));
 }
 
 #[test]
