@@ -186,6 +186,17 @@ fn two_of_three_members_that_turn_slow_give_way_to_nodes_that_wait_to_join() {
     });
 }
 
+/// Each change of map takes several trips to the slow one, so none must follow hard upon another.
+#[test]
+fn a_slow_member_among_the_last_three_keeps_nobody_waiting_while_a_fourth_is_given_up() {
+    let script: Script = include_str!("failed-once/63043.ron").parse().unwrap();
+    require_runs_pass((100..400).chain([1915, 1990]), |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        strictly(run(&script, Detail::Quiet))
+    });
+}
+
 #[test]
 fn a_seed_that_once_waited_outside_the_envelope_is_served_in_time() {
     require_runs_pass([5_000_700_031].into_iter(), |seed| strictly(quietly(seed)));

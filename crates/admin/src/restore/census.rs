@@ -183,6 +183,7 @@ pub fn probe(map: (u64, Epoch)) -> Request {
         is_witness: false,
         rank: None,
         has_just_woken: false,
+        needs_other_judges: false,
         spread_us: 0,
         floors: None,
         obstacle: None,

@@ -37,6 +37,7 @@ impl Wire {
             is_witness: false,
             rank: None,
             has_just_woken: false,
+            needs_other_judges: false,
             spread_us: 0,
             floors: None,
             obstacle: None,

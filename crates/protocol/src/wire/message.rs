@@ -463,6 +463,8 @@ pub struct Probe {
     pub rank: Option<u16>,
     /// Whether it has hardly run since a long pause.
     pub has_just_woken: bool,
+    /// Whether the sender is too far from all the members to judge them, so that they should be monitors too.
+    pub needs_other_judges: bool,
     /// How much longer than is usual it takes to hear from all members. One that becomes a monitor begins with that.
     pub spread_us: u32,
     /// From the sequencer: how much of the log can go.
@@ -508,6 +510,10 @@ pub struct Status {
     pub is_prefaulting: bool,
     /// Whether it finds by its own clock that it only runs now and then.
     pub is_starved: bool,
+    /// How far it finds the nearest other machine.
+    pub distance: Distance,
+    /// The witnesses that it has lately found late.
+    pub late_witnesses: Vec<NodeId>,
     /// Whether it is a monitor that wants a new map.
     pub wants_change: bool,
     /// Whether it has proposed one, and is only waiting for nodes that respond.
@@ -521,6 +527,18 @@ pub struct Status {
     pub is_log_overdue: bool,
     /// From a witness that has watched for long enough: by how many microseconds each witness is later than the best member.
     pub witnesses_lateness_us: Vec<u32>,
+}
+
+/// How far a node is from the nearest other machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Distance {
+    /// It does not probe, or the responses vary too much to tell.
+    #[default]
+    Unclear,
+    /// Some machine responds quickly.
+    Near,
+    /// Every machine steadily takes long.
+    Remote,
 }
 
 /// How far a node came in the old epoch.

@@ -3,7 +3,7 @@
 //! It takes a free or stale lock by CAS. One that a writer holds it marks as wanted, also by CAS, and
 //! the applier then hands it over instead of freeing it. So it waits for each lock at most one commit.
 
-use crate::model::ids::{BatchNumber, Incarnation, TableId};
+use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, TableId};
 use crate::model::slot::{LOCK_OFFSET, Lock};
 use crate::model::table::Place;
 use crate::node::context::{Role, Shared, purpose};
@@ -29,7 +29,8 @@ const FREED_PER_BATCH: usize = 1 << 14;
 /// on the node's thread.
 const ROUND_WORDS_MAX: usize = 1 << 18;
 /// A mark succeeds only if the lock has the holder that was last seen. A hot one changes hands before the slowest member has
-/// answered a round, so each member is asked again as soon as it has answered itself, so often in all.
+/// answered a round, so each member is asked again as soon as it has answered itself, so often in all. The slowest
+/// is not, since the next round can ask it the same, and for all the other locks too.
 const TRIES_PER_ROUND: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,10 +38,11 @@ pub struct HoldingIndex(u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    /// The lock word held `found` when last seen, and has had that holder since `since`.
+    /// The lock word held `found` when last seen, and has had that holder from `since` to `until` at least.
     Sought {
         found: Lock,
         since: Option<Duration>,
+        until: Duration,
     },
     Held,
     /// A batch will free it, and it must not be taken for held until that batch's cut has closed.
@@ -88,6 +90,10 @@ pub struct Holdings {
     /// The round of CASes that is under way.
     serial: Option<u32>,
     unanswered: usize,
+    /// When it began, by the clock that times the writers.
+    began: Duration,
+    /// The members that have yet to answer any of it.
+    awaited: Vec<MemberIndex>,
     fanout: Fanout,
     /// For each holding that is still in the round, the CAS that was sent.
     swaps: HashMap<u32, (Lock, Lock)>,
@@ -113,7 +119,7 @@ fn swap_for(
     if found.is_wanted() { (Lock::FREE, mine) } else { (found, found.wanted()) }
 }
 
-const UNSEEN: State = State::Sought { found: Lock::FREE, since: None };
+const UNSEEN: State = State::Sought { found: Lock::FREE, since: None, until: Duration::ZERO };
 
 impl Holdings {
     pub fn new(combiner: Incarnation) -> Holdings {
@@ -131,6 +137,8 @@ impl Holdings {
             failed: false,
             serial: None,
             unanswered: 0,
+            began: Duration::ZERO,
+            awaited: Vec::new(),
             fanout: Fanout::default(),
             swaps: HashMap::default(),
             tries: Vec::new(),
@@ -294,9 +302,11 @@ impl Holdings {
         self.unanswered = 0;
     }
 
-    pub fn holders_waited_for_since(&self, moment: Duration) -> Vec<Incarnation> {
+    /// The writers that are known to have kept a lock from it for so `long`. Where trips are slow, they may well have
+    /// handed it over since it was last seen, so that time does not count.
+    pub fn holders_waited_for(&self, long: Duration) -> Vec<Incarnation> {
         let stuck = |index: &HoldingIndex| match self.all[index.0 as usize].state {
-            State::Sought { found, since: Some(since) } if since <= moment => Some(found.holder()),
+            State::Sought { found, since: Some(since), until } if until.saturating_sub(since) >= long => Some(found.holder()),
             _ => None,
         };
         self.sought.iter().filter_map(stuck).collect::<BTreeSet<_>>().into_iter().collect()
@@ -335,7 +345,7 @@ impl Holdings {
             && let Some(&HoldingIndex(index)) = self.sought.get(looked_at)
         {
             looked_at += 1;
-            let Holding { place, state: State::Sought { found, since }, .. } = &mut self.all[index as usize]
+            let Holding { place, state: State::Sought { found, since, .. }, .. } = &mut self.all[index as usize]
             else {
                 continue;
             };
@@ -359,6 +369,9 @@ impl Holdings {
         let serial = *self.serial.insert(shared.serials.take(purpose::LOCK));
         self.unanswered = self.fanout.parts().len();
         self.next_round = super::pace::next_round(shared.now, role, self.unanswered);
+        self.began = running;
+        self.awaited.clear();
+        self.awaited.extend(self.fanout.parts().iter().map(|part| part.member));
         self.tries.clear();
         self.tries.resize(self.unanswered, 0);
         for position in 0..self.unanswered {
@@ -380,7 +393,7 @@ impl Holdings {
             outbox.request(role.peer(part.member), role.map.member_key(), tag),
         );
         for (index, offset) in part.items.iter().zip(&part.offsets) {
-            if let (Some(swap), State::Sought { found, since }) =
+            if let (Some(swap), State::Sought { found, since, .. }) =
                 (self.swaps.get_mut(index), &mut self.all[*index as usize].state)
             {
                 *swap = swap_for(*found, since, self.mine, writers);
@@ -399,6 +412,8 @@ impl Holdings {
         }
         assert!(self.unanswered > 0, "a round of CASes got more responses than it made requests");
         self.unanswered -= 1;
+        let member = self.fanout.parts()[label.part].member;
+        self.awaited.retain(|&other| other != member);
         let Some(words) = words else {
             (self.failed, self.polls) = (true, 0);
             self.next_poll = self.next_poll.min(now + POLL_INTERVAL);
@@ -418,9 +433,9 @@ impl Holdings {
                 holding.slot = slot.to_vec();
                 won = true;
                 self.list_if_idle(HoldingIndex(index));
-            } else if let State::Sought { found, since } = &mut holding.state {
+            } else if let State::Sought { found, since, until } = &mut holding.state {
                 *since = since.filter(|_| found.wanted() == now_holds.wanted());
-                *found = now_holds;
+                (*found, *until) = (now_holds, self.began);
             }
             if now_holds == self.mine || now_holds.is_wanted() {
                 self.swaps.remove(&index);
@@ -428,7 +443,7 @@ impl Holdings {
                 has_unmarked = true;
             }
         }
-        if has_unmarked && self.tries[label.part] < TRIES_PER_ROUND {
+        if has_unmarked && self.tries[label.part] < TRIES_PER_ROUND && !self.awaited.is_empty() {
             self.follow_ups.push(label.part);
             self.unanswered += 1;
         }

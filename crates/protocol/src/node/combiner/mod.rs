@@ -152,8 +152,8 @@ impl Combiner {
         self.holdings.forget_table(table);
     }
 
-    pub fn holders_waited_for_since(&self, moment: Option<Duration>) -> Vec<Incarnation> {
-        moment.map_or(Vec::new(), |moment| self.holdings.holders_waited_for_since(moment))
+    pub fn holders_waited_for(&self, long: Duration) -> Vec<Incarnation> {
+        self.holdings.holders_waited_for(long)
     }
 
     /// C8: tells `pursue` its last batch that is in memory everywhere, and learns the last that may go in a cut.

@@ -39,12 +39,14 @@ pub struct Gauge {
     responded: Option<Time>,
     charged_until: Time,
     /// How long its last response took.
-    latest: Duration,
+    pub latest: Duration,
     /// How much one response time differs from the one before, as RTP measures it.
     jitter: Duration,
     delay: Duration,
     /// Nothing listens at its address. That is not slowness, and must not make a node that is slow pass for usual.
     pub is_refusing: bool,
+    /// It says that it is far from all others, and must not make those like it pass for usual.
+    pub is_remote: bool,
 }
 
 impl Gauge {
@@ -84,6 +86,11 @@ impl Gauge {
     /// that reaches the limit.
     pub fn silence_of_slowness(&self) -> Duration {
         (SILENCE_LIMIT + self.leeway()).min(4 * self.leeway())
+    }
+
+    /// How much of that is not chance. Distance makes responses long, and overload makes them vary too.
+    pub fn steady_part(&self) -> Duration {
+        self.latest.saturating_sub(JITTER_MEMORY / 2 * self.jitter)
     }
 
     /// How long it takes to respond, as far as is known.
@@ -158,13 +165,20 @@ impl Delays {
         pick: impl Fn(Duration, &mut [Duration]) -> Duration,
     ) -> Duration {
         let best = |nodes: &Vec<usize>| {
-            nodes.iter().map(|&node| &self.gauges[node]).filter(|gauge| !gauge.is_refusing).map(&figure).min()
+            nodes
+                .iter()
+                .map(|&node| &self.gauges[node])
+                .filter(|it| !it.is_refusing && !it.is_remote)
+                .map(&figure)
+                .min()
         };
+        // The best of all is this node's own machine, which is no measure for another.
+        let least_rank = usize::from(self.gauges.iter().any(|it| it.is_remote));
         let of_list = |machines: &Vec<Vec<usize>>| {
             self.scratch.clear();
             self.scratch.extend(machines.iter().filter_map(best));
             let last = self.scratch.len().checked_sub(1)?;
-            let rank = (last * 3 / 4).min(last.saturating_sub(3)).max(last / 2);
+            let rank = (last * 3 / 4).min(last.saturating_sub(3)).max(last / 2).max(least_rank.min(last));
             let (_, &mut usual, worse) = self.scratch.select_nth_unstable(rank);
             Some(pick(usual, worse))
         };

@@ -20,6 +20,7 @@ impl FailureDetector {
         self.log_budget.renew(shared.clock.now);
         self.find_broken_links(shared);
         self.find_shut_members(shared.me.id);
+        self.judge_distance(shared);
         self.make_allowances(shared);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());

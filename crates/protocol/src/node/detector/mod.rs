@@ -2,9 +2,11 @@
 //!
 //! The three witnesses probe, each of them every member and applicant. The sequencer also times the cuts.
 //! This file probes, and keeps what has been `observed` of each node. `judging` gives the verdicts, by the clock of `rounds`
-//! if the monitor is overloaded. `links` finds the links that are down, and `pace` times the members that trail.
+//! if the monitor is overloaded. `links` finds the links that are down, `distance` the machines that are far from all others,
+//! and `pace` times the members that trail.
 //! A verdict costs little and may be wrong, since a member that is set aside keeps all that it has.
 
+mod distance;
 mod judging;
 mod links;
 mod log_budget;
@@ -24,7 +26,7 @@ use crate::timing::{
     CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_INTERVAL_MAX,
     PROBE_SPACING, RELAPSE_IN_A_CROWD, RELAPSE_WITHIN, RETURN_INTERVAL, rest_after,
 };
-use crate::wire::message::{self, Probe, Request, Response, Status};
+use crate::wire::message::{self, Distance, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
@@ -53,6 +55,8 @@ pub struct FailureDetector {
     log_budget: LogBudget,
     /// How long a machine that is well takes to respond.
     pub usual: Duration,
+    /// This node's own.
+    pub distance: Distance,
     is_probing: bool,
     can_move_roles: bool,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
@@ -72,6 +76,7 @@ impl FailureDetector {
             let was_late = former.is_some_and(|former| map.cause(former) == Some(Cause::Late));
             old.sequencers_forgiven_at.max(now) + RELAPSE_WITHIN * u32::from(was_late)
         });
+        let distance = old.as_ref().map(|old| old.distance).unwrap_or_default();
         let log_budget = old.as_ref().map(|old| old.log_budget).unwrap_or_default();
         let mut known: Vec<_> =
             old.into_iter().flat_map(|old| old.nodes.into_iter().zip(old.probes.gauges)).collect();
@@ -109,6 +114,7 @@ impl FailureDetector {
             rounds,
             log_budget,
             usual,
+            distance,
             is_probing: was_probing == Some(true),
             sequencers_forgiven_at,
             slack_for_copying,
@@ -212,6 +218,7 @@ impl FailureDetector {
     pub fn rest(&mut self, now: Time) {
         if std::mem::take(&mut self.is_probing) {
             self.shut_to.clear();
+            self.distance = Distance::Unclear;
             let fresh = |(observed, _): (Observed, Gauge)| {
                 (
                     Observed { returned_at: observed.returned_at, ..Observed::new(observed.member) },

@@ -128,6 +128,11 @@ impl Observed {
         self.complained_of_at.is_some_and(|moment| now < moment + PROBATION)
     }
 
+    /// The verdict on a node that is steadily a little slow comes and goes, and this does not.
+    pub fn has_lately_been_late(&self, now: Time) -> bool {
+        self.late_at.is_some_and(|moment| now < moment + DELAY_MEMORY)
+    }
+
     pub fn has_lately_stalled(&self, now: Time) -> bool {
         self.stalled_at.is_some_and(|moment| now < moment + PROBATION)
     }

@@ -90,6 +90,8 @@ pub struct Reconfiguration {
     heard_witness_at: Option<Time>,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
+    /// And until when it is a monitor because a witness is too far away to judge.
+    judges_until: Time,
     /// The count of changes to tables when the map opened.
     table_changes: u64,
     next_tick: Time,
@@ -121,6 +123,7 @@ impl Reconfiguration {
             probed_at: Time::ZERO,
             heard_witness_at: None,
             probes_until: Time::ZERO,
+            judges_until: Time::ZERO,
             table_changes: 0,
             next_tick: Time::ZERO,
             next_application: Time::ZERO,

@@ -85,7 +85,9 @@ impl View<'_> {
             }
             Reason::UnsealedHaveStopped => self.still_unsealed() != map.unsealed,
             Reason::OnlyLateReplicas => map.can_relieve(&self.late(chosen), tables.shard_bytes),
-            Reason::SequencerIsLate => self.can_spare_take_the_cuts(),
+            Reason::SequencerIsLate => {
+                self.can_spare_take_the_cuts() || self.can_near_witness_take_the_cuts()
+            }
             Reason::ReplicasHaveCaughtUp => self.have_replicas_caught_up(),
             Reason::MemberIsUnneeded => {
                 members.any(|it| self.has_ended(it.index()) || map.can_let_go(it, self.floor))
@@ -110,22 +112,34 @@ impl View<'_> {
     }
 
     /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
-    /// what stops the clients or slows their every step, or to begin a rebuild.
+    /// what stops the clients or slows their every step, or to begin a rebuild. But if a late member has to stay, each change
+    /// takes several trips to it, and two in a row would use up the 5 s. Then a rebuild waits too.
     fn can_wait(&self, chosen: &[bool]) -> bool {
         let is_only_late =
             |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
+        let is_slow = !self.late(chosen).is_empty();
         let is_pressing = |node: usize| {
             let is_newly_lost = self.detector.nodes[node].is_lost
+                && (self.is_active(node) || !is_slow)
                 && self.map().cause(MemberIndex(node as u16)) != Some(Cause::Lost);
             is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
         };
-        self.does_sequencer_say(|it| it.is_settling)
+        self.statuses[self.map().sequencer().index()].map_or(is_slow, |it| it.is_settling)
             && self.map().takes_updates()
             && self.log_percent() < 100
             && self.hopeless().is_none()
             && !self.is_half_changed()
             && !self.can_spare_take_the_cuts()
             && !(0..self.map().members.len()).any(is_pressing)
+    }
+
+    /// Whether the sequencer is remote, and some witness is prompt. Distance does not pass on with the cuts, as overload does.
+    fn can_near_witness_take_the_cuts(&self) -> bool {
+        let (map, is_prompt) = (self.map(), |it: &MemberIndex| self.fitness(it.index()) == Fitness::Wanted);
+        map.makes_cuts()
+            && self.detector.is_remote(map.sequencer())
+            && !is_prompt(&map.sequencer())
+            && map.witnesses().iter().any(is_prompt)
     }
 
     /// The others' new replicas may be what lets a late member step aside, so they do not wait for its own.

@@ -2,6 +2,7 @@
 
 use super::Reconfiguration;
 use super::selection::View;
+use super::turns::late_witnesses;
 use crate::Time;
 use crate::map::{Map, Member};
 use crate::model::activity::Observation;
@@ -9,6 +10,7 @@ use crate::model::ids::NodeId;
 use crate::node::context::Shared;
 use crate::node::detector::FailureDetector;
 use crate::node::replica::Replica;
+use crate::timing::SILENCE_LIMIT;
 use crate::wire::message::{Probe, Status};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -39,6 +41,8 @@ impl Reconfiguration {
             applicants: self.detector.iter().flat_map(FailureDetector::applicants).collect(),
             is_prefaulting: shared.prefaulting,
             is_starved: shared.clock.is_starved(),
+            distance: self.detector.as_ref().map(|it| it.distance).unwrap_or_default(),
+            late_witnesses: self.detector.iter().flat_map(|it| late_witnesses(shared.clock.now, it)).collect(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
             cannot_vouch: replica.map().is_some_and(|map| is_outdated(map))
@@ -61,6 +65,9 @@ impl Reconfiguration {
             // Witnesses that may be unable to change the map must not keep the members that are well from watching.
             if !probe.has_just_woken {
                 self.probed_at = shared.clock.now;
+            }
+            if probe.needs_other_judges {
+                self.judges_until = shared.clock.now + SILENCE_LIMIT;
             }
             if !self.is_monitor {
                 self.obstacle = probe.obstacle;

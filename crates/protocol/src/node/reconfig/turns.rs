@@ -2,9 +2,11 @@
 
 use super::selection::View;
 use super::stall::Stall;
+use crate::Time;
 use crate::map::{COPIES, Map};
 use crate::model::ids::{MemberIndex, NodeId};
 use crate::node::context::Shared;
+use crate::node::detector::{FailureDetector, Observed};
 use crate::node::replica::Replica;
 use crate::timing::{MINORITY_DELAY, TURN};
 use std::time::Duration;
@@ -13,6 +15,24 @@ use std::time::Duration;
 pub(super) fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
     let is_active = map.index_of(me).is_some_and(|me| map.is_active(me));
     replica.has_metadata() && (is_active || !map.makes_cuts())
+}
+
+/// What this node tells the other monitors, since a witness may be unable to see that it is late.
+pub(super) fn late_witnesses(now: Time, detector: &FailureDetector) -> impl Iterator<Item = NodeId> {
+    witnesses(detector).filter(move |it| it.has_lately_been_late(now)).map(|it| it.member.id)
+}
+
+fn witnesses(detector: &FailureDetector) -> impl Iterator<Item = &Observed> {
+    detector.map.witnesses().iter().map(|witness| &detector.nodes[witness.index()])
+}
+
+/// Whether another witness finds `me` late, and not the other way round. One slow link would look alike from both ends.
+/// So this monitor is slow to everybody: its news is old, and it would keep the members sealed for long.
+fn is_found_late(view: &View, me: NodeId) -> bool {
+    witnesses(view.detector).any(|it| {
+        !it.has_lately_been_late(view.now)
+            && it.status.as_ref().is_some_and(|status| status.late_witnesses.contains(&me))
+    })
 }
 
 /// How long this monitor leaves a change to the others, or `None` if it is not for it to make.
@@ -29,8 +49,10 @@ pub(super) fn turn(
     // What only another witness has seen may be the fault of that witness, or of one link.
     let sequencer = map.sequencer().index();
     let ends_a_shortage = !map.makes_cuts() && view.machines(chosen) >= COPIES;
+    // A starved coordinator would take one step in each of its turns. A remote one cannot tell who else is.
+    let is_unfit = |member: MemberIndex| view.is_starved(member) || view.detector.is_remote(member);
     let is_sequencer_unfit =
-        !chosen[sequencer] || view.is_starved(map.sequencer()) || view.can_spare_take_the_cuts();
+        !chosen[sequencer] || is_unfit(map.sequencer()) || view.can_spare_take_the_cuts();
     let is_urgent = is_sequencer_unfit || view.is_half_changed() || ends_a_shortage;
     if me.index() != sequencer && !is_urgent && !view.statuses[sequencer]?.wants_change {
         return None;
@@ -38,7 +60,7 @@ pub(super) fn turn(
     let others = map.witnesses().iter().copied().filter(|witness| witness.index() != sequencer);
     let before_me = [map.sequencer()].into_iter().chain(others).take_while(|&witness| witness != me);
     let is_passed_over = |witness: MemberIndex| {
-        view.is_starved(witness)
+        is_unfit(witness)
             || (view.can_spare_take_the_cuts()
                 && map.placement(map.witness_shard).serving().contains(&witness))
     };
@@ -58,9 +80,6 @@ pub(super) fn turn(
     if stops_cuts && view.alone_misses_the_sequencer(me, chosen) && stall.is_sequencer_content(view.now) {
         return None;
     }
-    // A starved coordinator would take one step in each of its turns.
-    Some(
-        TURN * turns as u32
-            + if is_minority || view.is_starved(me) { MINORITY_DELAY } else { Duration::ZERO },
-    )
+    let lets_others_try = is_minority || is_unfit(me) || is_found_late(view, shared.me.id);
+    Some(TURN * turns as u32 + if lets_others_try { MINORITY_DELAY } else { Duration::ZERO })
 }

@@ -20,8 +20,10 @@ impl Reconfiguration {
         let me = map.index_of(shared.me.id);
         let is_witness = me.is_some_and(|me| map.witnesses().contains(&me));
         // An applicant proposes nothing. But after a power cut there is nobody else to say what the cluster waits for.
-        self.is_monitor =
-            is_witness || self.proposal.is_some() || now >= self.probed_at + deputies::patience(self.rank);
+        self.is_monitor = is_witness
+            || self.proposal.is_some()
+            || now < self.judges_until
+            || now >= self.probed_at + deputies::patience(self.rank);
         self.heard_witness_at.take_if(|moment| now >= *moment + SILENCE_LIMIT);
         self.bootstrap.answer_roll_call(shared, &mut self.store);
         let may_be_left_behind = self.obstacle.is_some() || now >= self.probed_at + SILENCE_LIMIT;
@@ -89,6 +91,7 @@ impl Reconfiguration {
                 // One that cannot use the store is as little to be counted on.
                 has_just_woken: shared.clock.has_just_woken()
                     || (self.wanting_since.is_some() && self.store.is_out_of_reach(shared.now)),
+                needs_other_judges: detector.needs_other_judges(shared),
                 spread_us: detector.spread().as_micros() as u32,
                 floors,
                 obstacle: self.obstacle.clone(),

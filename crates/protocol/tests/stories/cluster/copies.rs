@@ -57,6 +57,7 @@ fn a_follower_whose_log_is_gone_copies_again_but_never_while_it_is_sealed() {
                 is_witness: true,
                 rank: None,
                 has_just_woken: false,
+                needs_other_judges: false,
                 spread_us: 0,
                 floors,
                 obstacle: None,

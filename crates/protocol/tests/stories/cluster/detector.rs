@@ -107,14 +107,15 @@ fn where_every_machine_is_erratic_a_short_pause_is_no_evidence_but_a_long_one_is
 }
 
 #[test]
-fn two_slow_machines_of_five_trail_but_three_are_what_is_usual() {
-    for (slow, trailing) in [(&[2, 5][..], &[2, 5][..]), (&[3, 4, 5], &[])] {
+fn two_slow_machines_of_five_trail_and_no_more_if_three_are_slow() {
+    for slow in [&[2, 5][..], &[3, 4, 5]] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         slow.iter().for_each(|&node| rig.host(node).lag_ms = 60);
         work(&mut rig, table, 10_000);
-        assert_eq!(rig.ever_trailed(), trailing);
-        assert_eq!(rig.map().active().count(), 5 - trailing.len());
+        let trailing = rig.ever_trailed();
+        assert!(trailing.len() == 2 && trailing.iter().all(|it| slow.contains(it)), "{trailing:?} trailed");
+        assert_eq!(rig.map().active().count(), 3);
     }
 }
 

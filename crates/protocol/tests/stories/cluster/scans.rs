@@ -36,6 +36,7 @@ fn a_scan_visits_each_record_once_though_its_shard_is_copied_again() {
         is_witness: true,
         rank: None,
         has_just_woken: false,
+        needs_other_judges: false,
         spread_us: 0,
         floors,
         obstacle: None,

@@ -84,6 +84,7 @@ fn a_pinned_snapshot_is_not_read_from_a_replica_that_was_copied_since() {
                 is_witness: true,
                 rank: None,
                 has_just_woken: false,
+                needs_other_judges: false,
                 spread_us: 0,
                 floors,
                 obstacle: None,

@@ -84,3 +84,77 @@ fn a_sequencer_that_is_far_away_sets_aside_the_others_that_are() {
     rig.run(6000);
     assert!(rig.witnesses()[0] > 3 && rig.map().active().count() == 3);
 }
+
+/// They are most of the machines, so they would pass for usual.
+#[test]
+fn one_map_soon_leaves_the_cuts_to_a_near_machine_however_many_witnesses_are_far() {
+    for (lag_ms, witnesses) in [60, 90, LAG_MS].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+        for first in 0..3 {
+            let mut rig = Rig::with_many_shards(5);
+            let table = rig.create(256);
+            let mut far = rig.witnesses();
+            let others = Vec::from_iter((1..=5).filter(|it| !far.contains(it)));
+            far.rotate_left(first);
+            far[..3 - witnesses].copy_from_slice(&others[..3 - witnesses]);
+            far.iter().for_each(|&node| rig.host(node).lag_ms = lag_ms);
+            rig.run_until(2000, |rig| rig.maps.len() > 1);
+            rig.add(table);
+            rig.run(10_000);
+            assert_eq!((rig.maps.len(), rig.map().active().count()), (2, 3), "{far:?} at {lag_ms} ms");
+            assert!(!far.contains(&rig.witnesses()[0]), "one of {far:?} makes the cuts at {lag_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_sequencer_that_is_far_away_and_has_to_stay_leaves_the_cuts_to_another() {
+    let mut rig = Rig::new(3);
+    let (table, far) = (rig.create(4), rig.witnesses()[0]);
+    rig.host(far).lag_ms = LAG_MS;
+    rig.run_until(2000, |rig| rig.witnesses()[0] != far);
+    rig.add(table);
+    rig.run(10_000);
+    assert_eq!(rig.maps.len(), 2);
+}
+
+#[test]
+fn the_map_stays_if_all_machines_are_far_from_each_other() {
+    for lag_ms in [10, 13, 30, LAG_MS / 2] {
+        let mut rig = Rig::with_many_shards(5);
+        let table = rig.create(256);
+        (1..=5).for_each(|node| rig.host(node).lag_ms = lag_ms);
+        rig.run(10_000);
+        rig.add(table);
+        assert_eq!(rig.maps.len(), 1);
+    }
+}
+
+/// At 20 ms no machine counts as remote. To a far sequencer, the member that trails is only twice as far as is usual.
+#[test]
+fn a_sequencer_that_another_witness_finds_late_takes_no_far_member_back() {
+    for after_ms in (0..1500).step_by(100) {
+        let mut rig = Rig::with_many_shards(5);
+        rig.create(256);
+        let far = rig.witnesses();
+        rig.host(far[0]).lag_ms = 20;
+        rig.run_until(FAILOVER_MS, |rig| !rig.is_active(far[0]));
+        rig.run(after_ms);
+        far.iter().for_each(|&node| rig.host(node).lag_ms = 20);
+        rig.run(6000);
+        assert!(rig.maps[1..].iter().all(|it| it.1.active().count() < 5), "after {after_ms} ms");
+    }
+}
+
+#[test]
+fn a_rebuild_does_not_follow_hard_upon_a_change_of_map_that_needed_a_far_member() {
+    let mut rig = Rig::new(4);
+    let (table, far) = (rig.create(4), rig.witnesses()[0]);
+    rig.freeze(4);
+    rig.run(3500);
+    rig.host(far).lag_ms = 2 * LAG_MS;
+    rig.run_until(FAILOVER_MS, |rig| rig.witnesses()[0] != far);
+    let maps = rig.maps.len();
+    rig.add(table);
+    assert_eq!((rig.maps.len(), rig.cause(4)), (maps, Some(Cause::Late)));
+    rig.run_until(FAILOVER_MS, |rig| rig.cause(4) == Some(Cause::Lost));
+}

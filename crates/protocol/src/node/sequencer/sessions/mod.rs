@@ -151,7 +151,7 @@ impl Sessions {
             draft.combiner.offer_turn(shared.now);
         }
         for writer_id in silent {
-            let awaited = draft.combiner.holders_waited_for_since(Some(self.running));
+            let awaited = draft.combiner.holders_waited_for(Duration::ZERO);
             let has_lock = awaited.contains(&self.writers[&writer_id].incarnation);
             self.evict(
                 shared,
@@ -160,7 +160,7 @@ impl Sessions {
                 if has_lock { Eviction::SilentWithLock } else { Eviction::Silent },
             );
         }
-        for holder in draft.combiner.holders_waited_for_since(self.running.checked_sub(PATIENCE)) {
+        for holder in draft.combiner.holders_waited_for(PATIENCE) {
             // A writer whose petition waits here is not the one who is slow.
             draft
                 .metadata

@@ -10,12 +10,15 @@
 
 use crate::model::ids::WriterId;
 use crate::model::limits::{WRITERS_MAX, cluster_load_bytes, share_bytes};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A longer cut halves the shares, and one of half this length doubles them again.
 const LONG_CUT: Duration = Duration::from_millis(200);
 /// They shrink no further than this, since a slow member or a large update makes cuts long at any load.
 const HALVINGS_MAX: u32 = 4;
+/// A writer is busy if it has over one part in so many of a full share ready. All the others together have next to nothing.
+const BUSY_ONE_IN: usize = 16 << HALVINGS_MAX;
 
 /// No further petition is heard for a cut once its rulings take this much, since the configuration store may have to keep them.
 const RULINGS_BYTES: usize = 64 << 10;
@@ -61,6 +64,8 @@ pub struct Room {
     remainder: usize,
     divisor: usize,
     halvings: u32,
+    /// The writers that have been busy since a cut was last quick with full shares.
+    busy: BTreeSet<WriterId>,
     /// A load is large beyond this.
     small_bytes: usize,
     large_loads: Turns,
@@ -76,6 +81,7 @@ impl Room {
             remainder: 0,
             divisor: 1,
             halvings: 0,
+            busy: BTreeSet::new(),
             small_bytes: 0,
             large_loads: Turns::default(),
             rulings: Turns::default(),
@@ -87,12 +93,16 @@ impl Room {
             self.halvings = (self.halvings + 1).min(HALVINGS_MAX);
         } else if took < LONG_CUT / 2 {
             self.halvings = self.halvings.saturating_sub(1);
+            if self.halvings == 0 {
+                self.busy.clear();
+            }
         }
     }
 
-    /// How many writers they are told that there are, so that each takes no more than its share.
+    /// How many writers they are told that there are, so that each takes no more than its share. Only those that are busy
+    /// divide what is left of the cluster's load. If idle ones did too, a far member would leave little of even that sixteenth.
     pub fn sharers(&self, writers: usize) -> usize {
-        writers << self.halvings
+        writers.max(self.busy.len().clamp(1, writers.max(1)) << self.halvings)
     }
 
     pub fn begin_cut(&mut self, writers: usize) {
@@ -112,6 +122,9 @@ impl Room {
 
     /// Takes room for a writer's ready batches, if they may go in this cut. Writers must come in rising order.
     pub fn take(&mut self, writer_id: WriterId, bytes: usize) -> bool {
+        if bytes > self.small_bytes / BUSY_ONE_IN {
+            self.busy.insert(writer_id);
+        }
         bytes <= self.small_bytes || self.large_loads.take(writer_id, bytes)
     }
 }
@@ -128,6 +141,19 @@ mod tests {
             room.sharers(1)
         });
         assert_eq!(sharers, [1, 2, 2, 4, 8, 16, 16, 8, 4, 2, 1, 1]);
+    }
+
+    #[test]
+    fn idle_writers_take_nothing_from_shares_that_have_shrunk() {
+        for (busy, sharers) in [(0, 25), (2, 32), (25, 400)] {
+            let mut room = Room::new(3, WRITERS_MAX);
+            for _ in 0..10 {
+                room.begin_cut(25);
+                assert!((1..=25).all(|id| room.take(WriterId(id), if id <= busy { 200_000 } else { 500 })));
+                room.note_cut(Duration::from_millis(400));
+            }
+            assert_eq!(room.sharers(25), sharers);
+        }
     }
 
     #[test]
