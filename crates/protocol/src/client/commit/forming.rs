@@ -139,7 +139,9 @@ impl Writer {
         if is_short_of_time {
             self.queues.hot.note_slow_miss(shared.now);
         }
-        let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time);
+        let is_late = !view.is_large
+            && self.queues.is_late_loser(shared.now, &pending, self.acknowledgements.pulse.writers);
+        let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time && !is_late);
         if !has_few && (next_try.is_none() || shared.now >= pending.first_missed + SUSPECT_AFTER) {
             pending.holds.iter().for_each(|&index| self.stale.suspect(self.locking.holds[index].state));
         }

@@ -58,6 +58,12 @@ impl Queues {
             && self.updates() * writers <= LATE_UPDATES_MAX
     }
 
+    /// The same for one that has missed a lock. Where trips are long, its further tries would take seconds.
+    pub fn is_late_loser(&self, now: Time, loser: &Pending, writers: usize) -> bool {
+        now > loser.handed_over + LATE_AFTER
+            && (self.forwarded.len() + self.overflow.len()) * writers < LATE_UPDATES_MAX
+    }
+
     /// For an update that is known not to have happened.
     pub fn try_again(&mut self, shared: &mut Shared, pending: Boxed) {
         if pending.overdue {

@@ -306,7 +306,9 @@ impl Holdings {
     /// handed it over since it was last seen, so that time does not count.
     pub fn holders_waited_for(&self, long: Duration) -> Vec<Incarnation> {
         let stuck = |index: &HoldingIndex| match self.all[index.0 as usize].state {
-            State::Sought { found, since: Some(since), until } if until.saturating_sub(since) >= long => Some(found.holder()),
+            State::Sought { found, since: Some(since), until } if until.saturating_sub(since) >= long => {
+                Some(found.holder())
+            }
             _ => None,
         };
         self.sought.iter().filter_map(stuck).collect::<BTreeSet<_>>().into_iter().collect()
@@ -345,7 +347,8 @@ impl Holdings {
             && let Some(&HoldingIndex(index)) = self.sought.get(looked_at)
         {
             looked_at += 1;
-            let Holding { place, state: State::Sought { found, since, .. }, .. } = &mut self.all[index as usize]
+            let Holding { place, state: State::Sought { found, since, .. }, .. } =
+                &mut self.all[index as usize]
             else {
                 continue;
             };

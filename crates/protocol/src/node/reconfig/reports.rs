@@ -42,7 +42,11 @@ impl Reconfiguration {
             is_prefaulting: shared.prefaulting,
             is_starved: shared.clock.is_starved(),
             distance: self.detector.as_ref().map(|it| it.distance).unwrap_or_default(),
-            late_witnesses: self.detector.iter().flat_map(|it| late_witnesses(shared.clock.now, it)).collect(),
+            late_witnesses: self
+                .detector
+                .iter()
+                .flat_map(|it| late_witnesses(shared.clock.now, it))
+                .collect(),
             wants_change: self.wanting_since.is_some() || self.obstacle.is_some(),
             is_proposing: self.is_proposing,
             cannot_vouch: replica.map().is_some_and(|map| is_outdated(map))

@@ -12,8 +12,8 @@ use farline_protocol::wire::layout;
 const TOKEN: Token = Token { serial: 0, tag: 0 };
 pub const RECORDS: u64 = 256;
 pub const ADD: Action = Action::Plain(Change::AddInteger);
-const SET: Action = Action::Plain(Change::Set);
-const EQUALS: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
+pub const SET: Action = Action::Plain(Change::Set);
+pub const EQUALS: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
 const REFUSED: Outcome = Outcome::Refused { condition: 0 };
 
 impl Story {

@@ -129,20 +129,16 @@ fn the_map_stays_if_all_machines_are_far_from_each_other() {
     }
 }
 
-/// At 20 ms no machine counts as remote. To a far sequencer, the member that trails is only twice as far as is usual.
+/// At 20 ms no machine counts as remote, and the sequencer finds all the others alike.
 #[test]
-fn a_sequencer_that_another_witness_finds_late_takes_no_far_member_back() {
-    for after_ms in (0..1500).step_by(100) {
-        let mut rig = Rig::with_many_shards(5);
-        rig.create(256);
-        let far = rig.witnesses();
-        rig.host(far[0]).lag_ms = 20;
-        rig.run_until(FAILOVER_MS, |rig| !rig.is_active(far[0]));
-        rig.run(after_ms);
-        far.iter().for_each(|&node| rig.host(node).lag_ms = 20);
-        rig.run(6000);
-        assert!(rig.maps[1..].iter().all(|it| it.1.active().count() < 5), "after {after_ms} ms");
-    }
+fn a_sequencer_that_another_witness_finds_late_leaves_a_change_of_map_to_that() {
+    let mut rig = Rig::new(3);
+    rig.create(4);
+    rig.host(1).lag_ms = 20;
+    rig.run(3000);
+    rig.freeze(3);
+    rig.run_until(1500, |rig| !rig.is_active(3));
+    assert_eq!(rig.configuration.coordinator, rig.maps[0].1.members[1].id);
 }
 
 #[test]
@@ -156,5 +152,5 @@ fn a_rebuild_does_not_follow_hard_upon_a_change_of_map_that_needed_a_far_member(
     let maps = rig.maps.len();
     rig.add(table);
     assert_eq!((rig.maps.len(), rig.cause(4)), (maps, Some(Cause::Late)));
-    rig.run_until(FAILOVER_MS, |rig| rig.cause(4) == Some(Cause::Lost));
+    rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > maps);
 }

@@ -129,7 +129,7 @@ fn a_condition_is_still_refused_without_the_lock_while_no_update_is_overdue() {
     assert_eq!(story.rig.client.counters().lock_conflicts, 0);
 }
 
-fn is_the_combiners_cas(message: &Message) -> bool {
+pub fn is_the_combiners_cas(message: &Message) -> bool {
     message.from == 1
         && verbs(message).any(|verb| matches!(verb.action, outbox::Action::CompareAndSwap { .. }))
 }
