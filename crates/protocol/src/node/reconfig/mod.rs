@@ -92,6 +92,8 @@ pub struct Reconfiguration {
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
     room: Room,
+    /// And until when it is a monitor because a witness is too far away to judge.
+    judges_until: Time,
     next_tick: Time,
     next_application: Time,
     exit_at: Option<Time>,
@@ -122,6 +124,7 @@ impl Reconfiguration {
             heard_witness_at: None,
             probes_until: Time::ZERO,
             room: Room::default(),
+            judges_until: Time::ZERO,
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
             exit_at: None,
