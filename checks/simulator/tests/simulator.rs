@@ -416,6 +416,16 @@ fn overload_has_no_member_replaced_however_small_the_log_is() {
 }
 
 #[test]
+fn overload_on_one_machine_has_none_of_its_members_replaced() {
+    let script: Script = include_str!("overload-replaces-a-member.ron").parse().unwrap();
+    require_runs_pass(0..40, |seed| {
+        let mut script = script.clone();
+        script.seed = seed;
+        run(&script, Detail::Quiet)
+    });
+}
+
+#[test]
 fn locks_that_reads_reserve_break_no_promise() {
     let ranges = [FIXED_SEEDS, RACING_SEEDS, DROPPING_SEEDS, TRAILING_SEEDS, HICCUPING_SEEDS];
     let seeds = ranges.into_iter().flat_map(|range| range.take(40));
