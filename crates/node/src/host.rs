@@ -8,20 +8,21 @@ use crate::lookout::Lookout;
 use crate::map_note::MapNote;
 use crate::metrics::Metrics;
 use crate::prefaulter::Prefaulter;
+use crate::termination::Termination;
 use crate::thread_pool::Threads;
 use crate::trailing_log::TrailingLog;
 use crate::whereabouts::Whereabouts;
 use crate::{fail_stop, machine, predecessor};
 use anyhow::{Context, ensure};
-use farline_config::{ClusterName, Generation, Presence, host_name};
+use farline_config::{ClusterName, Generation, LastWord, Presence, host_name};
 use farline_protocol::map::{COPIES, Map, Member};
 use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::model::limits::MEMBERS_MAX;
-use farline_protocol::node::{Effect, Node, RpcId, Settings};
+use farline_protocol::node::{Effect, Knocks, Node, RpcId, Settings};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_protocol::wire::version::PROTOCOL;
 use farline_transport::{
-    Agent, AgentOptions, Controls, Denials, Disorder, Endpoint, Neighbours, Rpc, Secret, Waker,
+    Agent, AgentOptions, Denials, Disorder, Endpoint, Knocker, Neighbours, Rpc, Secret, Waker,
 };
 use farline_verbs::{Memory, Outbox};
 use std::collections::HashMap;
@@ -129,7 +130,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         threads,
         disorder: options.disorder,
     };
-    let controls = Controls::new(secret.clone());
+    let knocker = Knocker::new(secret.clone());
     let mut endpoint = Endpoint::new(secret);
     endpoint.set_waker(waker.clone());
     settings.applier_lanes = threads.min(LANES_MAX);
@@ -138,8 +139,11 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     endpoint.take_ferries_at(&agent);
     // No later process will have a port that the kernel has chosen.
     let has_fixed_port = options.advertise.unwrap_or(options.listen).port() != 0;
-    let map_note = has_fixed_port.then(|| MapNote::start(cluster.name(), address)).transpose()?;
-    settings.predecessors_map = map_note.as_ref().and_then(|note| note.found);
+    let last_word = has_fixed_port.then(|| LastWord::at(cluster.name(), address)).flatten();
+    let map_note = last_word.map(MapNote::start).transpose()?;
+    settings.predecessor = map_note.as_ref().and_then(|note| note.found);
+    let own_waker = waker.clone();
+    let termination = map_note.is_some().then(|| Termination::catch(move || own_waker.wake())).transpose()?;
     let continuity = Arc::default();
     let host = Host {
         agent,
@@ -152,13 +156,16 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         metrics,
         lookout: Lookout::start(cluster.clone(), Arc::clone(&continuity), waker.clone())?,
         map_note,
+        termination,
+        memory: memory.clone(),
         guide: Guide::new(cluster.name()),
         node: Node::new(me, settings, memory),
         config_client: ConfigClient::start(cluster, continuity, waker)?,
         prefaulter: Prefaulter::start()?,
         checkpoint_store,
         endpoint,
-        controls,
+        knocks: Knocks::default(),
+        knocker,
         rpcs: HashMap::new(),
         last_rpc: 0,
     };
@@ -192,10 +199,13 @@ struct Host {
     node: Node,
     agent: Agent,
     endpoint: Endpoint,
-    controls: Controls,
+    knocks: Knocks,
+    knocker: Knocker,
     config_client: ConfigClient,
     lookout: Lookout,
     map_note: Option<MapNote>,
+    termination: Option<Termination>,
+    memory: Memory,
     guide: Guide,
     prefaulter: Prefaulter,
     checkpoint_store: CheckpointStore,
@@ -219,9 +229,9 @@ impl Host {
             );
             self.config_client.deliver(&mut self.node)?;
             self.node.set_prefaulting(self.prefaulter.untouched_bytes() > 0);
-            self.node.set_unanswering(self.agent.unanswering_neighbours(), self.agent.shut_neighbours());
-            self.node.set_opens_links(self.controls.opens_links(&self.node.controls()));
+            self.knock(origin.elapsed());
             let wake = self.node.drive(origin.elapsed(), &mut outbox)?;
+            self.leave_word();
             self.lookout.confer(&mut self.node);
             while let Some(effect) = self.node.next_effect() {
                 if self.carry_out(effect).is_break() {
@@ -238,7 +248,6 @@ impl Host {
                     fail_stop::wait_if_refused_memory();
                 }
                 self.guide.follow(map);
-                self.map_note.iter().for_each(|note| note.follow(map));
                 self.agent.set_neighbours(map.neighbours_of(&self.machine), map.witness_addresses());
                 self.endpoint.set_neighbours(own_neighbours(map, &self.machine, is_held_up));
             }
@@ -261,6 +270,24 @@ impl Host {
                 self.node.on_response(origin.elapsed(), tag, result);
             });
         }
+    }
+
+    fn leave_word(&mut self) {
+        if let (Some(note), Some(map)) = (&mut self.map_note, self.node.map()) {
+            note.follow(map, self.id);
+        }
+        if self.termination.as_ref().is_some_and(Termination::is_asked) {
+            // The word of its end must be true before anybody can read it.
+            self.memory.revoke_all();
+            self.map_note.take().into_iter().for_each(MapNote::bid_farewell);
+            Termination::end_process();
+        }
+    }
+
+    fn knock(&mut self, now: Duration) {
+        self.knocker.take_answered().into_iter().for_each(|member| self.knocks.on_answer(member));
+        self.agent.take_sought().for_each(|member| self.knocks.begin(member));
+        self.knocks.turn(now, &mut self.node).into_iter().for_each(|member| self.knocker.knock(member));
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to

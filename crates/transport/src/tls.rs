@@ -29,8 +29,12 @@ const PIECE_BYTES: usize = 128 << 10;
 /// What stands before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// The provider's first choice of key exchange is P-384, with which a handshake takes several times the processor's time.
+/// A failover makes thousands of them at once.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(ring::default_provider()));
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
+});
 
 /// One end of a link's TLS session.
 #[derive(Debug)]
@@ -239,6 +243,18 @@ mod tests {
         }
         to.session.read_tls(&mut &bytes[..]).unwrap();
         to.session.process_new_packets().map(drop)
+    }
+
+    #[test]
+    fn keys_are_exchanged_by_x25519_in_one_round_trip() {
+        let (secret, address) = (Secret::generate(), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let mut endpoint = Tls::for_endpoint(&secret, address, &[]);
+        let mut agent = Tls::for_agent(&secret, address);
+        pass(&mut endpoint, &mut agent).unwrap();
+        pass(&mut agent, &mut endpoint).unwrap();
+        assert!(!endpoint.is_shaking_hands());
+        let group = endpoint.session.negotiated_key_exchange_group().unwrap();
+        assert_eq!(group.name(), rustls::NamedGroup::X25519);
     }
 
     /// Someone who sits between two members can pass their proofs of the secret on, and then speak TLS.

@@ -1,7 +1,7 @@
 //! What all the parts of a node share: its settings, its clock, its place in the map, and what it asks of its host.
 
 use crate::Time;
-use crate::map::{Configuration, Map, Member, Placement};
+use crate::map::{Configuration, Map, Member, Placement, Predecessor};
 use crate::model::activity::Totals;
 use crate::model::ids::{Epoch, JobId, MemberIndex, NodeId, ShardId};
 use crate::model::job::{Job, ScanCommand};
@@ -86,8 +86,8 @@ pub struct Settings {
     /// Whether a cluster may be running that the configuration store has forgotten. The first map then waits a moment
     /// for that to put its own back.
     pub may_have_forerunner: bool,
-    /// C10: the cluster and the epoch of the latest map that an earlier process at its address is known to have had.
-    pub predecessors_map: Option<(u64, Epoch)>,
+    /// The last word of the last member at its address, if the host has it.
+    pub predecessor: Option<Predecessor>,
     /// The room for every older version, which sets how long an ordinary read may take.
     pub recent_history_bytes: u64,
     /// The room for the older versions of pinned snapshots, which sets how long a snapshot lasts.
@@ -125,7 +125,7 @@ impl Default for Settings {
         Settings {
             founders: 5,
             may_have_forerunner: false,
-            predecessors_map: None,
+            predecessor: None,
             recent_history_bytes: 128 << 20,
             pinned_history_bytes: 512 << 20,
             log_bytes: 1 << 30,
@@ -247,6 +247,8 @@ pub struct Role {
     pub is_active: bool,
     pub takes_updates: bool,
     pub is_large: bool,
+    /// [`Map::short_shards`], which takes too long to count for each report.
+    pub short_shards: usize,
     /// Of how many shards it has a replica.
     pub shard_count: u64,
     /// The shards that it logs.
@@ -272,6 +274,7 @@ impl Role {
             is_active: map.is_active(me),
             takes_updates: map.takes_updates(),
             is_large: map.is_large(),
+            short_shards: map.short_shards(),
             shard_count: map.shards_of(me).count() as u64,
             logged: map.shard_ids().filter(|shard| duties[shard.index()].logs).collect(),
             spares: map.shards.iter().flat_map(Placement::spares).copied().collect(),

@@ -82,9 +82,9 @@ impl FailureDetector {
     }
 
     /// The members that this node itself cannot reach. One that trails says so within its shortest
-    /// probation, of those that have not responded under this map. The others may only be slow.
+    /// probation, of those that have not responded under this map. The others may only be slow. So may all, if it is remote.
     pub fn missed(&self, now: Time, me: NodeId) -> impl Iterator<Item = NodeId> {
-        let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me));
+        let trails = self.map.index_of(me).is_some_and(|me| !self.map.is_active(me) && !self.is_remote(me));
         let map = Some((self.map.cluster, self.map.epoch));
         let has_responded =
             move |observed: &Observed| observed.status.as_ref().is_some_and(|it| it.map == map);

@@ -32,11 +32,11 @@ impl Reconfiguration {
         // A member that has no map may have found the store cleared.
         let may_be_cleared =
             detector.nodes[..map.members.len()].iter().flat_map(|it| &it.status).any(|it| it.map.is_none());
-        let have_changed = replica.metadata().is_some_and(|it| it.table_changes != self.table_changes);
+        let have_made_room = replica.metadata().is_some_and(|it| self.room.has_been_made(&view, it));
         let growth_waits = shared.growth_waits_in == Some(map.epoch);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
         let reason = choice.as_ref().ok().and_then(|chosen| {
-            view.reason(chosen, Tables { shard_bytes, have_changed, growth_waits }, &self.casting)
+            view.reason(chosen, Tables { shard_bytes, have_made_room, growth_waits }, &self.casting)
         });
         if self.proposal.is_none() {
             // Anything else that is lacking has only not been reported yet.
@@ -93,8 +93,10 @@ impl Reconfiguration {
             return false;
         };
         // Any coordinator would wait for a rival that is slow but has to stay, so nothing is gained by overtaking it.
+        // But one that is starved needs a turn for each of its steps, and only one or two for another's.
         let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
-            (node.member.id == coordinator && (stays || node.verdict == Verdict::Prompt)).then_some(node)
+            let is_as_quick = stays && (shared.clock.is_starved() || !node.is_starved());
+            (node.member.id == coordinator && (is_as_quick || node.verdict == Verdict::Prompt)).then_some(node)
         });
         // A rival that has overtaken another may be alive though it is not heard. Two such would undo each other's work
         // for as long as each is left less time than its steps take.
