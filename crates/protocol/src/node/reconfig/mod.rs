@@ -91,9 +91,9 @@ pub struct Reconfiguration {
     heard_witness_at: Option<Time>,
     /// By the same clock, until when it probes because its own work has been stalled.
     probes_until: Time,
-    room: Room,
     /// And until when it is a monitor because a witness is too far away to judge.
     judges_until: Time,
+    room: Room,
     next_tick: Time,
     next_application: Time,
     exit_at: Option<Time>,
@@ -123,8 +123,8 @@ impl Reconfiguration {
             probed_at: Time::ZERO,
             heard_witness_at: None,
             probes_until: Time::ZERO,
-            room: Room::default(),
             judges_until: Time::ZERO,
+            room: Room::default(),
             next_tick: Time::ZERO,
             next_application: Time::ZERO,
             exit_at: None,

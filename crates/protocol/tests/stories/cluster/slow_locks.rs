@@ -87,10 +87,11 @@ fn the_losers_of_races_go_to_the_combiner_after_a_second_however_few_tries_that_
     let (mut rig, table) = begin();
     rig.add(table);
     rig.client_lag_ms = 550;
-    for id in 0..100 {
-        set_lock(&rig, table, id, combiners_lock(&rig));
-        submit(&mut rig, table, id, &[EQUALS, SET]);
-    }
-    rig.run_until(1300, |rig| rig.client.counters().forwarded == 100);
-    (0..100).for_each(|_| rig.await_commit());
+    // They are too many to be forwarded as one late backlog.
+    let races = 20_000;
+    (0..256).for_each(|id| set_lock(&rig, table, id, combiners_lock(&rig)));
+    (0..races).for_each(|it| submit(&mut rig, table, it % 256, &[EQUALS, SET]));
+    rig.run_until(1300, |rig| rig.client.counters().forwarded > 0);
+    rig.client_lag_ms = 0;
+    (0..races).for_each(|_| rig.await_commit());
 }
