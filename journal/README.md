@@ -378,8 +378,14 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 210: `load` refused pandas' index in Parquet, and other ordinary files](bugs/bug-210-load-refuses-ordinary-files.md)
 - [Bug 210: An edge list with texts of two lines was refused](bugs/bug-210-texts-of-two-lines-in-a-graph.md)
 - [Bug 211: a distant client's small read of hot records starved](bugs/bug-211-distant-reader-starves.md)
+- [Bug 212: while a shard had no room, every change to a table changed the map](bugs/bug-212-growth-without-room.md)
 - [Bug 213: with as many updates in flight as the limits allow, over half timed out](bugs/bug-213-deep-queue-times-out.md)
 - [Bug 214: calls outlasted their timeout, some many times over, and then committed](bugs/bug-214-calls-outlast-their-timeout.md)
+- [Bug 219: half-broken links kept operations waiting, or set healthy members aside](bugs/bug-219-half-broken-links.md)
+- [Bug 220: large fetches took over 5 s, and grown tables were rebuilt slowly](bugs/bug-220-large-fetches-and-grown-tables.md)
+- [Bug 221: a snapshot ends though nothing was lost, or because of later ones](bugs/bug-221-snapshots-end-too-soon.md)
+- [Bug 218, still open: after a third crash the whole cluster waits](bugs/bug-218-third-crash.md)
+- [Bug 217, partly open: two crashes can need an operator, or cost over 5 s](bugs/bug-217-two-crashes.md)
 - [Bug 222: a disk that refused only a sync cost all checkpoints but the newest](bugs/bug-222-late-quota.md)
 - [Bug 223: a checkpoint removed one that had been confirmed just before it](bugs/bug-223-overlap-removes-a-confirmed-one.md)
 - [Bug 224: one empty mark cost a checkpoint that had been asked for](bugs/bug-224-empty-mark.md)
@@ -465,6 +471,27 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 304: some ordinary graphs are refused](bugs/bug-304-ordinary-graphs-are-refused.md)
 - [Bug 305: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
 - [Bug 306: the witness took nodes that were cut off for out of reach](bugs/bug-306-witness-overlooks-ferries.md)
+- [Bug 307: a sealed member vouched for the old map, and the forgotten map served all the same](bugs/bug-307-sealed-member-vouches.md)
+- [Bug 308: the update of a writer that was frozen in a crowd appeared late](bugs/bug-308-frozen-writer-in-a-crowd.md)
+- [Bug 309: a part that was lost while it wrote to a pipe took its vertices with it](bugs/bug-309-lost-part-with-a-piped-out.md)
+- [Bug 310: `forget` dropped a stage's input parcels before its commit](bugs/bug-310-forget-drops-unread-parcels.md)
+- [Bug 311: a join made up for a `forget` that the program did not have](bugs/bug-311-join-forgets-a-queue-in-use.md)
+- [Bug 312: the new tasks of a forgotten queue counted as done](bugs/bug-312-new-tasks-count-as-done.md)
+- [Bug 313: a commit at a loop's top ended its stage when it was made again](bugs/bug-313-repeated-commit-ends-a-stage.md)
+- [Bug 314: `farline_group_run` collided with a pool's threads](bugs/bug-314-run-collides-with-its-pool.md)
+- [Bug 316: a large keyed update began to appear seconds after its writer was stopped](bugs/bug-316-large-keyed-update-appears-late.md)
+- [Bug 317: a large keyed update that named a dropped table changed the other tables](bugs/bug-317-large-update-of-a-dropped-table.md)
+- [Bug 318: a large keyed update that named a lost record was left half done](bugs/bug-318-large-update-of-a-lost-record.md)
+- [Bug 319: `outcome` called a keyed update partial after all of it had happened](bugs/bug-319-whole-update-is-called-partial.md)
+- [Bug 320: after an upgrade, a group skipped a stage's tasks](bugs/bug-320-upgrade-skips-a-stage.md)
+- [Bug 321: tables that were dropped without a break starved an update that needs over 1.5 s](bugs/bug-321-drops-starve-a-long-update.md)
+- [Bug 322: a writer whose round trip was over 0.7 s never committed](bugs/bug-322-distant-writer.md)
+- [Bug 323: no table could be made while every cut took over 1.9 s](bugs/bug-323-no-table-while-cuts-are-slow.md)
+- [Bug 324: after a salvage, connecting took a trip for each message of names](bugs/bug-324-a-trip-for-each-message-of-names.md)
+- [Bug 325: after a second salvage, the checkpoints from before it were removed](bugs/bug-325-second-salvage-loses-its-checkpoints.md)
+- [Bug 326: after etcd was restored, `farline start` brought back an earlier stop's records](bugs/bug-326-start-resumes-an-earlier-stop.md)
+- [Bug 327: after etcd was restored, a restore called the cluster's own last checkpoint another cluster's](bugs/bug-327-own-checkpoint-after-etcd-is-restored.md)
+- [Bug 328: a salvage called a table whole that had grown without its survivor](bugs/bug-328-salvage-forgets-a-growth.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

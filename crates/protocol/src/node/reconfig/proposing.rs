@@ -96,7 +96,8 @@ impl Reconfiguration {
         // But one that is starved needs a turn for each of its steps, and only one or two for another's.
         let rival = view.detector.nodes.iter().zip(chosen).find_map(|(node, &stays)| {
             let is_as_quick = stays && (shared.clock.is_starved() || !node.is_starved());
-            (node.member.id == coordinator && (is_as_quick || node.verdict == Verdict::Prompt)).then_some(node)
+            (node.member.id == coordinator && (is_as_quick || node.verdict == Verdict::Prompt))
+                .then_some(node)
         });
         // A rival that has overtaken another may be alive though it is not heard. Two such would undo each other's work
         // for as long as each is left less time than its steps take.
