@@ -111,6 +111,7 @@ const FINGERPRINTS: &[&str] = &[
     "fd48be165d1aaf3a",
     "71432763690fceb4",
     "2b0a786e72e9872c",
+    "38f5023eb041b960",
 ];
 
 #[test]
@@ -163,6 +164,7 @@ fn shapes() -> String {
     trace::<schema::Type>(tracer, "Type");
     trace::<crate::map::Members>(tracer, "Members");
     trace::<crate::wire::passing::Call>(tracer, "Call");
+    trace::<crate::wire::message::Distance>(tracer, "Distance");
     trace::<SocketAddr>(tracer, "SocketAddr");
     checks::ARE_SKIPPED.set(false);
     let registry = std::mem::replace(tracer, Tracer::new(TracerConfig::default())).registry();

@@ -30,6 +30,7 @@ const FINGERPRINTS: &[(u64, &str)] = &[
     (16, "112c8ec66ce89292"),
     (17, "7120390ee9874a98"),
     (18, "5c4d51b3f627df1a"),
+    (19, "5c4d51b3f627df1a"),
 ];
 
 #[test]

@@ -37,4 +37,4 @@ pub use region::{LINE_BYTES, LINE_WORDS, Line, Region, prefetch_all};
 pub const PATH_CHANGE_MAX: std::time::Duration = std::time::Duration::from_millis(1600);
 
 /// The version of the verbs, and of the handshake and the frames in which the transport carries them.
-pub const VERSION: u64 = 18;
+pub const VERSION: u64 = 19;

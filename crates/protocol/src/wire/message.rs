@@ -290,6 +290,7 @@ impl Command {
 
 /// What a node answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a response is encoded as soon as it is made")]
 pub enum Response {
     /// The cluster, after whatever was ordered.
     Described(ClientMetadata),
