@@ -1,5 +1,6 @@
-"""Eight machines of 128 stop taking new connections, and their old ones go on working. They are not set aside,
-and few relays have uplinks to them, so a new client's update of 32 records waits for over 5 s.
+"""Eight machines of 128 stop taking new connections, and their old ones go on working.
+They are not set aside, and few relays have uplinks to them, so a new client's update of 32 records
+waits for over 5 s.
 
 With --control, there are only 40 machines. It needs root.
 """

@@ -18,3 +18,7 @@ thread that sleeps for ever would be woken only by stops, and so tell them exact
 **Tests.** `only_a_long_fork_excuses_one_block_and_its_own_length` and `a_page_fault_hides_no_stop` in `lookout.rs`.
 
 **What is left.** If a long fork does not block the watcher, a brief stop in the same 20 ms passes for that block.
+
+A tester then had eight forks of 3 GiB in a row end all of 13 calls as `Paused`, and single forks 3 of 6, on cores that other work
+kept full. That has not been traced. The likely causes are that the gaps add up to a standstill before the last fork has ended, and
+that a fork's wait for a core is allowed only 250 ms. `checks/known/fork-counts-as-a-pause.py` shows it.

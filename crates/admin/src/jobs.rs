@@ -5,7 +5,7 @@ use farline::{Client, Error, Result};
 use farline_protocol::map::Map;
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    self, ALREADY_SCANNING, Job, JobResult, NO_DATA_DIRECTORY, NO_THREAD, UNKNOWN_JOB,
+    self, ALREADY_SCANNING, AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, UNKNOWN_JOB,
 };
 use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
@@ -190,7 +190,7 @@ pub(crate) fn follow_jobs(
             // One without a disk or a thread must not keep the others from saving.
             if failure == Failure::IsFatal
                 && is_active(address)
-                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, NO_THREAD].contains(&reason.as_str())
+                && ![UNKNOWN_JOB, ALREADY_SCANNING, NO_DATA_DIRECTORY, AT_A_LIMIT].contains(&reason.as_str())
             {
                 return Err(Error::Failed(describe(address, &reason)));
             }

@@ -165,3 +165,15 @@ fn many_small_tables_do_not_break_a_large_one_into_small_blocks() {
     let manifest_bytes = fs::metadata(lab.file(0, &lab.full_checkpoint(), "manifest")).unwrap().len();
     assert!(manifest_bytes < 20_000, "the manifest takes {manifest_bytes} bytes");
 }
+
+#[test]
+fn a_node_with_no_addresses_for_a_scan_is_left_out_and_serves_on() {
+    let lab = Lab::new(3);
+    let victim = crate::common::calm_map(&lab.name()).members[1].pid;
+    let status = fs::read_to_string(format!("/proc/{victim}/status")).unwrap();
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("VmSize:")?.strip_suffix("kB"));
+    let current = Some((kibibytes.unwrap().trim().parse::<u64>().unwrap() << 10) + (60 << 20));
+    prlimit(Pid::from_raw(victim as i32), Resource::As, Rlimit { current, maximum: None }).unwrap();
+    assert!(!is_full(&json(&mut lab.farline("checkpoint"))));
+    lab.under_load(|traffic| traffic.await_more());
+}

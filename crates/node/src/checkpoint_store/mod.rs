@@ -22,7 +22,7 @@ use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{
-    Job, JobResult, NO_DATA_DIRECTORY, NO_THREAD, Present, Progress, Saved, Saving, ScanCommand, StateId,
+    AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId,
     UNKNOWN_JOB,
 };
 use farline_protocol::node::Scan;
@@ -262,7 +262,7 @@ impl CheckpointStore {
         });
         if let Err(error) = spawned {
             tracing::warn!(%error, "cannot start the thread of a job");
-            tracker.result.get_or_init(|| Err(NO_THREAD.into()));
+            tracker.result.get_or_init(|| Err(AT_A_LIMIT.into()));
         }
     }
 }

@@ -29,7 +29,8 @@ pub const NO_TABLES: &str = "the cluster has no tables to save";
 /// Why a node saves nothing.
 pub const NO_DATA_DIRECTORY: &str = "it has no data directory; start it with --data";
 /// Why a node that is at a limit of its process or its machine does no job, though it serves on.
-pub const NO_THREAD: &str = "it cannot start a thread; see its limits on memory and processes";
+pub const AT_A_LIMIT: &str =
+    "it cannot get the memory or the thread for that; see its limits on memory and processes";
 
 /// How long a node keeps a checkpoint for a restore that it does not hear from.
 pub const RESERVATION_LEASE: Duration = Duration::from_secs(120);

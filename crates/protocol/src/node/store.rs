@@ -1,7 +1,9 @@
 //! The tables' memory on one node, and the snapshot scan that may be going over it.
 
 use crate::model::ids::{ShardId, TableId};
-use crate::model::job::{ALREADY_SCANNING, DISCARDED, NO_TABLES, Present, RESTORING, ScanCommand};
+use crate::model::job::{
+    ALREADY_SCANNING, AT_A_LIMIT, DISCARDED, NO_TABLES, Present, RESTORING, ScanCommand,
+};
 use crate::model::metadata::{LastPins, Metadata};
 use crate::model::slot::{self, Ring, STAMP_WORD};
 use crate::model::table::Shape;
@@ -286,6 +288,9 @@ impl Tables {
             Err(RESTORING.into())
         } else if command.save && metadata.tables.is_empty() {
             Err(NO_TABLES.into())
+        } else if !Region::would_fit(3 * HANDED_BYTES_MAX as u64) {
+            // The node would wait for the scan's two piles, and serve nobody meanwhile.
+            Err(AT_A_LIMIT.into())
         } else {
             let map = &role.map;
             let Present { state, restored_from } =
