@@ -215,7 +215,7 @@ fn layouts_that_leave_no_doubt_are_read() {
 fn an_untitled_column_that_rises_in_runs_may_be_the_vertices_of_each_day() {
     let rows = (0..90).filter(|row| row % 7 != 3);
     let lines =
-        rows.map(|row| format!("{},{},{}\n", 1000 + row % 30, 1000 + row * 11 % 30, 1 + row * 37 % 20));
+        rows.map(|row| format!("{},{},{}\n", 1000 + row % 30, 1000 + row * 11 % 29, 1 + row * 37 % 20));
     let file = format!(",friend,minutes\n{}", String::from_iter(lines));
     assert!(edges(&file, "").unwrap_err().contains("do not show which columns"));
 }
