@@ -18,3 +18,14 @@ So no cost shows on one calm machine. Two fixes do cost on several:
 The later change by which a refusal needs the members' lease has not been timed. These workloads add no floats, whose sums are
 [done in software](bugs/bug-239-float-modes.md). An earlier comparison, with 75b30510, gave 3.08, 3.22 and 3.23 against 3.09, 3.32
 and 3.28 for `moves`. Each bug's entry has what its fix costs in other ways.
+
+## The fixes of the long waits
+
+7fffed03 and e279908a ran in turn in the same way. The host was busy, and kept the cores waiting for 43 to 184 s in a run, so only a
+large cost could show. None did.
+
+| | 7fffed03 | e279908a |
+|---|---|---|
+| `moves`, millions a second | 2.42, 1.76, 1.87 | 2.12, 1.79, 2.27 |
+| `moves`, bytes on the wire for each | 1,034, 1,042, 1,044 | 1,042, 1,043, 1,041 |
+| `bounded`, millions of records read a second | 15.7, 4.5, 9.7 | 14.2, 9.6, 14.6 |
