@@ -696,7 +696,7 @@ def open_no_connections(lab, *rounds, but_to_each_other=False):
         lab.expect("D62", not blamed, f"= these healthy members were set aside: {blamed or 'none'}"), sleep(2), lab.whole(active=False)
 
 
-@scenario("open-connections-to-each-other", standard=False)
+@scenario("open-connections-to-each-other")
 def open_connections_to_each_other(lab):
     """The same, but the two hosts can still call each other, as behind one firewall."""
     open_no_connections(lab, [3, 4], [0, 2], but_to_each_other=True)
@@ -714,7 +714,7 @@ def no_descriptors(lab):
     resource.prlimit(pid, resource.RLIMIT_NOFILE, limits), sleep(2), lab.whole(active=False)
 
 
-@scenario("no-connection-either-way-of-three", nodes=3, envelope=False, standard=False)
+@scenario("no-connection-either-way-of-three", nodes=3, envelope=False)
 def no_connection_either_way(lab):
     """A host can neither take a connection nor open one for 9 s, though its open ones work. A client starts on a host with no node."""
     host = lab.ranks()[-1]

@@ -8,4 +8,4 @@ show all three active, with no shard short of a replica, a second before those a
 
 The first try dropped the check whenever the nodes had come back, which a model that reviewed it found too weak. Now the time in
 which nothing may be acknowledged ends when their own logs show a later map in which they are active.
-The scenes of three and of two machines make the same assumption, for a shorter time, and have not been seen to fail.
+The scenes of three and of two machines now end that time in the same way.

@@ -473,7 +473,7 @@ fn relays_in_a_grid_keep_every_promise() {
 #[test]
 fn grown_tables_are_rebuilt_in_time_on_a_poor_network() {
     let script: Script = include_str!("slow-rebuild.ron").parse().unwrap();
-    require_runs_pass(0..16, |seed| {
+    require_runs_pass(0..40, |seed| {
         let mut script = script.clone();
         script.seed = seed;
         run(&script, Detail::Quiet)

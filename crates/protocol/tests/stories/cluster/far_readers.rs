@@ -63,7 +63,7 @@ impl Story {
             None,
         );
         while !self.rig.client.has_done() {
-            assert!(self.rig.now_ms < began_ms + 60_000, "the read starves");
+            assert!(self.rig.now_ms < began_ms + (20 * self.turn_ms).max(20_000), "the read starves");
             self.step();
             meanwhile(&mut self.rig);
         }
