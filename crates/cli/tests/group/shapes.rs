@@ -69,7 +69,7 @@ impl Shape {
             task: random.choice([Task::AddsToItsRound, Task::AddsAlike, Task::ReadsAndSets]).unwrap(),
             forget: random.choice([Forget::First, Forget::Last, Forget::BehindCommit]).unwrap(),
             stage_rounds: random.choice([1, 2, SWEEPS, SWEEPS]).unwrap(),
-            members: if place == Memory { 1 } else { random.choice([1, 1, 2]).unwrap() },
+            members: random.choice([1, 1, 2]).unwrap(),
         }
     }
 
