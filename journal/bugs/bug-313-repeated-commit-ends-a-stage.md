@@ -6,8 +6,10 @@ A tester (a model) found it. The stage's tasks then happened twice. It took `com
 
 **Fix.** A commit of the stage from which the members have resumed ends nothing until they have come to one of the queues that
 the stage had used. The members vote on that, so both calls go by the same answer. A tester then lost a round whose second try
-needed no queue, so a `forget` of one counts too if the state is new.
+needed no queue, so a `forget` of one counts too if the state is new. That loop showed an older fault as well. If the first try had
+not forgotten the queue, the second one's `forget` left it to the next stage. It now ends with its stage, unless it is claimed from again.
 
-**Test.** `a_commit_at_the_top_ends_no_stage_when_it_is_made_again` in `crates/cli/tests/group/resumed.rs`.
+**Tests.** `a_queue_that_the_second_try_only_forgets_ends_with_its_stage` and
+`a_commit_at_the_top_ends_no_stage_when_it_is_made_again` in `crates/cli/tests/group/resumed.rs`.
 
 **Cost.** In a stage that is done again, each collective call before its first `claim` takes one more barrier.

@@ -133,11 +133,3 @@ impl Client {
         changes.few().filter(|it| it.0.id_out_of_range().is_none()).filter_map(spot).collect()
     }
 }
-
-impl crate::Table {
-    /// For a group: the record that has `spot`, if that is in this table.
-    #[doc(hidden)]
-    pub fn record_with(&self, spot: Spot) -> Option<RecordId> {
-        (self.0.spec.nonce == spot.nonce && spot.id < self.record_count()).then(|| self.record(spot.id))
-    }
-}

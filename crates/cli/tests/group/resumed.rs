@@ -60,6 +60,18 @@ fn a_commit_at_the_top_ends_no_stage_when_it_is_made_again() {
 }
 
 #[test]
+fn a_queue_that_the_second_try_only_forgets_ends_with_its_stage() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
+    sweep(group, client, field, 2, 3);
+    group.join(client).unwrap();
+    group.forget(client, "q").and_then(|()| group.commit(client, 0, b"next")).unwrap();
+    sweep(group, client, field, 2, 3);
+    assert_eq!(counts(client, &table), [2; 2]);
+}
+
+#[test]
 fn a_forgotten_queue_that_has_gained_tasks_does_each_once() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);

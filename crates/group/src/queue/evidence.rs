@@ -9,19 +9,11 @@ use super::bookmarks::Counting;
 
 type TableSet = BTreeSet<u32>;
 
-/// What the tasks of one turn have given to `finish`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Given {
-    pub digest: u64,
-    /// Whether any of it would have changed a record.
-    pub has_changes: bool,
-}
-
 /// What has been seen of the loop over one name, by one member or by all.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Evidence {
-    /// Every turn in which a task was asked for.
-    pub turns: BTreeMap<u32, Given>,
+    /// Every turn in which a task was asked for, and whether any of its updates would have changed a record.
+    pub turns: BTreeMap<u32, bool>,
     pub has_left_out_changes: bool,
     /// Whether an update that was left out was another than the one that had happened.
     pub has_differed: bool,
@@ -35,10 +27,8 @@ pub struct Evidence {
 
 impl Evidence {
     pub fn merge(mut self, other: Evidence) -> Evidence {
-        for (turn, given) in other.turns {
-            let own = self.turns.entry(turn).or_default();
-            own.digest = own.digest.wrapping_add(given.digest);
-            own.has_changes |= given.has_changes;
+        for (turn, has_changes) in other.turns {
+            *self.turns.entry(turn).or_default() |= has_changes;
         }
         self.has_left_out_changes |= other.has_left_out_changes;
         self.has_differed |= other.has_differed;
@@ -52,9 +42,9 @@ impl Evidence {
 
     /// Whether the turns have meant other work than in the earlier tries, which had begun the turn `reached`.
     pub fn shows_other_work(&self, reached: u32) -> bool {
-        let Some((&last, end)) = self.turns.last_key_value() else { return false };
+        let Some((&last, &has_changes)) = self.turns.last_key_value() else { return false };
         // Whatever such a loop has left out, it has found again in the records.
-        let has_converged = !self.read.is_disjoint(&self.finished) && !end.has_changes;
+        let has_converged = !self.read.is_disjoint(&self.finished) && !has_changes;
         let has_gone_on =
             self.counting == Some(Counting::Rounds) || self.counting.is_some() && self.has_differed;
         let counts_results = last == 0 && self.has_more_tasks && !self.read_first.is_disjoint(&self.finished);

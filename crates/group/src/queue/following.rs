@@ -85,15 +85,14 @@ impl Following {
         past: Past,
     ) -> Result<()> {
         let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(()) };
-        let given = evidence.turns.values_mut().next_back().expect("a task has been claimed");
+        let has_changes = evidence.turns.values_mut().next_back().expect("a task has been claimed");
         let is_left_out = matches!(past, Past::Finished(_));
-        if (!given.has_changes || is_left_out && !evidence.has_left_out_changes)
+        if (!*has_changes || is_left_out && !evidence.has_left_out_changes)
             && client.would_change(update)?
         {
-            given.has_changes = true;
+            *has_changes = true;
             evidence.has_left_out_changes |= is_left_out;
         }
-        given.digest = given.digest.wrapping_add(digest);
         if let Past::Finished(Some(former)) = past {
             evidence.has_differed |= digest != former;
         }

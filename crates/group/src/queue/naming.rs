@@ -8,7 +8,7 @@ use farline::{Client, Result, Update};
 use super::Queue;
 use super::resuming::Lateness;
 use super::stored::{
-    BLANK, Drained, FORGOTTEN, Finding, OPEN, REPEATED, SPANNING, STAND_IN, Use, change_state,
+    BLANK, Drained, FORGOTTEN, Finding, OPEN, PASSED, REPEATED, SPANNING, STAND_IN, Use, change_state,
 };
 use crate::ledger::Ledger;
 use crate::meeting::Session;
@@ -53,11 +53,13 @@ impl Session {
                 }
                 continue;
             };
-            if found.state == FORGOTTEN {
-                change_state(client, &found.ledger, FORGOTTEN, REPEATED)?;
+            match found.state {
+                FORGOTTEN => change_state(client, &found.ledger, FORGOTTEN, REPEATED)?,
+                PASSED => change_state(client, &found.ledger, PASSED, OPEN)?,
+                _ => {}
             }
             self.begin_turn(client, tables, name, turn)?;
-            let is_repeated = found.state != OPEN && found.version.0 == commits;
+            let is_repeated = found.has_been_forgotten() && found.version.0 == commits;
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
     }
@@ -118,6 +120,7 @@ impl Session {
                     lateness = self.forget_late(client, tables, &found)?;
                 }
                 // It comes from an earlier try at this stage.
+                Some(0) if next == 0 && found.state == OPEN => found.set_state(client, PASSED, commits)?,
                 Some(turn) if turn >= next => {}
                 Some(turn) if !found.is_stand_in && !is_spent(turn) => {
                     if !self.forgetting.is_hidden(&found.ledger.table) {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use farline::{Client, Error, Result, Update};
 
-use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OPEN, OVERDUE, REPEATED, Use};
+use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
 use crate::meeting::{Session, call};
 use crate::pages;
 use crate::stages::Committed;
@@ -60,8 +60,8 @@ pub fn skipped_forget(name: &str) -> String {
 
 pub fn other_turns(name: &str) -> String {
     format!(
-        "a stage that uses queue {name:?} several times was done again, and its tasks cannot be told from those that \
-         had happened, so some may have been left out or done twice; commit after each `forget`, or give each use its own name"
+        "a stage that was done again has not come to the same uses of queue {name:?} as before, so tasks may have been \
+         left out or added; commit after each `forget` and go on from the view's stage, or give each use its own name"
     )
 }
 
@@ -144,7 +144,7 @@ impl Session {
         let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
         for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
             self.following.unreached.insert(name.clone());
-            if last.version.1 > 0 || last.state != OPEN {
+            if last.version.1 > 0 || last.has_been_forgotten() {
                 self.following.add_retry(name, last.version.1);
             }
         }

@@ -24,6 +24,8 @@ pub const FORGOTTEN: u32 = 2;
 /// A later try has come to it again.
 pub const REPEATED: u32 = 3;
 const DISCARDED: u32 = 4;
+/// A later try has forgotten the name before it came to this use. That ends with its stage, unless the try still does.
+pub const PASSED: u32 = 5;
 
 /// The program is known to forget this name right behind a commit.
 pub const ALWAYS_LATE: u32 = 1;
@@ -87,7 +89,12 @@ impl Use {
 
     /// Whether the stage that follows so many `commits` may still come to it.
     pub fn lasts(&self, commits: u64) -> bool {
-        matches!(self.state, OPEN | REPEATED) || self.state == FORGOTTEN && self.commits >= commits
+        matches!(self.state, OPEN | REPEATED) || matches!(self.state, FORGOTTEN | PASSED) && self.commits >= commits
+    }
+
+    /// Whether a try that had used it has.
+    pub fn has_been_forgotten(&self) -> bool {
+        matches!(self.state, FORGOTTEN | REPEATED)
     }
 
     pub fn set_state(&self, client: &mut Client, state: u32, commits: u64) -> Result<()> {
