@@ -2,6 +2,15 @@
 
 use crate::rpc::Rpc;
 use crate::{Client, Error, Result, Table};
+use farline_protocol::model::damaged;
+
+impl Table {
+    /// Whether a restore has brought it back in place of a table with this `name`, which had lost records.
+    #[doc(hidden)]
+    pub fn is_damaged_copy_of(&self, name: &str) -> bool {
+        self.name().strip_prefix(damaged::PREFIX) == Some(name)
+    }
+}
 
 impl Client {
     /// The ids of the table's records that a salvage has given up, in rising order.

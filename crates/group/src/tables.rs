@@ -86,6 +86,14 @@ fn provide_roster(client: &mut Client, name: &str, plan: &Plan) -> Result<Option
         return Ok(None);
     }
     let Some(board) = board else {
+        let own = format!("{name}/{BOARD}");
+        if let Some(copy) = client.tables()?.iter().find(|it| it.is_damaged_copy_of(&own) && *it.schema() == pages::schema()) {
+            return Err(Error::Invalid(format!(
+                "a salvage has damaged group {name:?}, and a new one would do its work again from the start; \
+                 once your records are ready for that, drop the table {:?}",
+                copy.name()
+            )));
+        }
         let owner = getrandom::u32().map_err(|error| std::io::Error::other(error.to_string()))?;
         let layout_pages = (8 * plan.seats() as usize + 3 * plan.partitions as usize) / PAGE_BYTES + 2;
         create(

@@ -93,3 +93,17 @@ fn a_new_group_inherits_nothing_from_one_that_is_half_removed() {
     Group::remove(client, "group").unwrap();
     assert_eq!(table_names(client, ""), ["counts"]);
 }
+
+#[test]
+fn a_group_does_not_begin_afresh_beside_its_damaged_copy() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    Group::create(client, "group", &plan(1, 1)).unwrap();
+    let [board, _] = ["group/board", "group/roster"].map(|name| {
+        let table = client.open_table(name).unwrap();
+        client.rename_table(&table, &format!("damaged-in-salvage-{name}")).unwrap()
+    });
+    let refusal = Group::create(client, "group", &plan(1, 1)).unwrap_err();
+    assert!(refusal.to_string().contains(board.name()), "{refusal}");
+    client.drop_table(&board).and_then(|()| Group::create(client, "group", &plan(1, 1))).unwrap();
+}
