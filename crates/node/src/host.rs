@@ -137,6 +137,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
     settings.thread_pool = Some(Arc::new(Threads::start(settings.applier_lanes)?));
     let agent = Agent::start(listener, agent_options, memory.clone(), waker.clone())?;
     endpoint.take_ferries_at(&agent);
+    endpoint.set_local_agent(Some(address));
     // No later process will have a port that the kernel has chosen.
     let has_fixed_port = options.advertise.unwrap_or(options.listen).port() != 0;
     let last_word = has_fixed_port.then(|| LastWord::at(cluster.name(), address)).flatten();
@@ -287,7 +288,7 @@ impl Host {
     fn knock(&mut self, now: Duration) {
         self.knocker.take_answered().into_iter().for_each(|member| self.knocks.on_answer(member));
         self.agent.take_sought().for_each(|member| self.knocks.begin(member));
-        self.knocks.turn(now, &mut self.node).into_iter().for_each(|member| self.knocker.knock(member));
+        self.node.knock(now, &mut self.knocks).into_iter().for_each(|member| self.knocker.knock(member));
     }
 
     /// Returns whether more may be waiting. It turns none away: only the node knows which RPCs have to

@@ -88,6 +88,12 @@ pub struct LastPins {
     pub lasting: Option<CutNumber>,
 }
 
+impl LastPins {
+    pub(crate) fn of(self, ring: Ring) -> Option<CutNumber> {
+        if ring == Ring::Lasting { self.lasting } else { self.pinned }
+    }
+}
+
 /// A change to the metadata. It takes effect after the batches of its cut.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
@@ -279,6 +285,10 @@ impl Metadata {
             stop: None,
             ..self.clone()
         };
+        // An empty table may have grown, and would pass for whole. One lost record stands for all that it may have had.
+        for (&table, _) in self.tables.iter().filter(|(_, entry)| entry.shape.record_count == 0) {
+            metadata.record(&Event::Grow(table, 1));
+        }
         if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
             let schema = Schema::new().plain("unknown", Type::U8);
             let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: cut.0 };

@@ -139,7 +139,9 @@ impl Writer {
         if is_short_of_time {
             self.queues.hot.note_slow_miss(shared.now);
         }
-        let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time);
+        let is_late = !view.is_large
+            && self.queues.is_late_loser(shared.now, &pending, self.acknowledgements.pulse.writers);
+        let next_try = self.next_try(shared.now, view, &pending).filter(|_| !is_short_of_time && !is_late);
         if !has_few && (next_try.is_none() || shared.now >= pending.first_missed + SUSPECT_AFTER) {
             pending.holds.iter().for_each(|&index| self.stale.suspect(self.locking.holds[index].state));
         }
@@ -158,7 +160,7 @@ impl Writer {
     fn has_its_share_of_the_combiner(&self, view: &View) -> bool {
         let forwarded = self.queues.forwarded.len() + self.queues.overflow.len();
         view.is_large
-            && forwarded * self.acknowledgements.pulse.writers > BACKLOGS_FOR_THE_COMBINER * self.updates()
+            && forwarded * self.acknowledgements.pulse.sharers > BACKLOGS_FOR_THE_COMBINER * self.updates()
     }
 
     /// When a loser should try again, unless it should go to the combiner.

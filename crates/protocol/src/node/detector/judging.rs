@@ -20,6 +20,7 @@ impl FailureDetector {
         self.log_budget.renew(shared.clock.now);
         self.find_broken_links(shared);
         self.find_shut_members(shared.me.id);
+        self.judge_distance(shared);
         self.make_allowances(shared);
         let (now, map) = (shared.clock.now, &self.map);
         let is_active = |index| map.standings.get(index).is_some_and(|it: &Standing| it.trailing.is_none());
@@ -130,7 +131,8 @@ impl FailureDetector {
 
     /// How long this node's probes of itself take. They wait in its machine's queues, but go no distance.
     pub fn own_trip(&self, shared: &Shared) -> Duration {
-        self.find(shared.me.id).map_or(Duration::ZERO, |me| me.trip)
+        let Some(me) = self.find(shared.me.id) else { return Duration::ZERO };
+        me.probe.map_or(me.trip, |_| me.trip.max(shared.now - me.asked_at))
     }
 
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
