@@ -87,7 +87,9 @@ fn provide_roster(client: &mut Client, name: &str, plan: &Plan) -> Result<Option
     }
     let Some(board) = board else {
         let own = format!("{name}/{BOARD}");
-        if let Some(copy) = client.tables()?.iter().find(|it| it.is_damaged_copy_of(&own) && *it.schema() == pages::schema()) {
+        if let Some(copy) =
+            client.tables()?.iter().find(|it| it.is_damaged_copy_of(&own) && *it.schema() == pages::schema())
+        {
             return Err(Error::Invalid(format!(
                 "a salvage has damaged group {name:?}, and a new one would do its work again from the start; \
                  once your records are ready for that, drop the table {:?}",

@@ -87,9 +87,7 @@ impl Following {
         let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(()) };
         let has_changes = evidence.turns.values_mut().next_back().expect("a task has been claimed");
         let is_left_out = matches!(past, Past::Finished(_));
-        if (!*has_changes || is_left_out && !evidence.has_left_out_changes)
-            && client.would_change(update)?
-        {
+        if (!*has_changes || is_left_out && !evidence.has_left_out_changes) && client.would_change(update)? {
             *has_changes = true;
             evidence.has_left_out_changes |= is_left_out;
         }

@@ -89,7 +89,8 @@ impl Use {
 
     /// Whether the stage that follows so many `commits` may still come to it.
     pub fn lasts(&self, commits: u64) -> bool {
-        matches!(self.state, OPEN | REPEATED) || matches!(self.state, FORGOTTEN | PASSED) && self.commits >= commits
+        matches!(self.state, OPEN | REPEATED)
+            || matches!(self.state, FORGOTTEN | PASSED) && self.commits >= commits
     }
 
     /// Whether a try that had used it has.
