@@ -8,7 +8,7 @@
 
 **Fix.** Such a salvage gives each empty table one record, which is lost. The table is then damaged like the others: it cannot grow, and is saved under another name.
 
-**Test.** `a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage` in `crates/protocol/tests/stories/cluster/trailing_takes_over.rs`.
+**Test.** `a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage` in `crates/protocol/tests/stories/cluster/trailing_takes_over.rs`. An older story, `a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_the_new_records`, required those very zeros. It now requires the refusal, and zeros in a new table.
 
 **Cost.** A table that really was empty must be dropped and made again.
 

@@ -116,6 +116,11 @@ fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_th
     rig.run_until_calm();
     let unknown = rig.describe().tables.last().expect("the salvage has left one").shape.table;
     rig.command(Command::Drop(unknown));
+    // Zeros would pass for the records that were updated.
+    assert!(matches!(rig.command(Command::Grow(empty.table, 50)), Response::Rejected(Rejection::Invalid(_))));
+    assert_eq!(rig.read_at(table, [0], None), Err(Failure::Lost(table.table, 0)));
+    rig.command(Command::Drop(empty.table));
+    let empty = rig.create(0);
     let table = grow(&mut rig, empty, 50);
     rig.assert_reads(table, 0);
 }
