@@ -1,8 +1,10 @@
-# Bug 104, still open: overload can still have a healthy member replaced
+# Bug 104: overload could still have a healthy member replaced
+
+[Bug 216](bug-216-overload-looks-like-failure.md) has the fix.
 
 A developer found it among new overloaded seeds, while measuring two fixes for [bug 70](bug-70-overload-feeds-on-itself.md). It showed before those fixes too. It is what [bug 75](bug-75-overload-replaces-a-member.md) was meant to end.
 
-**How it shows.** In seed 6,300,000,249, one of 500, two nodes on an overloaded machine trail as `late` for about 4 s, and are then replaced as `behind`. Its faults are in `checks/known/overload-replaces-a-member.ron`, and fail under about half the seeds of traffic.
+**How it shows.** In seed 6,300,000,249, one of 500, two nodes on an overloaded machine trail as `late` for about 4 s, and are then replaced as `behind`. Its faults are in `checks/simulator/tests/overload-replaces-a-member.ron`, and fail under about half the seeds of traffic.
 
 **Cause.** It is the trial of [bug 67](bug-67-long-replay.md) (`node/pace.rs`). A developer logged every trial under six seeds of traffic. In each one that failed, the member had replayed its backlog, but even its quickest response had come 0.31 to 0.64 s late.
 The workers on its machine kept that machine's queue so long. Overload excuses a backlog, but not lateness.

@@ -1,6 +1,6 @@
 //! The runs that measure: at sizes that take seconds, and at those which show the known walls.
 
-use farline_simulator::{CensusSetup, Detail, Figures, Findings, MovesSetup, Phase};
+use farline_simulator::{CensusSetup, Detail, Figures, Findings, Moment, MovesSetup, Phase, TimelineSetup};
 use std::time::Duration;
 
 const SMALL: MovesSetup = MovesSetup {
@@ -121,4 +121,29 @@ fn the_sequencer_of_256_keeps_up_with_four_writers_on_each() {
     };
     assert!(!findings.shares.iter().any(is_too_slow), "{findings}");
     assert!(findings.longest_wait < Duration::from_secs(5), "{findings}");
+}
+
+#[test]
+#[ignore = "a known issue, and it takes a quarter of an hour"]
+fn no_move_waits_for_5_s_when_256_weak_machines_at_full_load_have_three_faults() {
+    let moves = MovesSetup {
+        members: 256,
+        window: 8192,
+        records: 128_000_000,
+        scale: 32,
+        seconds: 16,
+        budget: 20,
+        ..SMALL
+    };
+    let setup = TimelineSetup {
+        moves,
+        idle: 12,
+        cut_off_after: Some(2),
+        destroy_after: Some(4),
+        destroy_gap: 2000,
+        successor: None,
+        step: 250,
+    };
+    let check = |moment: Moment| assert!(moment.longest_wait < Duration::from_secs(5), "{moment}");
+    setup.follow(0, Detail::Quiet, check).unwrap();
 }

@@ -141,6 +141,8 @@ pub const DELAY_MEMORY: Duration = Duration::from_secs(2);
 /// A member that has not responded for this long is set aside, even if fewer than three machines are left.
 /// A member that no witness has probed for this long becomes a monitor itself.
 pub const SILENCE_LIMIT: Duration = Duration::from_millis(1000);
+/// A monitor of a crowd that hears most members late waits up to this much longer.
+pub const FLOODED_SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A node that keeps standing still for this long, and hardly runs between, is late even if most others do the same.
 pub const STARVING_PAUSE: Duration = Duration::from_millis(400);
 /// A member that has waited in vain for another's records or log goes on probing for this long.
@@ -169,7 +171,7 @@ pub const RETURN_INTERVAL: Duration = Duration::from_secs(3);
 /// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
 /// need to join again and to redo their work.
 pub const CUTS_TO_SETTLE: u32 = 16;
-/// But no more than this.
+/// But no more than this, which a crowd always gets.
 pub const SETTLING_MAX: Duration = Duration::from_secs(4);
 /// The roles go to steadier machines at most once in this time, on average. Each change of map lengthens the slowest waits.
 pub const CAST_INTERVAL: Duration = Duration::from_secs(80);
@@ -265,27 +267,39 @@ const _: () = assert!(
 const NOTICING_MS: u128 = total_ms(&[PROBE_INTERVAL_MAX, TICK, SILENCE_LIMIT, TICK]);
 /// The last witness lets the two others go first, and finds a proposal that one of them has left half done.
 const WAITING_MS: u128 = total_ms(&[TURN, TURN, POLL_INTERVAL, TURN]);
-/// From the new map's proposal to a client's using it.
-const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, REPLAY_ALLOWANCE, VIEW_STALE_AFTER]);
+/// From the new map's proposal to the commit of an update that had to begin again.
+const RESUMING_MS: u128 = total_ms(&[CHANGE_ALLOWANCE, VIEW_STALE_AFTER, COMMIT_ALLOWANCE]);
 
-// All of it together fits in the promise, even for a side that first lets a larger one try.
+/// Whether a failover is in time that has all of that, and these further waits.
+const fn fits_in_a_failover(further: &[Duration]) -> bool {
+    NOTICING_MS + WAITING_MS + RESUMING_MS + total_ms(further) <= PROMISED_FAILOVER.as_millis()
+}
+
+// These are the failovers that two faults can make. Those leave at most one proposal half done, so no turn is doubled,
+// and they leave a witness unless the map had only two. A timer that can hold a failover up belongs in one of these sums.
+
+// Two of three or four machines are gone. The rest lets a larger side try first, and a replica that trails takes over.
+const _: () = assert!(fits_in_a_failover(&[MINORITY_DELAY, REPLAY_ALLOWANCE]));
+// Among more machines there is no minority, but a client may have to go round to a node of the new map.
+const _: () = assert!(fits_in_a_failover(&[farline_verbs::PATH_CHANGE_MAX]));
+// Or the monitors of a crowd are flooded.
+const _: () = assert!(fits_in_a_failover(&[FLOODED_SILENCE_MAX]));
+// Both witnesses of a map of two are gone. Another member becomes a monitor, has the next turn, and awaits objections.
 const _: () = assert!(
-    NOTICING_MS + WAITING_MS + MINORITY_DELAY.as_millis() + RESUMING_MS <= PROMISED_FAILOVER.as_millis()
+    NOTICING_MS + total_ms(&[SILENCE_LIMIT, TURN, OBJECTION_TIME, REPLAY_ALLOWANCE]) + RESUMING_MS
+        <= PROMISED_FAILOVER.as_millis()
 );
-// A client that must then go round to a node of the new map is in time too, unless a minority or a replay has come first.
+// The configuration store has only just come back. The time counts from then, and the verdicts are in by its end.
+const _: () = assert!(NOTICING_MS <= PUTTING_BACK_TIME.as_millis());
 const _: () = assert!(
-    NOTICING_MS
-        + WAITING_MS
-        + total_ms(&[CHANGE_ALLOWANCE, VIEW_STALE_AFTER, farline_verbs::PATH_CHANGE_MAX])
+    total_ms(&[POLL_INTERVAL, PUTTING_BACK_TIME, POLL_INTERVAL, REPLAY_ALLOWANCE]) + WAITING_MS + RESUMING_MS
         <= PROMISED_FAILOVER.as_millis()
 );
 // One in a crowd rests once before it sees that there is a new map, and once more if the node that it asks is silent.
 const _: () = assert!(total_ms(&[RETRY_INTERVAL_MAX, RETRY_INTERVAL_MAX]) <= VIEW_STALE_AFTER.as_millis());
 // A member that has passed its trial can replay all its backlog in a failover that follows two crashes.
-const _: () = assert!(
-    total_ms(&[DELAY_LIMIT, TURN, TURN, CHANGE_ALLOWANCE, TRIAL, VIEW_STALE_AFTER])
-        <= PROMISED_FAILOVER.as_millis()
-);
+const _: () =
+    assert!(total_ms(&[DELAY_LIMIT, TURN, TURN, TRIAL]) + RESUMING_MS <= PROMISED_FAILOVER.as_millis());
 // A takeover waits for objections instead, and a witness has two looks at the store in that time.
 const _: () = assert!(OBJECTION_TIME.as_millis() <= MINORITY_DELAY.as_millis());
 const _: () = assert!(total_ms(&[POLL_INTERVAL, TICK, POLL_INTERVAL, TICK]) < OBJECTION_TIME.as_millis());

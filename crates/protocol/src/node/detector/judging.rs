@@ -9,8 +9,8 @@ use crate::model::ids::CutNumber;
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT,
-    WAITS_PER_MOVE,
+    DELAY_LIMIT, FLOODED_SILENCE_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN,
+    SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -42,10 +42,11 @@ impl FailureDetector {
         });
         let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
         self.usual = usual;
-        // In a crowd it is far likelier that this monitor is flooded, than that most members are slow.
-        let excess =
-            if map.crowd() > 0 { usual.saturating_sub(SLOW_CUT).min(SILENCE_LIMIT) } else { Duration::ZERO };
-        let silence_limit = SILENCE_LIMIT + 2 * excess;
+        // In a crowd it is far likelier that this monitor is flooded, than that most members are slow. On few machines,
+        // two crashes look the same, and their failover has no time for that.
+        let may_be_flooded = map.crowd() > 0 && self.can_move_roles;
+        let excess = if may_be_flooded { 2 * usual.saturating_sub(SLOW_CUT) } else { Duration::ZERO };
+        let silence_limit = SILENCE_LIMIT + excess.min(FLOODED_SILENCE_MAX);
         // Every map stops all the writers of a large cluster for a while, so members that have gone together are lost in one.
         let is_next = |(index, gauge): (usize, &Gauge)| {
             index < map.members.len()

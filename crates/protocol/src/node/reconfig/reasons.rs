@@ -137,16 +137,18 @@ impl View<'_> {
     }
 
     /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
-    /// what stops the clients or slows their every step, or to begin a rebuild.
+    /// what stops the clients or slows their every step, or to begin a rebuild. In a crowd even that waits.
     fn can_wait(&self, chosen: &[bool]) -> bool {
+        let is_crowd_settling = self.detector.is_crowd_settling(self.now) && !self.map().has_closed_shards();
         let is_only_late =
             |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
         let is_pressing = |node: usize| {
             let is_newly_lost = self.detector.nodes[node].is_lost
                 && self.map().cause(MemberIndex(node as u16)) != Some(Cause::Lost);
-            is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
+            (is_newly_lost && !is_crowd_settling)
+                || (self.is_active(node) && !chosen[node] && !is_only_late(node))
         };
-        self.does_sequencer_say(|it| it.is_settling)
+        (is_crowd_settling || self.does_sequencer_say(|it| it.is_settling))
             && self.map().takes_updates()
             && self.log_percent() < 100
             && self.hopeless().is_none()

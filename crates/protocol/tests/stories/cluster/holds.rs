@@ -140,6 +140,34 @@ fn the_loser_of_a_race_ends_soon_after_the_winner_and_without_the_combiner() {
     assert_eq!(story.rig.client.counters().forwarded, 0);
 }
 
+#[test]
+fn a_late_backlog_goes_straight_to_the_combiner_though_slow_cuts_have_shrunk_the_shares() {
+    const BACKLOG: u64 = 3000;
+    let mut story = story_of(3, RECORDS);
+    let witness = story.rig.witnesses()[1];
+    let hold_cuts = |story: &mut Story| {
+        story.rig.hold(move |it| it.to == witness && matches!(it.request(), Some(Request::Store(_))))
+    };
+    for _ in 0..6 {
+        hold_cuts(&mut story);
+        story.rig.begin_adding(story.table, [0]);
+        story.rig.run(300);
+        story.rig.release();
+        story.rig.await_commit();
+    }
+    hold_cuts(&mut story);
+    // These take all the places for batches, so that the backlog has to wait.
+    for _ in 0..20 {
+        (0..20).for_each(|_| story.rig.begin_adding(story.table, [0]));
+        story.rig.run(60);
+    }
+    (0..BACKLOG).for_each(|_| story.submit(&[(story.id, ADD, 1)]));
+    story.rig.run(1100);
+    story.rig.release();
+    story.rig.run(500);
+    assert_eq!((story.plain_word(), story.rig.client.counters().forwarded), (BACKLOG, BACKLOG));
+}
+
 impl Story {
     /// Reads the record, and reserves its lock.
     fn read_to_update(&mut self) -> u64 {
