@@ -11,6 +11,7 @@ use crate::paths::{Neighbours, RelayHealth};
 use crate::waker::{Readiness, wait_for};
 use crate::{Agent, Secret, Waker, frame};
 use farline_verbs::outbox::Header;
+use farline_verbs::sizes::crowd;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
 use queue::{Owed, Queue, Route};
@@ -53,6 +54,8 @@ pub struct Endpoint {
     /// When it last failed, and when it last sent anything.
     relay_failed: Option<Instant>,
     relay_heard: Option<Instant>,
+    /// When a wait last took in the idle links too.
+    took_all: Option<Instant>,
     relay_trial: Option<Trial>,
     relay_health: RelayHealth,
     rpcs_made: u64,
@@ -93,6 +96,7 @@ impl Endpoint {
             is_relay_borrowed: false,
             relay_failed: None,
             relay_heard: None,
+            took_all: None,
             relay_trial: None,
             relay_health: RelayHealth::default(),
             rpcs_made: 0,
@@ -327,12 +331,18 @@ impl Endpoint {
 
     /// Waits once, and gives every link its turn. Says whether the waker was woken.
     fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
-        let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
+        // A wait costs as much for an idle socket as for a busy one, and in a crowd nearly all are idle.
+        let takes_all =
+            crowd(self.remotes.len()) == 0 || self.took_all.is_none_or(|it| looked >= it + WATCH_INTERVAL);
+        self.took_all = if takes_all { Some(looked) } else { self.took_all };
+        let is_taken = |remote: &Remote| takes_all || !remote.is_idle();
+        let taken = self.remotes.iter().filter(|remote| is_taken(remote));
+        let links = taken.filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
         let all = self.finder.interests().chain(links.filter_map(Link::interest_unless_held));
         let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();
         self.finder.turn(|_| next(), looked);
-        for remote in &mut self.remotes {
+        for remote in self.remotes.iter_mut().filter(|remote| is_taken(remote)) {
             remote.turn(&mut next, looked, &mut self.finder, deliver);
         }
         if self.relay_link.is_some() {
@@ -408,6 +418,13 @@ impl Endpoint {
 }
 
 impl Remote {
+    /// Whether nothing is to be expected of its link but that it may end.
+    fn is_idle(&self) -> bool {
+        self.rpcs.is_empty()
+            && (self.queue.owed.is_empty() || self.queue.route != Some(Route::Direct))
+            && self.link.as_ref().is_none_or(|link| link.is_established() && !link.connection().blocked)
+    }
+
     fn turn(
         &mut self,
         next: impl FnOnce() -> Readiness,
