@@ -143,7 +143,7 @@ fn the_loser_of_a_race_ends_soon_after_the_winner_and_without_the_combiner() {
 #[test]
 fn a_late_backlog_goes_straight_to_the_combiner_though_slow_cuts_have_shrunk_the_shares() {
     const BACKLOG: u64 = 3000;
-    let mut story = story_of(3, RECORDS);
+    let mut story = story_of(5, RECORDS);
     let witness = story.rig.witnesses()[1];
     let hold_cuts = |story: &mut Story| {
         story.rig.hold(move |it| it.to == witness && matches!(it.request(), Some(Request::Store(_))))
