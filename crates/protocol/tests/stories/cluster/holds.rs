@@ -165,6 +165,7 @@ fn a_late_backlog_goes_straight_to_the_combiner_though_slow_cuts_have_shrunk_the
     story.rig.run(1100);
     story.rig.release();
     story.rig.run(500);
+    while story.rig.client.next_done().is_some() {}
     assert_eq!((story.plain_word(), story.rig.client.counters().forwarded), (BACKLOG, BACKLOG));
 }
 
