@@ -1,7 +1,7 @@
 """Bug 92: a shard's last replica cannot exchange large packets with the two other survivors, and each of those machines has
 eight workers. A client that reaches all three must be served within 5 s, or the exit status is 1.
 
---every-packet loses small ones too. --control has no workers.
+--every-packet loses small ones too. --control has no workers. --time-workers holds them to the 5 s too.
 """
 import base64, ctypes, json, os, shutil, signal, subprocess, sys, tempfile, threading, time, traceback, urllib.request
 sys.dont_write_bytecode = True
@@ -92,7 +92,7 @@ WORKER = """
 import farline, sys, time
 client = farline.Client(timeout_seconds=120); table = client.open_table("t"); print("ready", flush=True); sys.stdin.readline()
 while True:
-    try: client.read(table, list(range(1024)))
+    try: client.read(table, list(range(1024))); print(time.monotonic(), flush=True)
     except farline.Error: pass
     time.sleep(0.1)
 """
@@ -120,6 +120,9 @@ def story():
     for what, call in [("read", lambda: client.read(table, ids)), ("update", add)]:
         try: call(); waits[what] = round(now() - began, 1)
         except farline.Error as error: waits[what] = round(now() - began, 1); say(f"{what}: {error}"); break
+    if "--time-workers" in sys.argv:
+        time.sleep(8); [w.kill() for w in workers]; end = time.monotonic()
+        waits["workers"] = round(float(max(np.diff([T0 + began, *map(float, w.stdout), end]).max() for w in workers)), 1)
     say(the_map())
     return max(waits.values()) > 5, f"a client that reaches all three survivors was served after so many seconds: {waits}"
 

@@ -121,6 +121,8 @@ fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
     assert_eq!(client.update(update).unwrap(), Outcome::Committed);
     let records = client.read(&table, &ids).unwrap();
     assert!((0..ids.len()).all(|index| records.get(index, count) == 1));
+    // The witness can copy that shard only from there.
+    wait_until_whole(cluster.name(), 3);
 }
 
 #[track_caller]

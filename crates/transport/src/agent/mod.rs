@@ -118,6 +118,7 @@ impl Agent {
         let own_address = shared.options.advertised.unwrap_or(agent.address);
         let mut finder = PathFinder::new(shared.options.secret.clone(), CallPacer::for_relay());
         finder.table.local_agent = Some(own_address);
+        finder.offers = shared.offers.clone();
         let relay = Relay::new(
             finder,
             shared.sought.clone(),

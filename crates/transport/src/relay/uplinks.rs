@@ -56,8 +56,8 @@ impl Uplinks {
     }
 
     /// Whether an uplink to `agent` is open, and takes no bridge itself.
-    pub fn leads_straight_to(&self, agent: SocketAddr) -> bool {
-        self.open.get(&(agent, Purpose::Serve, false)).is_some_and(|uplink| is_straight(&uplink.link))
+    pub fn can_share(&self, agent: SocketAddr) -> bool {
+        self.open.get(&(agent, Purpose::Serve, false)).is_some_and(|Uplink { link, .. }| link.is_established() && !matches!(link.path(), Path::Bridge(_)))
     }
 
     /// All that are to be waited on, the probes included.
