@@ -49,6 +49,8 @@ impl Uplinks {
             .for_each(|own| self.grid.plan(own, &neighbours, busy, GRID_MIN));
         let active = Vec::from_iter(neighbours.iter().filter(|it| it.1).map(|it| it.0));
         self.finder.set_neighbours(neighbours);
+        // Nothing else ends the calls of one that has never been needed.
+        self.open.retain(|end, it| active.contains(&end.0) || it.link.is_established() || !it.outstanding.is_empty());
         // They are opened before any request needs them, since by then it may be too late for a new link.
         if !self.grid.is_formed() {
             active.into_iter().for_each(|agent| _ = self.to(agent, true, false));
