@@ -6,11 +6,12 @@ use crate::handshake::{Purpose, random_words};
 use crate::link::{Link, broken};
 use crate::machine::{Call, CallPacer};
 use crate::path_finder::PathFinder;
-use crate::paths::timing::{SILENCE_LIMIT, WATCH_INTERVAL};
+use crate::paths::timing::{HASTY_WATCH_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
 use crate::paths::{Neighbours, RelayHealth};
 use crate::waker::{Readiness, wait_for};
 use crate::{Agent, Secret, Waker, frame};
 use farline_verbs::outbox::Header;
+use farline_verbs::sizes::crowd;
 use farline_verbs::{BODY_WORDS_MAX, Fault, Outbox, Tag};
 use foldhash::HashMap;
 use queue::{Owed, Queue, Route};
@@ -300,6 +301,10 @@ impl Endpoint {
         // Nodes judge each other by these, and must not keep a member that no worker can send much to.
         if header.key == Header::PRIORITY && self.finder.secret.is_for_node {
             link.prove_now_and_then();
+            // A crowd is slower to blame a member, and could not afford a standby for each brief delay.
+            if crowd(self.finder.table.neighbours.len() + 1) == 0 {
+                link.mark_as_judging();
+            }
         }
         link.outbound().push(Header { tag: self.rpcs_made, ..header }, body);
         rpcs.insert(self.rpcs_made, Tag(header.tag));
@@ -328,6 +333,8 @@ impl Endpoint {
     /// Waits once, and gives every link its turn. Says whether the waker was woken.
     fn receive(&mut self, timeout: Duration, looked: Instant, deliver: &mut impl Deliver) -> bool {
         let links = self.remotes.iter().filter_map(|remote| remote.link.as_ref()).chain(&self.relay_link);
+        let is_racing = self.finder.secret.is_for_node && links.clone().any(|link| link.is_racing(looked));
+        let timeout = if is_racing { timeout.min(HASTY_WATCH_INTERVAL) } else { timeout };
         let all = self.finder.interests().chain(links.filter_map(Link::interest_unless_held));
         let mut found = wait_for(all.chain(self.waker.iter().map(Waker::interest)), timeout);
         let mut next = || found.next().unwrap_or_default();

@@ -55,6 +55,8 @@ pub struct Link {
     /// Whether it has passed its [`Trial`].
     has_echoed: bool,
     proved: Option<Instant>,
+    /// If its peer is judged by it, from when a stall is looked into in haste.
+    hasty_from: Option<Instant>,
     /// While this is set, the response to an RPC breaks no silence: the RPC may be far older than the
     /// requests, and so says nothing of the way out.
     pub awaits_requests: bool,

@@ -100,6 +100,7 @@ impl Link {
             crawl_detector: CrawlDetector::default(),
             has_echoed: false,
             proved: None,
+            hasty_from: None,
             awaits_requests: false,
             send_error: None,
         }

@@ -5,6 +5,7 @@ use crate::frame;
 use crate::machine::Call;
 use crate::paths::Trial;
 use crate::paths::stall_detector::{StallDetector, Step};
+use crate::paths::timing::HASTE_AGAIN_AFTER;
 use crate::waker::wait_for;
 use farline_verbs::Fault;
 use std::time::{Duration, Instant};
@@ -31,12 +32,15 @@ impl Link {
     /// If it `needs_ping` for another reason too, one does for both.
     fn step_stall_detection(&mut self, looked: Instant, mut needs_ping: bool) -> Result<(), Fault> {
         self.turn_standby();
+        let is_hasty = self.hasty_from.is_some_and(|from| looked >= from) && self.is_established();
+        let begin = if is_hasty { StallDetector::begin_in_haste } else { StallDetector::begin };
         let looked = looked.saturating_duration_since(self.opened);
         // Starting from `looked` may ping early, but saves every busy link a look at the clock.
-        match self.stall_detector.get_or_insert(StallDetector::begin(looked)).step(looked) {
+        match self.stall_detector.get_or_insert(begin(looked)).step(looked) {
             None => {}
             Some(Step::Ping) => needs_ping = true,
             Some(Step::Standby) => {
+                self.hasty_from = self.hasty_from.map(|_| self.opened + looked + HASTE_AGAIN_AFTER);
                 if !self.is_held && self.pacer.take_trial(Call::Direct(self.address)) {
                     let standby = Link::open(self.address, &self.secret, self.purpose);
                     self.standby = standby.ok().map(|standby| Box::new(standby.paced_by(&self.pacer)));
@@ -52,6 +56,16 @@ impl Link {
             self.ping();
         }
         Ok(())
+    }
+
+    /// Notes that its peer is judged by it. One that has taken another's place gets no haste for a while.
+    pub fn mark_as_judging(&mut self) {
+        self.hasty_from.get_or_insert(self.opened + HASTE_AGAIN_AFTER * u32::from(self.has_echoed));
+    }
+
+    /// Whether it should be watched at the [`HASTY_WATCH_INTERVAL`](crate::paths::timing::HASTY_WATCH_INTERVAL).
+    pub fn is_racing(&self, looked: Instant) -> bool {
+        self.stall_detector.is_some_and(|it| it.is_racing(looked.saturating_duration_since(self.opened)))
     }
 
     /// The link to go on with after this one has failed, if a standby has found the agent well.

@@ -6,7 +6,7 @@
 //! answers the standby is not to blame, so the standby takes the link's place. One that answers neither may only be
 //! slow or paused, and keeps its link until the [`SILENCE_LIMIT`](crate::SILENCE_LIMIT).
 
-use super::timing::{PING_AFTER, STANDBY_AGAIN_AFTER};
+use super::timing::{HASTE, PING_AFTER, STANDBY_AGAIN_AFTER};
 use std::time::Duration;
 
 pub use super::timing::{HEAD_START, REPLACE_AFTER, STANDBY_AFTER};
@@ -27,6 +27,8 @@ pub enum Step {
 pub struct StallDetector {
     quiet_since: Duration,
     stage: Stage,
+    /// By how many times its timers are shortened.
+    haste: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +44,18 @@ enum Stage {
 impl StallDetector {
     /// For a link that owes a response. It is to be dropped, with any standby, as soon as a byte moves on the link.
     pub fn begin(now: Duration) -> StallDetector {
-        StallDetector { quiet_since: now, stage: Stage::Listening }
+        StallDetector { quiet_since: now, stage: Stage::Listening, haste: 1 }
+    }
+
+    /// The same for a link by which its peer is judged. If the first standby is answered, that has its place before the
+    /// peer would be found late.
+    pub fn begin_in_haste(now: Duration) -> StallDetector {
+        StallDetector { haste: HASTE, ..StallDetector::begin(now) }
+    }
+
+    /// Whether that standby is under way, and can still be in time at `looked`.
+    pub fn is_racing(&self, looked: Duration) -> bool {
+        self.haste > 1 && self.has_standby() && self.quiet_for(looked) < PING_AFTER
     }
 
     /// For how long the link had been quiet at `looked`.
@@ -58,13 +71,14 @@ impl StallDetector {
     /// The standby has been answered.
     pub fn hear_standby(&mut self, now: Duration) {
         if let Stage::Probing = self.stage {
+            self.haste = if self.is_racing(now) { self.haste } else { 1 };
             self.stage = Stage::Outrun(now);
         }
     }
 
     /// The standby has failed.
     pub fn lose_standby(&mut self, now: Duration) {
-        self.stage = Stage::Pinged(now + STANDBY_AGAIN_AFTER);
+        (self.stage, self.haste) = (Stage::Pinged(now + STANDBY_AGAIN_AFTER), 1);
     }
 
     /// What to do about a link that was still quiet at `looked`.
@@ -72,11 +86,13 @@ impl StallDetector {
         let quiet = self.quiet_for(looked);
         let step;
         (step, self.stage) = match self.stage {
-            Stage::Listening if quiet >= PING_AFTER => {
-                (Step::Ping, Stage::Pinged(self.quiet_since + STANDBY_AFTER))
+            Stage::Listening if quiet >= PING_AFTER / self.haste => {
+                (Step::Ping, Stage::Pinged(self.quiet_since + STANDBY_AFTER / self.haste))
             }
             Stage::Pinged(moment) if looked >= moment => (Step::Standby, Stage::Probing),
-            Stage::Outrun(answered) if quiet >= REPLACE_AFTER && looked >= answered + HEAD_START => {
+            Stage::Outrun(answered)
+                if quiet >= REPLACE_AFTER / self.haste && looked >= answered + HEAD_START / self.haste =>
+            {
                 (Step::Replace, self.stage)
             }
             _ => return None,
@@ -106,6 +122,20 @@ mod tests {
     fn a_link_is_replaced_only_if_its_standby_is_answered() {
         assert_eq!(steps(None), [(300, Step::Ping), (500, Step::Standby)]);
         assert_eq!(steps(Some(600))[2], (1000, Step::Replace));
+    }
+
+    #[test]
+    fn haste_replaces_a_link_early_only_if_the_standby_is_prompt() {
+        let at = Duration::from_millis;
+        for (answered_ms, step) in [(100, Some(Step::Replace)), (400, None)] {
+            let mut stall_detector = StallDetector::begin_in_haste(Duration::ZERO);
+            assert_eq!(
+                [40, 70].map(|ms| stall_detector.step(at(ms))),
+                [Some(Step::Ping), Some(Step::Standby)]
+            );
+            stall_detector.hear_standby(at(answered_ms));
+            assert_eq!(stall_detector.step(at(answered_ms + 30)), step);
+        }
     }
 
     #[test]

@@ -20,6 +20,12 @@ pub const STANDBY_AGAIN_AFTER: Duration = Duration::from_millis(200);
 pub const REPLACE_AFTER: Duration = Duration::from_secs(1);
 /// An agent that wakes finds both links waiting, and may turn to the new one first.
 pub const HEAD_START: Duration = Duration::from_millis(200);
+/// A member is late after 200 ms. So for a link by which it is judged, those timers are so many times shorter.
+pub const HASTE: u32 = 8;
+/// But only once in this time. A link that keeps stalling does say something of the member, or of an overload.
+pub const HASTE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// How often its standby is moved on meanwhile.
+pub const HASTY_WATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Between two probes over bridges, and before the first, which leaves that long to a standby.
 pub const BRIDGED_INTERVAL: Duration = Duration::from_millis(250);

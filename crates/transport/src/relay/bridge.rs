@@ -81,8 +81,7 @@ impl Bridges {
             let onward = &bridge.onward;
             let is_in_vain =
                 !onward.is_established() && (turned.is_err() || looked >= bridge.asked + HEAD_START);
-            if is_in_vain && onward.purpose() == Purpose::Serve && uplinks.can_share(onward.address())
-            {
+            if is_in_vain && onward.purpose() == Purpose::Serve && uplinks.can_share(onward.address()) {
                 sharers.push((bridge.caller, onward.address()));
             } else if goes_on(&mut bridge.caller, turned, counters) {
                 self.open.push(bridge);

@@ -50,7 +50,9 @@ impl Uplinks {
         let active = Vec::from_iter(neighbours.iter().filter(|it| it.1).map(|it| it.0));
         self.finder.set_neighbours(neighbours);
         // Nothing else ends the calls of one that has never been needed.
-        self.open.retain(|end, it| active.contains(&end.0) || it.link.is_established() || !it.outstanding.is_empty());
+        self.open.retain(|end, it| {
+            active.contains(&end.0) || it.link.is_established() || !it.outstanding.is_empty()
+        });
         // They are opened before any request needs them, since by then it may be too late for a new link.
         if !self.grid.is_formed() {
             active.into_iter().for_each(|agent| _ = self.to(agent, true, false));
@@ -59,7 +61,9 @@ impl Uplinks {
 
     /// Whether an uplink to `agent` is open, and takes no bridge itself.
     pub fn can_share(&self, agent: SocketAddr) -> bool {
-        self.open.get(&(agent, Purpose::Serve, false)).is_some_and(|Uplink { link, .. }| link.is_established() && !matches!(link.path(), Path::Bridge(_)))
+        self.open.get(&(agent, Purpose::Serve, false)).is_some_and(|Uplink { link, .. }| {
+            link.is_established() && !matches!(link.path(), Path::Bridge(_))
+        })
     }
 
     /// All that are to be waited on, the probes included.
