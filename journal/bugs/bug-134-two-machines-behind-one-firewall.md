@@ -1,6 +1,6 @@
 # Bug 134: two machines that can call only each other have healthy members set aside
 
-This is open. A tester found it, in an attempt to break the fix of [bug 100](bug-100-complaints-after-a-return.md).
+It was fixed as part of [bug 219](bug-219-half-broken-links.md). A tester found it, in an attempt to break the fix of [bug 100](bug-100-complaints-after-a-return.md).
 
 **How it shows.** Two machines of five are behind one firewall that lets no new connection out. Their open links work, and they can call each other. A client starts on each.
 In nine rounds of nine, two or three healthy members were set aside, and the two faulty ones stayed active. Clients on other machines waited for 1.9 s at most, and no answer was wrong.

@@ -21,6 +21,6 @@ before the combiner had finished it. The second map threw it back at 2.72 s, and
 
 So each failover was short, and updates that met no lock ended within 2 s. A contended one needs several commits in a row, begins again with each map, and so waits through both faults and the gap between them.
 
-The simulator agrees. Of 900 runs of these two faults, those with messages of up to 2 ms waited for 1.2 s at most. With 30 ms they waited for up to 4.0 s, with the same three turns, and the last took about twenty round trips.
+The simulator agrees. Of 900 runs of these two faults, those with messages of up to 2 ms waited for 1.2 s at most. With 30 ms they waited for up to 4.0 s, with the same three turns, and the last took about twenty round trips. With 42 ms, 6 runs of 80 pass the 5 s. That script is `checks/known/two-failovers-in-a-row.ron`, which is expected to fail.
 
 **What is left.** No fix was made. The combiner's path is a post, a cut, two or three rounds of CASes, a post, the spares' images and another cut, and none of those is a large part. Its work cannot outlive a map, since that frees every lock.

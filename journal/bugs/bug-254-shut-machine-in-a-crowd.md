@@ -12,3 +12,11 @@ finders' calls to other machines are answered, which no overload explains.
 
 With 36 real nodes on five full cores, the finder's update took 7 s and succeeded, which its script still counts as too slow. It has
 not been run on idle cores.
+
+## Shared uplinks
+
+The fix of [bug 219](bug-219-half-broken-links.md) ends the rest below 128 nodes, with nobody set aside. On 36 nodes and four cores, the
+new client's update took 1.4 s in three tries of three, both with one shut machine and with four.
+
+From 128 nodes on, the relays form a grid and have few uplinks, so the bug is left there. The limit on blamed machines was kept, since its
+reason was an overload of real machines, against which a looser one could not be tried.

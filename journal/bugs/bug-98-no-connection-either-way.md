@@ -1,6 +1,6 @@
 # Bug 98: a node that can neither take nor open a connection keeps new clients waiting
 
-**It is fixed for a node that runs out of descriptors, as far as its spares go, and is open otherwise.** It was named as a limit of [knocks and calls back](bug-new-node-takes-no-new-connections.md), and a developer then reproduced it.
+**It is fixed for a node that runs out of descriptors, as far as its spares go, and the rest with [bug 219](bug-219-half-broken-links.md).** It was named as a limit of [knocks and calls back](bug-new-node-takes-no-new-connections.md), and a developer then reproduced it.
 
 **How it showed.** The audit's `no-descriptors-of-three` lowers one node's limit on open files for 9 s, and starts a client. That waited for 8.9 s. Clients that were connected went on, and no answer was wrong.
 With five nodes, in `no-descriptors`, the node was found shut and set aside, and the client waited for 1.9 s.
