@@ -202,6 +202,15 @@ def narrow_link(lab, two, mbit):
     lab.whole(4 - two)
 
 
+@scenario("narrow-link-no-room", memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
+def narrow_link_no_room(lab):
+    """A member's link falls to 8 Mbit/s. The tables do not fit on the four others, and the logs are small."""
+    host = lab.order[2]
+    with lab.excused(clients=on(host)):
+        lab.narrow(host, 8), sleep(25), lab.narrow(host, None)
+    lab.whole()
+
+
 @scenario("catch-up-kill-two", rate=80_000, tables=True)
 def catch_up_kill_two(lab):
     """A member wakes from 3 s of pause. The sequencer and another die as it replays, as it is sealed to come back, and once it is back."""
@@ -336,6 +345,17 @@ def slow(lab, count):
             sleep(5)
         active = sum(node["state"] == "active" for node in lab.status(15)["nodes"])
         lab.expect("D12", active >= 3, f"{active} members are active")
+        [lab.delay(host, 0) for host in hosts]
+    lab.whole()
+
+
+@scenario("slow-three-at-once", exports=False, hasty=False, envelope=False, ballast=0, rate=3000, standard=False)
+def slow_at_once(lab):
+    """Three hosts of five, the sequencer's among them, are 180 ms away from one moment to the next."""
+    hosts = lab.order[:3]
+    with lab.excused(clients=on(*hosts)):
+        [lab.wire(host) for host in hosts], sleep(0.5)
+        [lab.delay(host, 180) for host in hosts], sleep(14)
         [lab.delay(host, 0) for host in hosts]
     lab.whole()
 

@@ -5,7 +5,7 @@ use super::observed::{Observed, Verdict};
 use super::pace::{Pace, Sighting};
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Standing, machines};
-use crate::model::ids::CutNumber;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
@@ -132,6 +132,18 @@ impl FailureDetector {
     /// How long this node's probes of itself take. They wait in its machine's queues, but go no distance.
     pub fn own_trip(&self, shared: &Shared) -> Duration {
         self.find(shared.me.id).map_or(Duration::ZERO, |me| me.trip)
+    }
+
+    /// Finds the late members that had better stay. Without one of them some shards would close. It would then have to
+    /// come back, copy all its shards again, and be slower still.
+    pub fn judge_room(&mut self, shared: &Shared, lacks_room_without: impl Fn(MemberIndex) -> bool) {
+        for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
+            let cuts = shared.cut_delays.gauges.get(member.index());
+            observed.is_needed_for_room = observed.verdict == Verdict::Late
+                && self.map.is_active(member)
+                && cuts.is_none_or(|it| it.response_time(shared.clock.now) < DELAY_LIMIT)
+                && lacks_room_without(member);
+        }
     }
 
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.

@@ -61,6 +61,8 @@ pub struct Observed {
     pub is_lost: bool,
     /// Whether it takes no new links, so that no new client can reach it.
     pub is_shut: bool,
+    /// Whether it is late, but gets on with the cuts, and the others lack the room to do without it.
+    pub is_needed_for_room: bool,
     /// Whether it is silent, but for no longer than its last responses lead one to expect.
     pub(super) is_only_slow: bool,
     pub response_time: Duration,
@@ -96,6 +98,7 @@ impl Observed {
             is_succeeded: false,
             is_lost: false,
             is_shut: false,
+            is_needed_for_room: false,
             is_only_slow: false,
             response_time: Duration::ZERO,
             mean: Mean::default(),

@@ -209,8 +209,11 @@ impl<'a> View<'a> {
         };
         // A link that is down stops some operations altogether, so it comes before slowness.
         while self.ends_of_links(&chosen, &fitness).into_iter().any(|node| leave_out(&mut chosen, node)) {}
-        let mut dispensable: Vec<_> =
-            (0..chosen.len()).filter(|&node| chosen[node] && fitness[node] != Fitness::Wanted).collect();
+        let stays = |node: usize| {
+            fitness[node] == Fitness::Wanted
+                || (fitness[node] == Fitness::LateMember && self.detector.nodes[node].is_needed_for_room)
+        };
+        let mut dispensable: Vec<_> = (0..chosen.len()).filter(|&node| chosen[node] && !stays(node)).collect();
         dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
         for node in dispensable {
             leave_out(&mut chosen, node);

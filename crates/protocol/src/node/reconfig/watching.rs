@@ -56,6 +56,7 @@ impl Reconfiguration {
             return detector.rest(now);
         }
         detector.judge(shared);
+        detector.judge_room(shared, |member| replica.lacks_room_without(member));
         detector.judge_paces(shared, replica.sequencer().and_then(|sequencer| sequencer.settled_in_epoch()));
         if self.continuity.awaits_answers() {
             self.continuity.note_answers(&View::new(now, detector, replica.floor));

@@ -8,7 +8,7 @@
 //! A former spare's images also wait for the copies. If they fill the budget it is called full too, which closes nothing.
 
 use super::{Membership, Replica};
-use crate::model::ids::ShardId;
+use crate::model::ids::{MemberIndex, ShardId};
 use crate::node::context::Role;
 
 /// That is the whole budget divided by this.
@@ -54,6 +54,13 @@ impl Replica {
         let Some(membership) = &self.membership else { return 0 };
         let (used, limit) = membership.usage(self.settings.log_bytes);
         100 * used / limit.max(1)
+    }
+
+    /// Whether the images would outgrow a budget if `member` trailed for long, since nobody has room for its shards.
+    pub fn lacks_room_without(&self, member: MemberIndex) -> bool {
+        self.map().zip(self.metadata()).is_some_and(|(map, metadata)| {
+            map.bytes_lacking_without(member, metadata.shard_bytes()) > self.settings.log_bytes
+        })
     }
 
     /// Whether the map should say that this member is full. It then does so until the images leave the remainder free.

@@ -68,3 +68,18 @@ fn but_it_stays_out_for_as_long_as_it_keeps_pausing() {
         rig.run(300);
     }
 }
+
+#[test]
+fn a_member_that_is_only_a_little_slow_stays_active_if_shards_would_close_without_it() {
+    for (room, log_bytes, stays) in [(77, LOG_BYTES, true), (96, LOG_BYTES, false), (77, 1 << 30, false)] {
+        let settings = Settings { log_bytes, ..Settings::default() };
+        let mut rig = Rig::with_many_shards_in(NODES, settings, room * SHARD_BYTES);
+        let table = rig.create(1 << 15);
+        rig.host(NODES).lag_ms = 60;
+        rig.run(2000);
+        assert_eq!(rig.is_active(NODES), stays);
+        (0..3).for_each(|_| rig.add(table));
+        rig.freeze(NODES);
+        rig.run_until(500, |rig| !rig.is_active(NODES));
+    }
+}

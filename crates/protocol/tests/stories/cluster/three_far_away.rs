@@ -154,3 +154,14 @@ fn a_rebuild_does_not_follow_hard_upon_a_change_of_map_that_needed_a_far_member(
     assert_eq!((rig.maps.len(), rig.cause(4)), (maps, Some(Cause::Late)));
     rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > maps);
 }
+
+/// Its first probes of the others that are far take longer than one that trails is given to find a link down.
+#[test]
+fn a_far_member_that_begins_to_trail_takes_no_link_for_down() {
+    let mut rig = Rig::with_many_shards(5);
+    rig.create(256);
+    rig.witnesses().into_iter().for_each(|node| rig.host(node).lag_ms = LAG_MS);
+    rig.hold(|it| matches!(it.response(), Some(Response::Status(status)) if !status.missed.is_empty()));
+    rig.run(4000);
+    assert!(!rig.is_holding() && rig.map().active().count() == 3);
+}
