@@ -1,6 +1,7 @@
 //! Three machines of five are far away, the witnesses among them. Every update needs one of them.
 
 use super::*;
+use farline_protocol::wire::message;
 
 const LAG_MS: u64 = 180;
 
@@ -161,7 +162,10 @@ fn a_far_member_that_begins_to_trail_takes_no_link_for_down() {
     let mut rig = Rig::with_many_shards(5);
     rig.create(256);
     rig.witnesses().into_iter().for_each(|node| rig.host(node).lag_ms = LAG_MS);
-    rig.hold(|it| matches!(it.response(), Some(Response::Status(status)) if !status.missed.is_empty()));
+    rig.hold(|it| {
+        let Body::Response(Ok(words)) = &it.body else { return false };
+        matches!(message::decode(words), Ok(Response::Status(status)) if !status.missed.is_empty())
+    });
     rig.run(4000);
     assert!(!rig.is_holding() && rig.map().active().count() == 3);
 }
