@@ -213,7 +213,8 @@ impl<'a> View<'a> {
             fitness[node] == Fitness::Wanted
                 || (fitness[node] == Fitness::LateMember && self.detector.nodes[node].is_needed_for_room)
         };
-        let mut dispensable: Vec<_> = (0..chosen.len()).filter(|&node| chosen[node] && !stays(node)).collect();
+        let mut dispensable: Vec<_> =
+            (0..chosen.len()).filter(|&node| chosen[node] && !stays(node)).collect();
         dispensable.sort_by_key(|&node| Reverse((fitness[node], self.detector.nodes[node].response_time)));
         for node in dispensable {
             leave_out(&mut chosen, node);
