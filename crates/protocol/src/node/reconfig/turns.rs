@@ -17,9 +17,12 @@ pub(super) fn can_coordinate(map: &Map, me: NodeId, replica: &Replica) -> bool {
     replica.has_metadata() && (is_active || !map.makes_cuts())
 }
 
-/// What this node tells the other monitors, since a witness may be unable to see that it is late.
+/// What this node tells the other monitors, since a witness may be unable to see that it is late. One that does not
+/// respond at all is left out, since this node's own calls may be what fails.
 pub(super) fn late_witnesses(now: Time, detector: &FailureDetector) -> impl Iterator<Item = NodeId> {
-    witnesses(detector).filter(move |it| it.has_lately_been_late(now)).map(|it| it.member.id)
+    witnesses(detector)
+        .filter(move |it| it.has_lately_been_late(now) && !it.is_missing())
+        .map(|it| it.member.id)
 }
 
 fn witnesses(detector: &FailureDetector) -> impl Iterator<Item = &Observed> {
