@@ -10,3 +10,6 @@ each node read its disk every second was not built, since a `status` just after 
 `crates/cli/tests/checkpoints/awaiting.rs`.
 
 **Cost.** In that one state, a disk that hangs holds `status` up for as long as it would a restore.
+
+**A tester found the rest.** While the disks were still away, `status` advised the empty start, though the configuration store knew of
+a checkpoint. It now names that one, and says to bring its disks back. The same test shows it.

@@ -53,7 +53,13 @@ pub fn explain(
     let options =
         format!(" --nodes {}{} --confirm-ended", count.max(3), if count == all { "" } else { " --force" });
     let salvage = format!("farline salvage --cluster {}", quoted(cluster));
-    match restoring(checkpoint, cluster, &options) {
+    let once_mounted = |name| {
+        let command = format!("farline restore --cluster {}{options}", quoted(cluster));
+        format!(
+            "mount or copy back the disks with checkpoint {name}, which these nodes do not find, and run:\n  {command}"
+        )
+    };
+    match restoring(checkpoint, cluster, &options).or(checkpoint.away.as_ref().map(once_mounted)) {
         Some(restoring) => {
             lines.extend(
                 (*survivors > 0).then(|| format!("`{salvage}` shows how to go on without the lost records")),

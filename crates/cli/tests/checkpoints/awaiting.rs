@@ -209,7 +209,11 @@ fn status_advises_no_empty_start_if_a_checkpoint_has_reached_the_disks_since_the
     let folders = (0..3).map(|node| places(node).map(|it| lab.sandbox.path(&it)));
     let folders = Vec::from_iter(folders.filter(|[home, _]| home.exists()));
     folders.iter().for_each(|[home, away]| std::fs::rename(home, away).unwrap());
-    assert!(cut_power_and_restart(&lab, &mut nodes).contains("--empty"));
+    let advice = cut_power_and_restart(&lab, &mut nodes);
+    assert!(
+        advice.contains(&format!("the disks with checkpoint {name}")) && !advice.contains("--empty"),
+        "{advice}"
+    );
     folders.iter().for_each(|[home, away]| std::fs::rename(away, home).unwrap());
     let advice = String::from_utf8(lab.farline("status").output().unwrap().stdout).unwrap();
     assert!(advice.contains("this brings back the checkpoint") && !advice.contains("--empty"), "{advice}");
