@@ -30,7 +30,7 @@ that also takes an update whose digest differs from that of its task (`group/que
 `forget`, three lengths of a stage, and one or two members. A loop that begins afresh must end right, and any other right or refused.
 
 **What is left.** This loop now fails, where 1839ed06 ran it rightly. It still loses a round silently if the change comes before its
-second, and so do loops whose place the library cannot see. The property test leaves those out, and `checks/known` has two. One idea is
+second, and so do loops whose place the library cannot see. The property test leaves those out, and `checks/known` has four rows for them. One idea is
 untried: keep the first turn's left-out updates in memory, and carry them out once the field has counted on.
 
 **Cost.** A `finish` hashes its changes. A turn that follows a few plain changes takes a listing of the tables, a read and an

@@ -162,7 +162,35 @@ fn succeeds(cluster: &str, shape: Shape, changes: &[Vec<Change>]) -> bool {
 }
 
 #[test]
-fn a_loop_of_any_shape_ends_right_or_is_refused() {
+fn a_loop_that_begins_afresh_ends_right_and_one_that_counts_its_rounds_ends_right_or_is_refused() {
+    try_drawn_shapes([1, 0]);
+}
+
+#[test]
+#[ignore = "a known issue: a second change can hide what the try before it has left out"]
+fn a_loop_that_counts_its_rounds_loses_none_to_several_changes() {
+    try_drawn_shapes([2, 2]);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_loop_that_takes_its_place_from_its_results_loses_no_round() {
+    let cluster = common::cluster(Disorder::Mild);
+    let shape = Shape { task: Task::AddsAlike, ..Shape::draw(&mut Rng::with_seed(0)) };
+    let work = |member: &mut Member, _| {
+        (read(member, 0)?..SWEEPS).try_for_each(|round| {
+            shape.sweep(member, round, &Memory::default())?;
+            member.forget("q").map(drop)
+        })
+    };
+    let behind_first_round = Change { call: 2 * TASKS as u32 + 3, is_fatal: true };
+    if let Some((_, counts)) = run_for_counts(cluster.name(), work, &[vec![behind_first_round]]) {
+        assert_eq!(counts, shape.expected());
+    }
+}
+
+/// If the loop keeps a place, each member meets at `most` so many changes.
+fn try_drawn_shapes(most: [usize; 2]) {
     let cluster = common::cluster(Disorder::Mild);
     let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
     for seed in first..first + 200 {
@@ -173,8 +201,7 @@ fn a_loop_of_any_shape_ends_right_or_is_refused() {
             (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
         let begins_afresh = matches!(shape.place, Place::Stage | Place::IgnoredRecord);
         if !begins_afresh {
-            // A second change can hide what the try before it has left out.
-            changes.iter_mut().zip([1, 0]).for_each(|(own, most)| own.truncate(most));
+            changes.iter_mut().zip(most).for_each(|(own, most)| own.truncate(most));
         }
         let may_be_refused = !begins_afresh || shape.forget == Forget::BehindCommit;
         assert!(succeeds(cluster.name(), shape, &changes) || may_be_refused, "{shape:?} with {changes:?}");
