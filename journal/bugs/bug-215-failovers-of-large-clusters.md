@@ -39,6 +39,7 @@ We logged where each writer's oldest update was, four times a second.
 - The review's guess, that losers go on trying while their writer has its share of the combiner, fits the 2 s after the cut. With no fault, every update older than 1.5 s was with the combiner already.
 
 **Fix.** Among over 32 members, a map that can wait comes `SETTLING_MAX` after the last, by the monitor's own clock. So does the one that begins a rebuild.
+In one more run, the map that began the rebuild cost 2.6 s, and no other followed it at once. The three faults still cost 7.3 s.
 
 ## The budget
 

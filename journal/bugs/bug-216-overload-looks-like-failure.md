@@ -35,7 +35,14 @@ and the short cut was closed just when cuts were slow.
 | The same for reads and updates, behind any older operation, up to 2.5 s | 2.01 s | 3 | 0 |
 | **The true number of writers alone** | 1.97 s | 4 | 0 |
 
+The last row gave the writers their number by hand. The fix itself, among other changes, has no failure under 400 seeds of traffic, but its longest wait is 4.95 s. Nor has any of 700 new overloaded seeds failed.
+With so little to spare, the entry stays in the known issues.
+
 Admission by age, which the review proposed, was not kept. It gained no more than the plain fix, and one update that waits for a paused writer's lock would hold up all its client's other operations.
 It also bounds nothing unless the client refuses work, since a wait counts from the call.
 
 **Test.** The story `a_late_backlog_goes_straight_to_the_combiner_though_slow_cuts_have_shrunk_the_shares`.
+
+## Thousands of clients
+
+Nothing new was tried. [Bug 215](bug-215-failovers-of-large-clusters.md) made TLS handshakes cheaper, but the case with TLS has not been measured again.
