@@ -35,3 +35,21 @@ The simulator at once found two more ways to the same harm, with a firewall befo
 **Tests.** The simulator's `two_machines_that_can_call_only_each_other_displace_nobody` and `a_machine_that_takes_no_new_links_is_set_aside`. `two_machines_that_take_no_new_links_displace_nobody` is expected to fail. The audit's `open-connections-to-each-other` holds, with no change of map, since the new clients share their own relay's uplinks.
 
 **Cost.** A machine that is cut off from two others steps aside up to 1 s later. Its clients have bridges meanwhile. Controls are twice as many, but a knock no longer sets TLS up.
+
+## One stalled connection set a healthy member aside
+
+This is bug 111. A member is late after 0.2 s, and a stalled link was replaced after 1 s.
+
+**Fix.** On a node's own links the stall detector runs eight times as fast, at most once in 10 s. A second connection for probes alone would have left the cuts on the stalled one.
+
+**Tests.** `haste_replaces_a_link_early_only_if_the_standby_is_prompt`. The audit's `stalled-connection-of-sequencer` was run once, and held with no change of map.
+
+**Cost.** One lost packet can now break a link between nodes, whose requests are then sent again. Clusters of over 32 have no haste, and were not tried. The simulator's links have none either.
+
+## Workers beside the nodes waited while only a ferry linked those
+
+This was what remained of bug 92: relays took no ferries. They now do, and a worker's RPCs share that uplink. In one run of `checks/audit/ferry-beside-workers.py --every-packet --time-workers`, the workers' longest wait was 2.2 s. The cost is that the ferry carries their traffic too.
+
+## A copy waited for a dead link
+
+Bug 44 left this where neither end can be spared. Nodes that are held up have taken bridges since, so nothing was changed. `the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node` now requires the rebuild to end while the link is down.

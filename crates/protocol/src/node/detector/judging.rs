@@ -5,12 +5,12 @@ use super::observed::{Observed, Verdict};
 use super::pace::{Pace, Sighting};
 use crate::Time;
 use crate::map::{Base, COPIES, Cause, Standing, machines};
-use crate::model::ids::CutNumber;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
 use crate::timing::{
-    DELAY_LIMIT, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN, SILENCE_LIMIT, SLOW_CUT,
-    WAITS_PER_MOVE,
+    DELAY_LIMIT, FLOODED_SILENCE_MAX, LOST_AFTER, LOST_TOGETHER_AFTER, MARGIN, PROBATION, RELAPSE_WITHIN,
+    SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
 };
 use std::time::Duration;
 
@@ -43,10 +43,11 @@ impl FailureDetector {
         });
         let (usual, blames_the_starved) = (self.probes.usual(now), self.blames_the_starved(now));
         self.usual = usual;
-        // In a crowd it is far likelier that this monitor is flooded, than that most members are slow.
-        let excess =
-            if map.crowd() > 0 { usual.saturating_sub(SLOW_CUT).min(SILENCE_LIMIT) } else { Duration::ZERO };
-        let silence_limit = SILENCE_LIMIT + 2 * excess;
+        // In a crowd it is far likelier that this monitor is flooded, than that most members are slow. On few machines,
+        // two crashes look the same, and their failover has no time for that.
+        let may_be_flooded = map.crowd() > 0 && self.can_move_roles;
+        let excess = if may_be_flooded { 2 * usual.saturating_sub(SLOW_CUT) } else { Duration::ZERO };
+        let silence_limit = SILENCE_LIMIT + excess.min(FLOODED_SILENCE_MAX);
         // Every map stops all the writers of a large cluster for a while, so members that have gone together are lost in one.
         let is_next = |(index, gauge): (usize, &Gauge)| {
             index < map.members.len()
@@ -133,6 +134,18 @@ impl FailureDetector {
     pub fn own_trip(&self, shared: &Shared) -> Duration {
         let Some(me) = self.find(shared.me.id) else { return Duration::ZERO };
         me.probe.map_or(me.trip, |_| me.trip.max(shared.now - me.asked_at))
+    }
+
+    /// Finds the late members that had better stay. Without one of them some shards would close. It would then have to
+    /// come back, copy all its shards again, and be slower still.
+    pub fn judge_room(&mut self, shared: &Shared, lacks_room_without: impl Fn(MemberIndex) -> bool) {
+        for (member, observed) in self.map.indexes().zip(&mut self.nodes) {
+            let cuts = shared.cut_delays.gauges.get(member.index());
+            observed.is_needed_for_room = observed.verdict == Verdict::Late
+                && self.map.is_active(member)
+                && cuts.is_none_or(|it| it.response_time(shared.clock.now) < DELAY_LIMIT)
+                && lacks_room_without(member);
+        }
     }
 
     /// Times the members that trail and keep their shards. Only the sequencer can, since it knows what has `closed`.
