@@ -30,7 +30,7 @@ The simulator at once found two more ways to the same harm, with a firewall befo
 
 - In 10 runs of 24, a faulty machine that trailed had old links to all members but one. That looked like one link that is down, whose other end is set aside too. Such a word now waits for the controls, as a client's complaint does.
 - In 9 runs of 24, with the firewall the other way round, a healthy node stepped aside. **This is open.** The guess was that its clients' complaint came before the two were found shut, so a complaint now waits 1 s if several machines fail the controls. At least 8 runs of 24 still failed.
-  In the two that were traced, the shut machines were rightly set aside, and a healthy one 0.6 s later. The likely cause is that it cannot open its own links to either, and `ends_of_links` has the end that misses more machines give way. To have a shut end give way first has not been tried.
+  In the two that were traced, the shut machines were rightly set aside, and a healthy one 0.6 s later. The likely cause is that it cannot open its own links to either, and `ends_of_links` has the end that misses more machines give way. With a shut end giving way first, only seed 8 of the 24 still failed. That try was undone, since it was neither whole nor swept.
 
 **Tests.** The simulator's `two_machines_that_can_call_only_each_other_displace_nobody` and `a_machine_that_takes_no_new_links_is_set_aside`. `two_machines_that_take_no_new_links_displace_nobody` is expected to fail. The audit's `open-connections-to-each-other` holds, with no change of map, since the new clients share their own relay's uplinks.
 
