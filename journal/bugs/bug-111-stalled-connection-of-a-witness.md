@@ -1,6 +1,6 @@
 # Bug 111: one stalled connection sets a healthy member aside
 
-This is open. The check of the promises at 08cd5ff found it.
+It was fixed as part of [bug 219](bug-219-half-broken-links.md). The check of the promises at 08cd5ff found it.
 
 **How it showed.** In `stalled-connection`, with the seed 270179, the map changed twice, where the operations page said that nobody is set aside (D17).
 The connection that stalled was a witness's to the sequencer. That witness found the sequencer late after 0.34 s and set it aside, and it was back 1.6 s later.

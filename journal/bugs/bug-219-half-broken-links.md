@@ -30,8 +30,26 @@ The simulator at once found two more ways to the same harm, with a firewall befo
 
 - In 10 runs of 24, a faulty machine that trailed had old links to all members but one. That looked like one link that is down, whose other end is set aside too. Such a word now waits for the controls, as a client's complaint does.
 - In 9 runs of 24, with the firewall the other way round, a healthy node stepped aside. **This is open.** The guess was that its clients' complaint came before the two were found shut, so a complaint now waits 1 s if several machines fail the controls. At least 8 runs of 24 still failed.
-  In the two that were traced, the shut machines were rightly set aside, and a healthy one 0.6 s later. The likely cause is that it cannot open its own links to either, and `ends_of_links` has the end that misses more machines give way. To have a shut end give way first has not been tried.
+  In the two that were traced, the shut machines were rightly set aside, and a healthy one 0.6 s later. The likely cause is that it cannot open its own links to either, and `ends_of_links` has the end that misses more machines give way. With a shut end giving way first, only seed 8 of the 24 still failed. That try was undone, since it was neither whole nor swept.
 
 **Tests.** The simulator's `two_machines_that_can_call_only_each_other_displace_nobody` and `a_machine_that_takes_no_new_links_is_set_aside`. `two_machines_that_take_no_new_links_displace_nobody` is expected to fail. The audit's `open-connections-to-each-other` holds, with no change of map, since the new clients share their own relay's uplinks.
 
 **Cost.** A machine that is cut off from two others steps aside up to 1 s later. Its clients have bridges meanwhile. Controls are twice as many, but a knock no longer sets TLS up.
+
+## One stalled connection set a healthy member aside
+
+This is bug 111. A member is late after 0.2 s, and a stalled link was replaced after 1 s.
+
+**Fix.** On a node's own links the stall detector runs eight times as fast, at most once in 10 s. A second connection for probes alone would have left the cuts on the stalled one.
+
+**Tests.** `haste_replaces_a_link_early_only_if_the_standby_is_prompt`. The audit's `stalled-connection-of-sequencer` was run once, and held with no change of map.
+
+**Cost.** One lost packet can now break a link between nodes, whose requests are then sent again. Clusters of over 32 have no haste, and were not tried. The simulator's links have none either.
+
+## Workers beside the nodes waited while only a ferry linked those
+
+This was what remained of bug 92: relays took no ferries. They now do, and a worker's RPCs share that uplink. In one run of `checks/audit/ferry-beside-workers.py --every-packet --time-workers`, the workers' longest wait was 2.2 s. The cost is that the ferry carries their traffic too.
+
+## A copy waited for a dead link
+
+Bug 44 left this where neither end can be spared. Nodes that are held up have taken bridges since, so nothing was changed. `the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node` now requires the rebuild to end while the link is down.
