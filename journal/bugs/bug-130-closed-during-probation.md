@@ -20,3 +20,5 @@ The tester's case was run again on real processes. The wait was 5.9 s without th
 
 **Checked by a tester who did not write it.** With a member that was draining, kept pausing, or had a narrow link, the longest waits fell from 6 to 27 s to 1.5 s at most. Each pause costs about three changes of map while shards are closed.
 Two waits of over 5 s on links of 8 and 60 Mbit/s were not traced. By the code, a member on probation still waits its 7 s if it has room for a closed shard but no replica of one. That was not shown on real processes.
+
+The waits that are left here were taken up again as [bug 219](bug-219-slow-machines.md).

@@ -13,3 +13,5 @@ The check of the promises at ab2b251f (`git show b1e808a7:checks/audit/verdicts/
 **No fix was tried.**
 
 **Test.** The audit's scenario `trail-and-return` is expected to fail, but does so only on such a host. The waits of over 5 s have no test that repeats them.
+
+The waits that are left here were taken up again as [bug 219](bug-219-slow-machines.md).

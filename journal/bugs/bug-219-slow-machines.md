@@ -32,7 +32,7 @@ Bug 77 suggested letting a read at a snapshot go on across a change of map. That
 | Cause | Fix |
 |---|---|
 | Three of five set what is usual, so the near members found nobody late. A far one did after 4 s, changed its mind in the middle of the change, and then made itself the sequencer. | A node to which every machine is steadily slow says that it is *remote*. It has no say in what is usual, has the others watch, and leaves the change and the cuts to a near one (`node/detector/distance.rs`). The map opens after about 1 s. |
-| A far sequencer took a far member back. | The second fix above. |
+| A far sequencer took a far member back. | The second fix above, in part. At 20 ms a near witness needs about 0.7 s to find the sequencer late, and a probation of 0.5 s can end first. A story that forbade every such return never passed, and was dropped. That return costs one map. |
 | A far member that began to trail took its links to the other far ones for down after 200 ms. Two maps followed that changed nothing. | A remote member waits for the usual 1 s (`node/detector/links.rs`). |
 | Long cuts left a sixteenth of the load, and that was divided among 25 writers of which two were busy. So a backlog never drained. | Only busy writers divide it (`node/sequencer/sessions/room.rs`). |
 | Healthy writers were evicted every 3 s for keeping a lock. The combiner's last look at that lock could be three trips old. | Only the time up to that look counts (`node/combiner/holdings.rs`). |
@@ -59,7 +59,7 @@ With room on four nodes the longest wait was 1.4 s, and with the default log 0.8
 
 **Cause.** The member was set aside, and the logs filled. It came back for the sake of the closed shards, but its log was gone, so it began to copy all its shards again over that link. That made it late again.
 
-**Fix.** A late member stays active if the others lack more memory for its shards than a log's budget, and its responses take under 200 ms (`judge_room` in `node/detector/judging.rs`). NARROW
+**Fix.** A late member stays active if the others lack more memory for its shards than a log's budget, and its responses take under 200 ms (`judge_room` in `node/detector/judging.rs`). The longest wait is then under 1 s, at a lower rate.
 
 **Tests.** The audit's `narrow-link-no-room`, and the last story in `needed_for_room.rs`.
 
@@ -75,9 +75,9 @@ Locks, posts with images, and the cut then take about a turn each, so the first 
 | None | 11.4, 15.1 |
 | The excess load is kept out: each loader has 64 moves in flight, and not 4,096. | 8.2 |
 | All of it is kept out: there are no loaders. | 10.6 |
-| The fixes above, which leave the loaders larger shares and fewer tries | STUT |
+| The fixes above, which leave the loaders larger shares and fewer tries | 9.7, 15.3 |
 | Those fixes, with 64 moves in flight | 7.3 |
-| Those fixes, with no loaders | LIGHT |
+| Those fixes, with no loaders | 15.1 |
 
 So to refuse the excess load, as bug 74 suggested, would not keep the 5 s. The load was held back in the loaders for these runs, and no refusal was built.
 A store that needed the starved member only once for each update could do better, so this is no limit. It would take locks and images that lie on the two machines that are well.
@@ -92,7 +92,13 @@ A quota on a control group stood in for the hypervisor: the whole audit ran for 
 - The limit of 200 ms had risen with the jitter, as it is meant to. The two other witnesses were ready 0.1 and 0.2 s sooner, but the sequencer goes first.
 - The change of map took 15 ms. The writers then needed 0.1 to 0.5 s, since the cores were too few for the load.
 
-HYPER
+| `trail-and-return` | Longest waits of the others, in seconds |
+|---|---|
+| Half of the time | 0.52, 0.59 |
+| A quarter of the time | 0.82, 0.92, 1.10, 1.29, 1.40 |
+| The same, where the clock counts 100 ms of a pause, and the jitter counts a quarter as much | 0.92, 0.98, 1.40 |
+
+That attempt gained nothing, and was not kept. No wait of over 5 s was seen. A quota stops all the machines together, which a hypervisor does not, so those waits are still untraced.
 
 ## Cost
 

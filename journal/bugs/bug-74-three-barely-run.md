@@ -47,3 +47,5 @@ The loaders offer 22,500 moves a second. Each must reach a machine that runs for
 640,000 moves for each second that they run. What a store could do is refuse that load, and serve the rest. farline has no way to tell one from the other, and that was not attempted.
 
 The audit's `long-log-slow-member` ends in a like state: three machines are left under full load, and one runs a twentieth of the time. In one run, a transaction on that machine waited for 8.5 s. It had shown 6.4 s before these fixes.
+
+The waits that are left here were taken up again as [bug 219](bug-219-slow-machines.md).

@@ -57,3 +57,5 @@ Whether that proposal adds to the wait has not been found out. Letting a read at
 **One more cause is fixed.** Under each of those maps, [the first read needed three trips to the slow member in place of one](bug-first-read-of-an-epoch-fetched-twice.md).
 Of the 800 seeds from 100, 2 waited for over 5 s before, and 15 for over 4 s. With that fix and [another](bug-one-broken-link-ended-a-session.md), none waits for over 5 s, and 4 for over 4 s.
 The longest wait is 4.8 s, though, and each map still starts the reads again. That is too little to spare to call the bug fixed.
+
+The waits that are left here were taken up again as [bug 219](bug-219-slow-machines.md).

@@ -64,3 +64,5 @@ Members that trail can lower that, but applicants could not. So all was left to 
 The longest wait under 200 seeds is now 2.5 s.
 
 **Test.** The simulator's `two_of_three_members_that_turn_slow_give_way_to_nodes_that_wait_to_join`.
+
+The waits that are left here were taken up again as [bug 219](bug-219-slow-machines.md).

@@ -153,7 +153,8 @@ fn a_rebuild_does_not_follow_hard_upon_a_change_of_map_that_needed_a_far_member(
     let maps = rig.maps.len();
     rig.add(table);
     assert_eq!((rig.maps.len(), rig.cause(4)), (maps, Some(Cause::Late)));
-    rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > maps);
+    // It has no shard, so the map that gives it up also lets it go.
+    rig.run_until(FAILOVER_MS, |rig| rig.map().members.len() == 3);
 }
 
 /// Its first probes of the others that are far take longer than one that trails is given to find a link down.
