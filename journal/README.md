@@ -381,7 +381,11 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 212: while a shard had no room, every change to a table changed the map](bugs/bug-212-growth-without-room.md)
 - [Bug 213: with as many updates in flight as the limits allow, over half timed out](bugs/bug-213-deep-queue-times-out.md)
 - [Bug 214: calls outlasted their timeout, some many times over, and then committed](bugs/bug-214-calls-outlast-their-timeout.md)
+- [Bug 215: failovers of over 5 s on 130 local nodes, and on 256 machines](bugs/bug-215-failovers-of-large-clusters.md)
+- [Bug 215: an update waited for 6 s through two failovers](bugs/bug-215-wait-on-the-shared-route.md)
+- [Bug 216: overload had healthy nodes replaced, and left long waits behind it](bugs/bug-216-overload-looks-like-failure.md)
 - [Bug 219: half-broken links kept operations waiting, or set healthy members aside](bugs/bug-219-half-broken-links.md)
+- [Bug 219, in part: slow and far machines kept operations waiting](bugs/bug-219-slow-machines.md)
 - [Bug 220: large fetches took over 5 s, and grown tables were rebuilt slowly](bugs/bug-220-large-fetches-and-grown-tables.md)
 - [Bug 221: a snapshot ends though nothing was lost, or because of later ones](bugs/bug-221-snapshots-end-too-soon.md)
 - [Bug 218, still open: after a third crash the whole cluster waits](bugs/bug-218-third-crash.md)
@@ -492,6 +496,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 326: after etcd was restored, `farline start` brought back an earlier stop's records](bugs/bug-326-start-resumes-an-earlier-stop.md)
 - [Bug 327: after etcd was restored, a restore called the cluster's own last checkpoint another cluster's](bugs/bug-327-own-checkpoint-after-etcd-is-restored.md)
 - [Bug 328: a salvage called a table whole that had grown without its survivor](bugs/bug-328-salvage-forgets-a-growth.md)
+- [Bug 330: a group began afresh beside its damaged copy](bugs/bug-330-group-begins-beside-its-damaged-copy.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)
