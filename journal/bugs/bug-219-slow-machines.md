@@ -25,7 +25,7 @@ Bug 77 suggested letting a read at a snapshot go on across a change of map. That
 
 **Tests.** The simulator's `a_slow_member_among_the_last_three_keeps_nobody_waiting_while_a_fourth_is_given_up` has the 300 seeds that were expected to fail. Two stories in `three_far_away.rs` have the first two causes. The third has no test of its own.
 
-## Three machines of five far away
+## Three machines of five far away: mostly fixed
 
 **How it showed.** The audit's `slow-three` waited for over 5 s in three runs of ten, all while another run shared the cores. The new `slow-three-at-once` goes to 180 ms in one step, and waited for 9.0 and 9.6 s.
 
@@ -44,9 +44,12 @@ Bug 77 suggested letting a read at a snapshot go on across a change of map. That
 | With the first and fourth fix | 4.9, 5.2, 6.9 |
 | With the combiner's too | 3.8, 4.6, 4.6, 4.9 |
 | With all but the third | 3.6, 3.8, 4.4, 5.5 |
-| With all | ATONCE |
+| With all | 4.1, 4.4, 4.5, 4.5, 4.6 |
 
-SLOWTHREE
+**What is open.** `slow-three` then held in 11 runs of 11, of which ten shared their cores in pairs. Ten waited for 2.9 to 4.1 s, but one for just 5.0 s.
+That is too little to spare, so it is still expected to fail now and then. A contended update still takes about twenty trips to the far member.
+
+**A fix that broke something.** At first a witness also named those that it could not reach at all. A sequencer whose own calls failed then delayed both others, and they took turns at the map. Two stories in `severed.rs` showed that.
 
 **A wrong guess.** Bug 90 suggested that a far coordinator ask the near members for their verdicts. While all five are active those have none, so that helps only once one member trails.
 
@@ -59,7 +62,7 @@ With room on four nodes the longest wait was 1.4 s, and with the default log 0.8
 
 **Cause.** The member was set aside, and the logs filled. It came back for the sake of the closed shards, but its log was gone, so it began to copy all its shards again over that link. That made it late again.
 
-**Fix.** A late member stays active if the others lack more memory for its shards than a log's budget, and its responses take under 200 ms (`judge_room` in `node/detector/judging.rs`). The longest wait is then under 1 s, at a lower rate.
+**Fix.** A late member stays active if the others lack more memory for its shards than a log's budget, and its responses take under 200 ms (`judge_room` in `node/detector/judging.rs`). The longest wait was then 0.4 to 0.5 s in three runs.
 
 **Tests.** The audit's `narrow-link-no-room`, and the last story in `needed_for_room.rs`.
 
@@ -77,7 +80,7 @@ Locks, posts with images, and the cut then take about a turn each, so the first 
 | All of it is kept out: there are no loaders. | 10.6 |
 | The fixes above, which leave the loaders larger shares and fewer tries | 9.7, 15.3 |
 | Those fixes, with 64 moves in flight | 7.3 |
-| Those fixes, with no loaders | 15.1 |
+| Those fixes, with no loaders | 7.5, 15.1 |
 
 So to refuse the excess load, as bug 74 suggested, would not keep the 5 s. The load was held back in the loaders for these runs, and no refusal was built.
 A store that needed the starved member only once for each update could do better, so this is no limit. It would take locks and images that lie on the two machines that are well.
