@@ -13,3 +13,5 @@ A model that tested the fixes of bugs 144 and 146 found it.
 **Cost.** One small synced file for each checkpoint that is kept. Whoever removes the newest by hand must name the one before.
 
 **What is left.** A disk that was away for the later checkpoint has no note, and nor has a copy that was made before it. If the store is new and only such disks are there, nothing in reach knows of the later one.
+
+No store can tell that case. In one history the older checkpoint is the last. In the other, a later one is taken while all the disks that are now in reach are away. Those disks and a new store hold the same bytes in both. So a plain restore could avoid the older one only by refusing whenever the store is new, which every Slurm job's is.
