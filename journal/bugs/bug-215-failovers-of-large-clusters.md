@@ -23,6 +23,11 @@ and the logs had 13,000 suspicions and 10,000 links that were called down. The r
 | The same | 3 | 13.2 s | Each time |
 | With the third too | 4 | 4.1 s | Each time |
 
+With all four changes, a build for tests **held in only three of five runs** on eight cores, with waits of 2.3 to 3.2 s. Compilers shared those cores, and the host's load was over 100. No answer was wrong or late, and the cluster was whole again each time.
+
+- One update waited for 6.4 s, from before any fault of its round. The nodes took 4.7 s to open one map. Meanwhile the map was put in doubt, though nothing had been done to etcd. Who did that, and why, has not been traced.
+- One waited for 6.6 s, through four maps in 4.2 s. Two were for the faults, and each of the others set one more late member aside.
+
 ## 256 machines
 
 **How it showed.** `farline-measure timeline --members 256 --workers 2 --window 8192 --scale 32 --idle 12 --cut-off-after 2 --destroy-gap 2000 --step 250` has longest waits of 3.0 and 3.6 s with `--budget 40 --destroy-after 6`.
