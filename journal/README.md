@@ -483,6 +483,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 312: the new tasks of a forgotten queue counted as done](bugs/bug-312-new-tasks-count-as-done.md)
 - [Bug 313: a commit at a loop's top ended its stage when it was made again](bugs/bug-313-repeated-commit-ends-a-stage.md)
 - [Bug 314: `farline_group_run` collided with a pool's threads](bugs/bug-314-run-collides-with-its-pool.md)
+- [Bug 315: a node under systemd could leave no word for its successor](bugs/bug-315-systemd-unit-leaves-no-last-word.md)
 - [Bug 316: a large keyed update began to appear seconds after its writer was stopped](bugs/bug-316-large-keyed-update-appears-late.md)
 - [Bug 317: a large keyed update that named a dropped table changed the other tables](bugs/bug-317-large-update-of-a-dropped-table.md)
 - [Bug 318: a large keyed update that named a lost record was left half done](bugs/bug-318-large-update-of-a-lost-record.md)
@@ -496,7 +497,10 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 326: after etcd was restored, `farline start` brought back an earlier stop's records](bugs/bug-326-start-resumes-an-earlier-stop.md)
 - [Bug 327: after etcd was restored, a restore called the cluster's own last checkpoint another cluster's](bugs/bug-327-own-checkpoint-after-etcd-is-restored.md)
 - [Bug 328: a salvage called a table whole that had grown without its survivor](bugs/bug-328-salvage-forgets-a-growth.md)
+- [Bug 329, open: a refused update makes a salvage give up a trailing survivor's records](bugs/bug-329-refused-update-makes-a-salvage-lose-records.md)
 - [Bug 330: a group began afresh beside its damaged copy](bugs/bug-330-group-begins-beside-its-damaged-copy.md)
+- [Bug 331: after etcd is restored, a plain restore passes over the note of a later checkpoint](bugs/bug-331-restore-passes-over-a-sequel.md)
+- [Bug 332: a table's last snapshot can still end as its records move](bugs/bug-332-carried-versions-are-given-up.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

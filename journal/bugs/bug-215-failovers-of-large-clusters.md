@@ -43,8 +43,10 @@ We logged where each writer's oldest update was, four times a second.
   An update that loses that time meets the next map, tries its lock again, and goes to the combiner again. The 7.3 s are one such update through three faults.
 - The review's guess, that losers go on trying while their writer has its share of the combiner, fits the 2 s after the cut. With no fault, every update older than 1.5 s was with the combiner already.
 
-**Fix.** Among over 32 members, a map that can wait comes `SETTLING_MAX` after the last, by the monitor's own clock. So does the one that begins a rebuild.
-In one more run, the map that began the rebuild cost 2.6 s, and no other followed it at once. The three faults still cost 7.3 s.
+**A try that was undone.** In 991ee1cd, among over 32 members, a map that could wait came 4 s after the last, and so did the one that begins a rebuild.
+In one more run, that map cost 2.6 s, and no other followed it at once. The three faults still cost 7.3 s.
+But `no_further_kind_of_traffic_grows_faster_than_the_members` then found a rebuild that had not ended in 5 s, also when only the map that ends it waited. Shards were short of a replica for that much longer, so the rule was taken out.
+The runs on 130 nodes that followed that commit had the rule in them.
 
 ## The budget
 
@@ -54,10 +56,8 @@ The sums leave out a third fault, such as a second coordinator's crash or a repl
 
 ## Tests
 
-`keys_are_exchanged_by_x25519_in_one_round_trip`, and the stories `no_map_that_can_wait_comes_before_the_writers_have_had_time_to_redo_their_work` and
+`keys_are_exchanged_by_x25519_in_one_round_trip`, and the story
 `two_silent_machines_of_three_are_not_taken_for_a_flood_however_many_nodes_they_have`. Only the scenario and its profile show the two savings of processor time.
 
-**Cost.** Among over 32 members, a rebuild may begin up to 4 s later and end up to 4 s later again. So may each step of a join or a drain, and a member that is only a little slow stays that much longer.
-
-**Open.** The 7.3 s of three faults within 4 s. `no_move_waits_for_5_s_when_256_weak_machines_at_full_load_have_three_faults` is expected to fail. What is left to try is a round of the combiner for each member by itself.
+**Open.** The 5.6 s of two maps in a row, and the 7.3 s of three faults within 4 s. `no_move_waits_for_5_s_when_256_weak_machines_at_full_load_have_three_faults` is expected to fail. What is left to try is a round of the combiner for each member by itself.
 And 130 nodes still need more than three cores: their idle turns, probes and cuts fill those.

@@ -24,7 +24,7 @@ use crate::node::context::{Shared, purpose};
 use crate::node::delays::{Delays, Gauge, Part};
 use crate::timing::{
     CAST_MACHINES_MIN, COPY_READ_TIME, LINK_CHECK_INTERVAL, PROBATION, PROBE_INTERVAL, PROBE_INTERVAL_MAX,
-    PROBE_SPACING, RELAPSE_IN_A_CROWD, RELAPSE_WITHIN, RETURN_INTERVAL, SETTLING_MAX, rest_after,
+    PROBE_SPACING, RELAPSE_IN_A_CROWD, RELAPSE_WITHIN, RETURN_INTERVAL, rest_after,
 };
 use crate::wire::message::{self, Distance, Probe, Request, Response, Status};
 use crate::wire::tags::{self, Label};
@@ -59,8 +59,6 @@ pub struct FailureDetector {
     pub distance: Distance,
     is_probing: bool,
     can_move_roles: bool,
-    /// When this node took up the map, unless it is the first that it has had.
-    changed_at: Option<Time>,
     /// Each sequencer that was late puts this off by [`RELAPSE_WITHIN`]. See [`FailureDetector::sequencer_slack`].
     sequencers_forgiven_at: Time,
     /// For each member. All that is sent to one with a new replica may wait behind that on its link, which is no fault.
@@ -108,7 +106,6 @@ impl FailureDetector {
         }
         let mut detector = FailureDetector {
             can_move_roles: map.machines_of(map.active()) >= CAST_MACHINES_MIN,
-            changed_at: old_map.is_some().then_some(now),
             map,
             nodes: Vec::new(),
             broken_links: Vec::new(),
@@ -314,12 +311,6 @@ impl FailureDetector {
         } else {
             now >= ends
         }
-    }
-
-    /// Whether the writers of a crowd may still be redoing what the last change of map threw away. Its cuts cannot tell,
-    /// since they are empty and quick until hundreds of writers have joined and taken their locks again.
-    pub fn is_crowd_settling(&self, now: Time) -> bool {
-        self.map.crowd() > 0 && self.changed_at.is_some_and(|changed| now < changed + SETTLING_MAX)
     }
 
     /// Whether a member that begins to trail now has only just come back.

@@ -140,12 +140,11 @@ impl View<'_> {
 
     /// Whether a map of the `chosen` nodes should wait until the last has settled. Until then the map changes only for
     /// what stops the clients or slows their every step, or to begin a rebuild. But if a late member has to stay, each change
-    /// takes several trips to it, and two in a row would use up the 5 s. Then a rebuild waits too, as it does in a crowd.
+    /// takes several trips to it, and two in a row would use up the 5 s. Then a rebuild waits too.
     fn can_wait(&self, chosen: &[bool]) -> bool {
         let is_only_late =
             |node| self.fitness(node) == Fitness::LateMember && self.detector.broken_links.is_empty();
-        let is_crowd_settling = self.detector.is_crowd_settling(self.now) && !self.map().has_closed_shards();
-        let is_slow = is_crowd_settling || !self.late(chosen).is_empty();
+        let is_slow = !self.late(chosen).is_empty();
         let is_pressing = |node: usize| {
             let is_newly_lost = self.detector.nodes[node].is_lost
                 && (self.is_active(node) || !is_slow)
@@ -153,7 +152,7 @@ impl View<'_> {
             is_newly_lost || (self.is_active(node) && !chosen[node] && !is_only_late(node))
         };
         let sequencer = self.statuses[self.map().sequencer().index()];
-        (is_crowd_settling || sequencer.map_or(is_slow, |it| it.is_settling))
+        sequencer.map_or(is_slow, |it| it.is_settling)
             && self.map().takes_updates()
             && self.log_percent() < 100
             && self.hopeless().is_none()

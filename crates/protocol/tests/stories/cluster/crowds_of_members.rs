@@ -163,22 +163,6 @@ fn members_that_fall_silent_soon_after_each_other_are_lost_in_one_map_and_none_w
 }
 
 #[test]
-fn no_map_that_can_wait_comes_before_the_writers_have_had_time_to_redo_their_work() {
-    let mut rig = crowd();
-    rig.freeze(10);
-    rig.run(3000);
-    rig.crash(11);
-    rig.run_until(FAILOVER_MS, |rig| !rig.is_active(11));
-    let pressing = rig.maps.len();
-    rig.run_until(30_000, |rig| rig.map().members.len() == usize::from(MEMBERS - 2));
-    let gaps_ms = Vec::from_iter(rig.maps[pressing - 1..].windows(2).map(|pair| pair[1].0 - pair[0].0));
-    assert!(!gaps_ms.is_empty() && gaps_ms.iter().all(|&gap| gap >= 3900), "{gaps_ms:?}");
-
-    rig.freeze(12);
-    rig.run_until(1000, |rig| !rig.is_active(12));
-}
-
-#[test]
 fn two_silent_machines_of_three_are_not_taken_for_a_flood_however_many_nodes_they_have() {
     let mut rig = Rig::on_machines(3, 11);
     rig.create(4);
