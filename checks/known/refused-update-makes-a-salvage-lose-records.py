@@ -1,8 +1,9 @@
 """A salvage gives up a trailing survivor's shards, though no record has been updated: one update was refused.
 
-Five nodes acknowledge x=1 in every record. One node is paused until it trails. A client then sends one update whose
-condition is false, and is told so. Three other nodes crash, the paused one runs on, and the operator salvages.
-Every record of which a survivor has a replica must be kept. The control reads the record in place of the update.
+Five nodes acknowledge x=1 in every record. One node is paused until it trails. A client then sends one
+update whose condition is false, and is told so. Three other nodes crash, the paused one runs on, and the
+operator salvages. Every record of which a survivor has a replica must be kept. The control reads the record
+in place of the update.
 """
 
 import time
@@ -31,9 +32,15 @@ def story(control):
         lab.kill(*dead)
         lab.resume(trailing)
         time.sleep(2)
-        print(lab.must("salvage", "--keep-in", lab.folder, "--confirm-ended", "--give-up", *map(lab.address, dead)))
+        print(
+            lab.must(
+                "salvage", "--keep-in", lab.folder, "--confirm-ended", "--give-up", *map(lab.address, dead)
+            )
+        )
         lost = {int(it) for it in lab.must("table", "lost", "t").split() if it.isdigit()}
-        return bool(lost & held), f"{len(lost)} records are lost, and a survivor held {len(lost & held)} of them"
+        return bool(
+            lost & held
+        ), f"{len(lost)} records are lost, and a survivor held {len(lost & held)} of them"
 
 
 main(story)

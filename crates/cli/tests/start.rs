@@ -248,6 +248,11 @@ fn the_nodes_unit_can_read_the_device_that_tells_a_copied_machine() {
 }
 
 #[test]
+fn the_nodes_unit_has_a_folder_for_its_last_word() {
+    assert!(include_str!("../../../deploy/systemd/farline-node.service").contains("\nCacheDirectory="));
+}
+
+#[test]
 fn a_machine_that_differs_over_tls_is_refused_whether_it_is_new_or_comes_back() {
     let machines = Machines::new(3);
     let refuse = || {
