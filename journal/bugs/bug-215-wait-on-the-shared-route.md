@@ -24,3 +24,6 @@ So each failover was short, and updates that met no lock ended within 2 s. A con
 The simulator agrees. Of 900 runs of these two faults, those with messages of up to 2 ms waited for 1.2 s at most. With 30 ms they waited for up to 4.0 s, with the same three turns, and the last took about twenty round trips. With 42 ms, 6 runs of 80 pass the 5 s. That script is `checks/known/two-failovers-in-a-row.ron`, which is expected to fail.
 
 **What is left.** No fix was made. The combiner's path is a post, a cut, two or three rounds of CASes, a post, the spares' images and another cut, and none of those is a large part. Its work cannot outlive a map, since that frees every lock.
+
+**The scenario does not hold five times running.** With the fixes of bug 219, two runs that shared four cores held, with waits of 2.5 and 3.3 s. Of three that shared them on a busy machine, one held with 4.7 s, and two had waits of 5.8 and 6.3 s.
+Both were a direct client's, in other rounds, while single commits took 0.5 to 1.3 s. The first spanned three maps. No run of the older code had that load, so a regression is not ruled out.
