@@ -61,3 +61,5 @@ The sums leave out a third fault, such as a second coordinator's crash or a repl
 
 **Open.** The 5.6 s of two maps in a row, and the 7.3 s of three faults within 4 s. `no_move_waits_for_5_s_when_256_weak_machines_at_full_load_have_three_faults` is expected to fail. What is left to try is a round of the combiner for each member by itself.
 And 130 nodes still need more than three cores: their idle turns, probes and cuts fill those.
+
+**Other leads.** The script of seed 5000000017 stalls for over 5 s among slow machines in 5 of 300 runs, and that of seed 8053000072 has ended an update as `Paused` after a salvage, with no pause. Both did so before these fixes too, and neither has been traced.
