@@ -501,6 +501,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 330: a group began afresh beside its damaged copy](bugs/bug-330-group-begins-beside-its-damaged-copy.md)
 - [Bug 331: after etcd is restored, a plain restore passes over the note of a later checkpoint](bugs/bug-331-restore-passes-over-a-sequel.md)
 - [Bug 332: a table's last snapshot can still end as its records move](bugs/bug-332-carried-versions-are-given-up.md)
+- [Bug 333: a child that was forked while another thread first connected could hang](bugs/bug-333-child-hangs-on-the-back-off-table.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -3,6 +3,7 @@
 use crate::Secret;
 use crate::socket::source_address;
 use farline_verbs::{BackOff, Region};
+use once_cell::race::OnceBox;
 use rustix::fs::{FallocateFlags, Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -10,7 +11,7 @@ use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The least time between two calls of one agent, once calls have been in vain. It is what one client leaves between two.
@@ -18,16 +19,17 @@ pub const DIRECT_GAP: Duration = Duration::from_millis(25);
 /// The same for calls over a bridge, each of which costs another node a handshake and a call.
 const BRIDGED_GAP: Duration = Duration::from_millis(50);
 
-static TABLE: OnceLock<Arc<Region>> = OnceLock::new();
+/// It takes no lock, which a child that was forked meanwhile would find held for ever.
+static TABLE: OnceBox<Arc<Region>> = OnceBox::new();
 
 /// The back-off of this user's clients of one cluster, among those that have the same network. Its clock is the time
 /// since the machine started.
 pub fn machine_back_off(secret: &Secret) -> BackOff {
     let table = TABLE.get_or_init(|| {
-        shared_table().map(Arc::new).unwrap_or_else(|error| {
+        Box::new(shared_table().map(Arc::new).unwrap_or_else(|error| {
             tracing::warn!("this process backs off apart from the others, for want of /dev/shm: {error}");
             private_table()
-        })
+        }))
     });
     let network = std::fs::metadata("/proc/thread-self/ns/net").map(|it| it.ino()).ok();
     BackOff::new(table.clone(), secret.scope(&format!("{network:?} {:?}", source_address())))
