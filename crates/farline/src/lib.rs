@@ -108,7 +108,7 @@ pub use submitted::Submitted;
 pub use table::{RecordId, Table};
 pub use threads::Thread;
 pub use time_left::{Deadline, InCall};
-pub use trace::{Spot, Touched, Trace};
+pub use trace::{Touched, Trace};
 pub use transaction::Transaction;
 pub use undecided::OtherSteps;
 pub use update::Update;

@@ -1,135 +1,109 @@
 //! For a group: which records a program reads and changes between the group's calls. That tells whether a stage which is
 //! done again can have learnt how far it had come.
 
-use crate::rpc::Rpc;
-use crate::{Client, RecordId, Update};
+use crate::{Client, Update};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::Place;
-use farline_protocol::model::update::{Span, Step};
+use farline_protocol::model::update::{Change, Step};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-/// Of a table in which more is touched, nothing is remembered singly.
-const NAMED_MAX: usize = 64;
+/// If a field is touched in more records, it counts as touched in all.
+const FEW_MAX: usize = 64;
+const WHOLE_RECORD: Range<usize> = 0..usize::MAX;
 
-/// What is `None` is not traced.
 #[doc(hidden)]
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Trace {
-    pub reads: Option<Touched>,
-    pub changes: Option<Touched>,
+    pub reads: Touched,
+    pub changes: Touched,
+    /// What was overwritten by updates with no condition.
+    pub sets: Touched,
 }
 
+/// The records, by their table and by the first and the end of the bytes that were touched in them.
 #[doc(hidden)]
-#[derive(Clone, Debug, Default)]
-pub struct Touched(BTreeMap<TableId, InTable>);
-
-#[derive(Clone, Debug, Default)]
-struct InTable {
-    /// A read has no span.
-    named: Vec<(Place, Option<Span>)>,
-}
-
-/// Up to a word of a record, named in a way that outlasts a restore.
-#[doc(hidden)]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Spot {
-    nonce: u64,
-    id: u64,
-    span: Span,
-}
-
-impl Spot {
-    pub fn value(self, record: &[u8]) -> u64 {
-        record
-            .iter()
-            .take(self.span.range().end)
-            .skip(self.span.range().start)
-            .rfold(0, |it, &byte| it << 8 | u64::from(byte))
-    }
-}
-
-impl InTable {
-    fn name(&mut self, touch: (Place, Option<Span>)) {
-        if self.named.len() <= NAMED_MAX && !self.named.contains(&touch) {
-            self.named.push(touch);
-        }
-    }
-}
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Touched(BTreeMap<(TableId, usize, usize), BTreeSet<Place>>);
 
 impl Touched {
-    fn add(&mut self, place: Place, span: Option<Span>) {
-        self.0.entry(place.table()).or_default().name((place, span));
+    fn add(&mut self, place: Place, bytes: Range<usize>) {
+        let places = self.0.entry((place.table(), bytes.start, bytes.end)).or_default();
+        if places.len() <= FEW_MAX {
+            places.insert(place);
+        }
     }
 
     pub fn merge(&mut self, other: &Touched) {
-        for (&id, more) in &other.0 {
-            let table = self.0.entry(id).or_default();
-            more.named.iter().for_each(|&touch| table.name(touch));
+        for (&(_, start, end), places) in &other.0 {
+            places.iter().for_each(|&place| self.add(place, start..end));
         }
     }
 
-    /// By numbers that are the same for all the clients of a cluster.
-    pub fn tables(&self) -> BTreeSet<u32> {
-        self.0.keys().map(|id| id.0).collect()
+    /// Whether any byte may be in both.
+    pub fn meets(&self, other: &Touched) -> bool {
+        self.0.iter().any(|(&(table, start, end), own)| {
+            let mut near = other.0.range((table, 0, 0)..(table, end, 0)).filter(|it| it.0.2 > start);
+            near.any(|(_, others)| own.len().max(others.len()) > FEW_MAX || !own.is_disjoint(others))
+        })
     }
 
-    pub fn may_include(&self, record: RecordId) -> bool {
-        let includes =
-            |it: &InTable| it.named.len() > NAMED_MAX || it.named.iter().any(|touch| touch.0 == record.0);
-        self.0.get(&record.0.table()).is_some_and(includes)
+    /// Whether all of `other` is sure to be in this.
+    pub fn covers(&self, other: &Touched) -> bool {
+        other.0.iter().all(|(field, places)| {
+            places.len() <= FEW_MAX && self.0.get(field).is_some_and(|own| own.is_superset(places))
+        })
     }
 
-    fn few(&self) -> impl Iterator<Item = (Place, Option<Span>)> {
-        self.0.values().filter(|it| it.named.len() <= NAMED_MAX).flat_map(|it| it.named.iter().copied())
+    /// The fields that were touched in only a few records.
+    pub fn few(&self) -> Touched {
+        Touched(self.0.clone().into_iter().filter(|it| it.1.len() <= FEW_MAX).collect())
     }
 }
 
 impl Trace {
-    /// Its conditions count as reads.
     pub fn of(update: &Update) -> Trace {
-        let mut trace = Trace { reads: Some(Touched::default()), changes: Some(Touched::default()) };
-        trace.note_steps(update.steps.iter().copied());
+        let mut trace = Trace::default();
+        trace.note_steps(update.steps.iter().copied(), !update.receipts.is_empty());
         trace
     }
 
-    #[inline]
-    pub(crate) fn note_reads(&mut self, places: &[Place]) {
-        if let Some(reads) = &mut self.reads {
-            places.iter().for_each(|&place| reads.add(place, None));
-        }
+    pub fn merge(mut self, other: &Trace) -> Trace {
+        self.reads.merge(&other.reads);
+        self.changes.merge(&other.changes);
+        self.sets.merge(&other.sets);
+        self
     }
 
-    #[inline]
-    pub(crate) fn note_steps(&mut self, steps: impl Iterator<Item = Step>) {
-        let Some(changes) = &mut self.changes else { return };
+    pub(crate) fn note_reads(&mut self, places: &[Place]) {
+        places.iter().for_each(|&place| self.reads.add(place, WHOLE_RECORD));
+    }
+
+    /// Conditions count as reads. So do all the steps of an update that `fetches` any value.
+    pub(crate) fn note_steps(&mut self, steps: impl Iterator<Item = Step>, fetches: bool) {
+        let (mut sets, mut has_conditions) = (Touched::default(), false);
         for step in steps {
-            match (step.change(), &mut self.reads) {
-                (Some(_), _) => changes.add(step.place, Some(step.span)),
-                (None, Some(reads)) => reads.add(step.place, None),
-                (None, None) => {}
+            match step.change() {
+                Some(Change::Set) => sets.add(step.place, step.span.range()),
+                Some(_) => self.changes.add(step.place, step.span.range()),
+                None => has_conditions = true,
             }
+            if step.change().is_none() || fetches {
+                self.reads.add(step.place, step.span.range());
+            }
+        }
+        self.changes.merge(&sets);
+        if !has_conditions {
+            self.sets.merge(&sets);
         }
     }
 }
 
 impl Client {
-    /// For a group: returns what has been traced, and goes on with `next`. A change of the guard ends all tracing.
+    /// For a group: returns what has been traced, and says whether to go on. A change of the guard ends all tracing.
     #[doc(hidden)]
-    pub fn swap_trace(&mut self, next: Trace) -> Trace {
-        std::mem::replace(&mut self.guard.trace, next)
-    }
-
-    /// For a group: what was changed in the tables that had only a few `changes`.
-    #[doc(hidden)]
-    pub fn spots(&self, changes: &Touched) -> Vec<(Spot, RecordId)> {
-        let spot = |(place, span): (Place, Option<Span>)| {
-            let table = self.description().table(place.table())?;
-            Some((
-                Spot { nonce: table.spec.nonce, id: table.shape.id_of(place), span: span? },
-                RecordId(place),
-            ))
-        };
-        changes.few().filter(|it| it.0.id_out_of_range().is_none()).filter_map(spot).collect()
+    pub fn take_trace(&mut self, goes_on: bool) -> Option<Trace> {
+        std::mem::replace(&mut self.guard.trace, goes_on.then(Trace::default))
     }
 }

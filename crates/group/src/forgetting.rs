@@ -130,7 +130,8 @@ impl Session {
         let own =
             [own == Lateness::Habitual, own == Lateness::Suspect, self.forget_parcels(client, tables, name)?];
         let [is_habitual, is_suspect, has_hidden] = self.vote(client, call("forgotten", ()), own)?;
-        self.forgetting.usage(name).are_parcels_hidden |= has_hidden;
+        let usage = self.forgetting.usage(name);
+        usage.are_parcels_hidden |= has_hidden || usage.has_replaced_hidden;
         if is_suspect {
             self.forgetting.suspects.insert(name.into());
         }

@@ -243,7 +243,7 @@ impl Group {
         if has_queues {
             session.resume_queues(client, &self.tables, &mut self.late_forgets)?;
         }
-        client.swap_trace(session.following.next_trace());
+        client.take_trace(session.following.is_tracing());
         self.session = Some(session);
         Ok((stage, state))
     }

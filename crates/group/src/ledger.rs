@@ -14,7 +14,7 @@ const DONE: u32 = u32::MAX;
 /// The conditions on the entry, which come before the caller's.
 const OWN_CONDITIONS: usize = 2;
 /// Room for those, and for the entry's changes.
-const OWN_STEPS_MAX: usize = 16;
+pub const OWN_STEPS_MAX: usize = 16;
 
 pub type Key = [u8; 16];
 /// The caller's condition that the store has named, unless it was one on the entry.

@@ -291,3 +291,66 @@ fn a_skipped_forget_behind_two_commits_is_refused() {
         .map(|is_fatal| run(cluster.name(), work, &[vec![Change { call: SWEEP_CALLS + 3, is_fatal }]]));
     assert_eq!(ends.map(|end| end.is_some()), [true, false]);
 }
+
+/// The first member clears a record, and all wait for that.
+fn clear(member: &mut Member, id: u64) -> Result<()> {
+    let update = Update::new().set(id, member.count, 0).clone();
+    if member.rank == 0 {
+        let _unconditional = member.call(|_, client| client.update(update))?;
+    }
+    member.call(Group::barrier)
+}
+
+#[test]
+fn a_stage_that_forgets_first_and_clears_its_results() {
+    assert_is_always_right(|member, first| {
+        (first..SWEEPS).try_for_each(|stage| {
+            member.forget("q")?;
+            (stage * TASKS..(stage + 1) * TASKS).try_for_each(|id| clear(member, id))?;
+            member.sweep("q", stage)?.commit(stage + 1).map(drop)
+        })
+    });
+}
+
+#[test]
+fn a_stage_that_forgets_first_and_counts_its_tasks_in_memory() {
+    assert_is_always_right(|member, first| {
+        (first..SWEEPS).try_for_each(|stage| {
+            let mut own = 0;
+            member.forget("q")?;
+            while let Some(task) = member.claim("q")? {
+                member.finish("q", task, Some(stage))?;
+                own += 1;
+            }
+            assert_eq!(
+                member.call(|group, client| group.all_reduce(client, &[own], Operation::Sum))?,
+                [TASKS]
+            );
+            member.commit(stage + 1).map(drop)
+        })
+    });
+}
+
+/// Each run ends right or is refused. It clears its flag, so it must forget first to get all the tasks of its first turn.
+#[test]
+fn sweeps_until_a_shared_flag_stays_clear() {
+    const FLAG: u64 = SWEEPS * TASKS;
+    refusals(1, |member, _| {
+        member.forget("q")?;
+        loop {
+            clear(member, FLAG)?;
+            while let Some(task) = member.claim("q")? {
+                let mut update = Update::new();
+                if let Some(sweep) = member.next_sweep(task) {
+                    update.add(sweep * TASKS + task, member.count, 1).set(FLAG, member.count, 1);
+                }
+                member.call(|group, client| group.finish(client, "q", task, &update))?;
+            }
+            member.forget("q")?;
+            let own = member.client.read(&member.table, &[FLAG])?.get(0, member.count);
+            if member.call(|group, client| group.all_reduce(client, &[own], Operation::Max))? == [0] {
+                return Ok(());
+            }
+        }
+    });
+}

@@ -106,3 +106,50 @@ fn a_queue_may_last_longer_than_the_one_before_it() {
         Group::remove(client, "group").and_then(|()| client.drop_table(&table)).unwrap();
     }
 }
+
+#[test]
+fn parcels_stay_forgotten_when_those_that_replaced_them_are() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let group = &mut join_alone(client);
+    keep(group, client, 1);
+    group.commit(client, 1, &[]).and_then(|()| group.forget(client, "x")).unwrap();
+    keep(group, client, 2);
+    group.forget(client, "x").unwrap();
+    assert!(matches!(group.kept(client, "x", 0), Err(Error::Invalid(_))));
+}
+
+#[test]
+fn a_stage_that_forgets_first_and_lists_the_work_that_is_left_gets_a_fresh_queue() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
+    for most in [2, 1, 9] {
+        group.join(client).and_then(|_| group.forget(client, "q")).unwrap();
+        let left = Vec::from_iter((0..).zip(counts(client, &table)).filter(|it| it.1 == 0).map(|it| it.0));
+        for _ in 0..most {
+            let Some(task) = group.claim(client, "q", left.len() as u64).unwrap() else { break };
+            group.finish(client, "q", task, &addition(left[task as usize], field)).unwrap();
+        }
+    }
+    group.close(client).unwrap();
+    assert_eq!(counts(client, &table), [1; 6]);
+}
+
+#[test]
+fn a_queue_whose_count_comes_from_its_results_is_refused_before_a_further_task_happens() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
+    let mut work = || {
+        group.join(client)?;
+        let count = 1 + counts(client, &table)[0];
+        while let Some(task) = group.claim(client, "q", count)? {
+            group.finish(client, "q", task, &addition(0, field))?;
+        }
+        group.forget(client, "q")
+    };
+    work().unwrap();
+    assert!(work().unwrap_err().to_string().contains("cannot go on"));
+    assert_eq!(counts(client, &table), [1, 0]);
+}

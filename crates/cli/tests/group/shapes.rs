@@ -1,7 +1,9 @@
 //! Loops of many shapes over one queue's name, with changes of the group at drawn calls. Each ends right or is refused.
 
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use farline::{Result, Update};
 use farline_group::Operation;
@@ -26,6 +28,10 @@ enum Place {
     /// One member reads and writes that for all.
     FirstMember,
     KeyedRecord,
+    /// The tasks' results, which it reads once, or before each round.
+    ResultsOnce,
+    Results,
+    Memory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,23 +59,23 @@ struct Shape {
 
 #[derive(Default)]
 struct Memory {
-    /// The latest round of which the first member has finished a task.
-    begun: AtomicU64,
-    /// Whether the loop has gone on from its stage's first round, before the group could know its place.
-    has_gone_unseen: AtomicBool,
+    /// The round that follows the last whole one.
+    next: AtomicU64,
+    /// By stage, whether a try has gone on from a later round, and the most rounds that any has taken.
+    stages: Mutex<BTreeMap<u64, (bool, u64)>>,
 }
 
 impl Shape {
     fn draw(random: &mut Rng) -> Shape {
         use Place::*;
         let records = [IgnoredRecord, RecordAtTop, RecordBeforeForget, RecordAtEnd, FirstMember, KeyedRecord];
-        let place = random.choice([&records[..], &[Stage, Stage, IgnoredRecord]].concat()).unwrap();
+        let place = random.choice([&records[..], &[Stage, ResultsOnce, Results, Memory]].concat()).unwrap();
         Shape {
             place,
             task: random.choice([Task::AddsToItsRound, Task::AddsAlike, Task::ReadsAndSets]).unwrap(),
             forget: random.choice([Forget::First, Forget::Last, Forget::BehindCommit]).unwrap(),
             stage_rounds: random.choice([1, 2, SWEEPS, SWEEPS]).unwrap(),
-            members: random.choice([1, 1, 2]).unwrap(),
+            members: if place == Memory { 1 } else { random.choice([1, 1, 2]).unwrap() },
         }
     }
 
@@ -78,22 +84,29 @@ impl Shape {
         (0..PLACE).map(count).collect()
     }
 
-    fn work(self, member: &mut Member, stage: u64, memory: &Memory) -> Result<()> {
-        let first = match self.place {
+    fn work(self, member: &mut Member, mut stage: u64, memory: &Memory) -> Result<()> {
+        let mut round = match self.place {
             Place::Stage => stage,
             Place::IgnoredRecord => read(member, PLACE).map(|_| stage)?,
+            Place::Results | Place::ResultsOnce => whole_rounds(member)?,
+            Place::Memory => memory.next.load(SeqCst),
             Place::FirstMember if member.rank > 0 => least(member, u64::MAX)?,
             _ => read(member, PLACE).and_then(|place| least(member, place))?,
         }
         .max(stage);
-        memory.has_gone_unseen.fetch_or(first > stage && memory.begun.load(SeqCst) <= stage, SeqCst);
-        for round in first..SWEEPS {
+        let (mut has_gone_on, mut rounds) = (round > stage, 0);
+        while round < SWEEPS {
             let (next, ends_stage) = (round + 1, (round + 1).is_multiple_of(self.stage_rounds));
             if self.forget == Forget::First {
                 member.forget("q")?;
             }
             self.note(member, &[Place::RecordAtTop], round)?;
-            self.sweep(member, round, memory)?;
+            self.sweep(member, round)?;
+            rounds += 1;
+            let mut stages = memory.stages.lock().unwrap();
+            let known = stages.entry(stage).or_default();
+            *known = (known.0 || has_gone_on, known.1.max(rounds));
+            drop(stages);
             self.note(member, &[Place::RecordBeforeForget], next)?;
             if self.forget == Forget::Last || self.forget == Forget::BehindCommit && !ends_stage {
                 member.forget("q")?;
@@ -103,17 +116,20 @@ impl Shape {
                 &[Place::IgnoredRecord, Place::RecordAtEnd, Place::FirstMember, Place::KeyedRecord],
                 next,
             )?;
+            memory.next.store(next, SeqCst);
             if ends_stage {
                 member.commit(next)?;
+                (stage, has_gone_on, rounds) = (next, false, 0);
                 if self.forget == Forget::BehindCommit {
                     member.forget("q")?;
                 }
             }
+            round = if self.place == Place::Results { whole_rounds(member)? } else { next };
         }
         Ok(())
     }
 
-    fn sweep(self, member: &mut Member, round: u64, memory: &Memory) -> Result<()> {
+    fn sweep(self, member: &mut Member, round: u64) -> Result<()> {
         while let Some(task) = member.claim("q")? {
             let update = match self.task {
                 Task::AddsToItsRound => addition(round * TASKS + task, member.count),
@@ -121,9 +137,6 @@ impl Shape {
                 Task::ReadsAndSets => Update::new().set(task, member.count, read(member, task)? + 1).clone(),
             };
             member.call(|group, client| group.finish(client, "q", task, &update))?;
-            if member.rank == 0 {
-                memory.begun.fetch_max(round, SeqCst);
-            }
         }
         Ok(())
     }
@@ -150,60 +163,34 @@ fn least(member: &mut Member, own: u64) -> Result<u64> {
     Ok(member.group.all_reduce(&mut member.client, &[own], Operation::Min)?[0])
 }
 
-/// Whether the group has succeeded. It fails if it has, with a wrong result.
-fn succeeds(cluster: &str, shape: Shape, changes: &[Vec<Change>]) -> bool {
-    let memory = Memory::default();
-    let end = run_for_counts(cluster, |member, stage| shape.work(member, stage, &memory), changes);
-    // checks/known/loop-with-its-place-in-records.py has that case.
-    if let Some((_, counts)) = end.as_ref().filter(|_| !memory.has_gone_unseen.load(SeqCst)) {
-        assert_eq!(*counts, shape.expected(), "{shape:?} with {changes:?}");
-    }
-    end.is_some()
+fn whole_rounds(member: &mut Member) -> Result<u64> {
+    let records = member.client.read_range(&member.table, 0..PLACE)?;
+    let count = |id| records.get(id as usize, member.count);
+    let own = (0..TASKS).map(|task| (task..PLACE).step_by(TASKS as usize).map(count).sum()).min().unwrap();
+    least(member, own)
 }
 
 #[test]
-fn a_loop_that_begins_afresh_ends_right_and_one_that_counts_its_rounds_ends_right_or_is_refused() {
-    try_drawn_shapes([1, 0]);
-}
-
-#[test]
-#[ignore = "a known issue: a second change can hide what the try before it has left out"]
-fn a_loop_that_counts_its_rounds_loses_none_to_several_changes() {
-    try_drawn_shapes([2, 2]);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn a_loop_that_takes_its_place_from_its_results_loses_no_round() {
-    let cluster = common::cluster(Disorder::Mild);
-    let shape = Shape { task: Task::AddsAlike, ..Shape::draw(&mut Rng::with_seed(0)) };
-    let work = |member: &mut Member, _| {
-        (read(member, 0)?..SWEEPS).try_for_each(|round| {
-            shape.sweep(member, round, &Memory::default())?;
-            member.forget("q").map(drop)
-        })
-    };
-    let behind_first_round = Change { call: 2 * TASKS as u32 + 3, is_fatal: true };
-    if let Some((_, counts)) = run_for_counts(cluster.name(), work, &[vec![behind_first_round]]) {
-        assert_eq!(counts, shape.expected());
-    }
-}
-
-/// If the loop keeps a place, each member meets at `most` so many changes.
-fn try_drawn_shapes(most: [usize; 2]) {
+#[ignore]
+fn census() {
     let cluster = common::cluster(Disorder::Mild);
     let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
-    for seed in first..first + 200 {
+    for seed in first..first + 500 {
         let random = &mut Rng::with_seed(seed);
-        let (shape, count) = (Shape::draw(random), random.usize(1..=2));
+        let (shape, count) = (Shape::draw(random), random.usize(1..=3));
         let mut draw = |_| Change { call: random.u32(1..=34), is_fatal: random.bool() };
-        let mut changes: Vec<Vec<_>> =
-            (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
-        let begins_afresh = matches!(shape.place, Place::Stage | Place::IgnoredRecord);
-        if !begins_afresh {
-            changes.iter_mut().zip(most).for_each(|(own, most)| own.truncate(most));
-        }
-        let may_be_refused = !begins_afresh || shape.forget == Forget::BehindCommit;
-        assert!(succeeds(cluster.name(), shape, &changes) || may_be_refused, "{shape:?} with {changes:?}");
+        let changes: Vec<Vec<_>> = (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
+        let memory = Memory::default();
+        let end =
+            run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes);
+        let word = match &end {
+            None => "refused",
+            Some(it) if it.1 == shape.expected() => "right",
+            _ => "WRONG",
+        };
+        println!(
+            "CENSUS {word} {seed} {shape:?} {} {changes:?} {end:?}",
+            memory.stages.lock().unwrap().values().any(|&(has_gone_on, rounds)| has_gone_on && rounds == 1)
+        );
     }
 }

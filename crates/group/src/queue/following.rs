@@ -1,27 +1,26 @@
-//! Following a program through the turns of a stage: what it reads and changes between the group's calls, and what it
-//! gives to `finish`. That yields the [bookmarks](super::bookmarks), and the [evidence](super::evidence) for a second try.
+//! Following a program through a stage that is done again: what it reads and changes between the group's calls, and what
+//! it gives to `finish`. That yields the [evidence](super::evidence) on which the stage is judged.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use farline::{Client, Result, Touched, Trace, Update};
+use farline::{Client, Result, Trace, Update};
 
-use super::evidence::Evidence;
-use super::resuming::other_turns;
+use super::evidence::{Changes, Evidence, Turn};
+use super::resuming::{other_turns, refuse};
 use crate::Group;
 use crate::meeting::{Session, call};
 use crate::tables::Tables;
 
-/// A loop may take a new name for every turn.
-const GAPS_MAX: usize = 16;
-
-/// A name that earlier tries at the stage have forgotten.
-pub struct Retry {
+/// A name that earlier tries at the stage have used.
+#[derive(Default)]
+struct Retry {
     /// The last turn that they had begun.
     reached: u32,
-    /// What this try has read before its first turn.
-    reads: Touched,
-    /// Whether its first changes between two turns have been compared with the bookmarks.
-    has_compared: bool,
+    /// Whether this try has forgotten the name before its first turn.
+    is_passed: bool,
+    is_behind_turn: bool,
+    /// What has been changed since the latest turn began. It belongs to the loop if another turn follows.
+    since: Changes,
     evidence: Evidence,
 }
 
@@ -38,113 +37,151 @@ pub struct Following {
     retries: BTreeMap<String, Retry>,
     /// Those whose stage has ended. They are judged before it is committed.
     ended: BTreeMap<String, Retry>,
-    /// For the latest names that are between two turns, what has been changed since the first of those.
-    gaps: VecDeque<(String, Touched)>,
     /// The names that earlier tries at the stage have used, until all the members know that this one has come to any.
     pub unreached: BTreeSet<String>,
     has_reached: bool,
     /// Whether it has forgotten one of them.
     pub has_passed: bool,
+    /// What this try has done outside the group's calls, as far as the members have told each other.
+    plain: Trace,
+    /// Whether the store is known to say that the stage has left out a change.
+    pub has_noted_left_out: bool,
+}
+
+impl Retry {
+    fn enter(&mut self, number: u32) {
+        if self.evidence.last.as_ref().is_none_or(|it| it.number < number) {
+            let since = std::mem::take(&mut self.since);
+            if self.evidence.last.replace(Turn { number, ..Turn::default() }).is_some() {
+                self.evidence.changed.merge(&since);
+            }
+            self.is_behind_turn = false;
+        }
+    }
+
+    fn absorb(&mut self, Trace { reads, changes, .. }: &Trace, is_plain: bool) {
+        let evidence = &mut self.evidence;
+        evidence.read.merge(reads);
+        self.since.others.merge(changes);
+        let ended = evidence.last.as_ref().map_or(0, |it| it.number + u32::from(self.is_behind_turn));
+        if is_plain && ended <= self.reached {
+            evidence.overwritten.merge(changes);
+        }
+        match &mut evidence.last {
+            None => evidence.read_first.merge(reads),
+            Some(last) if self.is_behind_turn => {
+                last.read_behind.merge(reads);
+                if last.number == 0 {
+                    evidence.read_second.merge(reads);
+                }
+            }
+            Some(_) => {}
+        }
+    }
 }
 
 impl Following {
-    pub fn add_retry(&mut self, name: &str, reached: u32) {
-        let (reads, has_compared, evidence) = Default::default();
-        self.retries.insert(name.into(), Retry { reached, reads, has_compared, evidence });
+    pub fn add_retry(&mut self, name: &str, reached: u32, was_forgotten: bool) {
+        // A try that has left out changes in one of several turns may have ended before it was judged.
+        let has_left_out = self.has_noted_left_out && reached > 0;
+        let evidence = Evidence { has_left_out, has_forgotten: !was_forgotten, ..Evidence::default() };
+        self.retries.insert(name.into(), Retry { reached, evidence, ..Retry::default() });
     }
 
-    pub fn next_trace(&self) -> Trace {
-        let [reads, changes] =
-            [self.retries.is_empty(), self.gaps.is_empty()].map(|it| (!it).then(Touched::default));
-        Trace { reads, changes }
+    pub fn is_tracing(&self) -> bool {
+        !self.retries.is_empty()
     }
 
-    fn absorb(&mut self, trace: Trace) {
-        let [reads, changes] = [trace.reads, trace.changes].map(Option::unwrap_or_default);
-        self.gaps.iter_mut().for_each(|gap| gap.1.merge(&changes));
-        for retry in self.retries.values_mut() {
-            if retry.evidence.turns.is_empty() {
-                retry.reads.merge(&reads);
-            }
-            retry.evidence.read.extend(reads.tables());
-        }
+    pub fn is_passed(&self, name: &str) -> bool {
+        self.retries.get(name).is_some_and(|it| it.is_passed)
+    }
+
+    /// Whether this try has reset all that `update` changes, without reading it first. Then nothing is left of that
+    /// update in any earlier try, and it is due whichever turn the loop means.
+    pub fn has_reset(&self, update: &Update) -> bool {
+        let changes = Trace::of(update).changes;
+        !update.is_empty() && self.plain.sets.covers(&changes) && !self.plain.reads.meets(&changes)
     }
 
     pub fn note_apply(&mut self, update: &Update) {
-        if self.next_trace().changes.is_some() {
-            self.absorb(Trace::of(update));
+        if self.is_tracing() {
+            let trace = Trace::of(update);
+            self.retries.values_mut().for_each(|retry| retry.absorb(&trace, false));
         }
     }
 
-    /// It must come before the update is sent.
+    /// It must come before the update is sent. It says whether the store has yet to learn that a change is left out.
     pub fn note_finish(
         &mut self,
         client: &mut Client,
         name: &str,
         (update, digest): (&Update, u64),
         past: Past,
-    ) -> Result<()> {
-        let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(()) };
-        let has_changes = evidence.turns.values_mut().next_back().expect("a task has been claimed");
+    ) -> Result<bool> {
+        if !self.is_tracing() {
+            return Ok(false);
+        }
+        let Trace { reads, changes, .. } = Trace::of(update);
+        self.retries.values_mut().for_each(|retry| retry.since.results.merge(&changes));
+        let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(false) };
+        let turn = evidence.last.as_mut().expect("a task has been claimed");
         let is_left_out = matches!(past, Past::Finished(_));
-        if (!*has_changes || is_left_out && !evidence.has_left_out_changes) && client.would_change(update)? {
-            *has_changes = true;
-            evidence.has_left_out_changes |= is_left_out;
+        if (!turn.has_changes || is_left_out && !turn.has_left_out) && client.would_change(update)? {
+            turn.has_changes = true;
+            turn.has_left_out |= is_left_out;
         }
-        if let Past::Finished(Some(former)) = past {
-            evidence.has_differed |= digest != former;
+        if let Past::Finished(former) = past {
+            evidence.has_differed |= former.is_some_and(|former| former != digest);
+            evidence.left_out.merge(&changes);
         }
-        let Trace { reads, changes } = Trace::of(update);
-        evidence.read.extend(reads.iter().flat_map(Touched::tables));
-        evidence.finished.extend(changes.iter().flat_map(Touched::tables));
-        Ok(())
+        evidence.has_left_out |= turn.has_left_out;
+        evidence.read.merge(&reads);
+        evidence.changed.results.merge(&changes);
+        Ok(turn.has_left_out && !self.has_noted_left_out)
     }
 
-    /// A turn that is done again has more tasks than before.
-    pub fn note_more_tasks(&mut self, name: &str) {
-        self.retries.get_mut(name).into_iter().for_each(|it| it.evidence.has_more_tasks = true);
+    /// For this member's first `claim` of a turn.
+    pub fn begin_turn(&mut self, name: &str, turn: u32) {
+        self.has_reached |= self.unreached.contains(name);
+        self.retries.get_mut(name).into_iter().for_each(|retry| retry.enter(turn));
+    }
+
+    /// A turn that is done again has another count of tasks than before.
+    pub fn note_other_count(&mut self, name: &str, has_grown: bool) {
+        if let Some(Retry { evidence, .. }) = self.retries.get_mut(name) {
+            evidence.has_differed = true;
+            evidence.has_grown |= has_grown;
+        }
+    }
+
+    /// For a refusal that comes before the further tasks happen, if this member can tell by itself.
+    pub fn counts_its_results(&self, name: &str) -> bool {
+        self.retries.get(name).is_some_and(|it| it.evidence.has_grown && !it.evidence.began_blind())
     }
 
     pub fn note_drained(&mut self, name: &str) {
-        if self.gaps.iter().all(|gap| gap.0 != name) {
-            self.gaps.truncate(GAPS_MAX - 1);
-            self.gaps.push_front((name.into(), Touched::default()));
+        self.retries.get_mut(name).into_iter().for_each(|retry| retry.is_behind_turn = true);
+    }
+
+    /// For a `forget`, which ends this turn if that `is_used`.
+    pub fn note_forget(&mut self, name: &str, turn: u32, is_used: bool) {
+        self.has_passed |= self.unreached.contains(name);
+        match self.retries.get_mut(name) {
+            Some(retry) if is_used => {
+                retry.enter(turn);
+                (retry.is_behind_turn, retry.evidence.has_forgotten) = (true, true);
+            }
+            Some(retry) => retry.is_passed |= turn == 0,
+            None => {}
         }
     }
 
     pub fn end_stage(&mut self) {
-        self.gaps.clear();
         self.ended.append(&mut self.retries);
     }
 }
 
 impl Session {
-    /// For this member's first `claim` of a turn.
-    pub fn begin_turn(&mut self, client: &mut Client, tables: &Tables, name: &str, turn: u32) -> Result<()> {
-        let Following { gaps, retries, .. } = &self.following;
-        let retry = retries.get(name).filter(|it| it.reached > 0);
-        let gap = gaps.iter().find(|gap| gap.0 == name && !gap.1.tables().is_empty());
-        // A later try leaves the notes as the first has made them.
-        let counting = gap.filter(|_| retry.is_none_or(|it| !it.has_compared)).map(|(_, changes)| {
-            self.follow_bookmarks(
-                client,
-                tables,
-                (name, turn),
-                changes,
-                retry.map(|it| (&it.reads, it.reached)),
-            )
-        });
-        let counting = counting.transpose()?;
-        self.following.gaps.retain(|gap| gap.0 != name);
-        self.following.has_reached |= self.following.unreached.contains(name);
-        if let Some(Retry { evidence, has_compared, .. }) = self.following.retries.get_mut(name) {
-            evidence.turns.entry(turn).or_default();
-            evidence.counting = evidence.counting.max(counting.flatten());
-            *has_compared |= counting.is_some();
-        }
-        Ok(())
-    }
-
     /// It comes first in every collective call, which may commit a stage.
     pub fn settle_turns(&mut self, client: &mut Client, tables: &Tables) -> Result<()> {
         let Following { unreached, has_reached, .. } = &self.following;
@@ -153,11 +190,17 @@ impl Session {
         {
             self.following.unreached.clear();
         }
-        while let Some((name, Retry { reached, reads, evidence, .. })) = self.following.ended.pop_first() {
-            let (own, commit) =
-                (Evidence { read_first: reads.tables(), ..evidence }, std::mem::take(&mut self.pending));
-            if self.reduce(client, call("evidence", &name), own, Evidence::merge)?.shows_other_work(reached) {
-                return self.refuse(client, tables, &other_turns(&name));
+        if self.following.is_tracing() {
+            let own = std::mem::take(&mut self.following.plain);
+            self.following.plain =
+                self.reduce(client, call("plain", ()), own, |own, other| own.merge(&other))?;
+        }
+        while let Some((name, Retry { reached, mut evidence, since, .. })) = self.following.ended.pop_first()
+        {
+            evidence.changed_last = since.others;
+            let commit = std::mem::take(&mut self.pending);
+            if !self.reduce(client, call("evidence", &name), evidence, Evidence::merge)?.may_count(reached) {
+                return refuse(client, tables, &other_turns(&name));
             }
             self.pending = commit;
         }
@@ -175,14 +218,13 @@ impl Group {
         if !self.has_joined_with(client) {
             return call(self, client);
         }
-        let trace = client.swap_trace(Trace::default());
-        if let Some(session) = &mut self.session {
-            session.following.absorb(trace);
+        if let (Some(trace), Some(session)) = (client.take_trace(false), &mut self.session) {
+            let Following { retries, plain, .. } = &mut session.following;
+            retries.values_mut().for_each(|retry| retry.absorb(&trace, true));
+            *plain = trace.merge(plain);
         }
         let result = call(self, client);
-        if let Some(session) = &self.session {
-            client.swap_trace(session.following.next_trace());
-        }
+        client.take_trace(self.session.as_ref().is_some_and(|it| it.following.is_tracing()));
         result
     }
 }

@@ -3,7 +3,6 @@
 //! Each member works through a stretch of its own, and then goes once round the others', a bounded read at a time.
 //! So members seldom want the same task. After that, it reads only the count of tasks that are done.
 
-mod bookmarks;
 mod evidence;
 pub mod following;
 mod naming;
@@ -13,7 +12,7 @@ mod stored;
 use farline::Comparison::Unequal;
 use farline::{Client, Error, Outcome, Result, Update};
 
-use crate::ledger::{Applied, Entry, Key, Once};
+use crate::ledger::{Applied, Entry, Key, OWN_STEPS_MAX, Once};
 use crate::patience::Patience;
 use crate::tables::{check_name, insist};
 use crate::{Group, pages};
@@ -136,7 +135,7 @@ impl Group {
         usage.has_claimed = true;
         // A queue that is kept on purpose is not forgotten for another of its name.
         if usage.is_doubtful && usage.turn > 0 || session.forgetting.suspects.contains(queue) {
-            let refusal = session.refuse(client, &tables, &resuming::skipped_forget(queue));
+            let refusal = resuming::refuse(client, &tables, &resuming::skipped_forget(queue));
             return refusal.map_err(|error| self.give_up(error));
         }
         if !session.queues.contains_key(queue) {
@@ -196,7 +195,7 @@ impl Group {
     ) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
-        let (work, session) = (client.take_on(), self.session(client)?);
+        let (work, tables, session) = (client.take_on(), self.tables.clone(), self.session(client)?);
         let guard = session.generation.record_of(session.rank);
         let known = session.queues.get_mut(queue);
         let Some(Queue { stored, count, held, has_failed, .. }) =
@@ -206,12 +205,19 @@ impl Group {
         };
         let (entry, nothing, mut finally) =
             (held.as_mut().expect("it is held"), Update::new(), Update::new());
-        let has_happened = entry.has_happened || stored.is_stand_in;
+        let has_happened = (entry.has_happened || stored.is_stand_in)
+            && !(update.fits_with(OWN_STEPS_MAX) && session.following.has_reset(update));
         *has_failed = true;
         let (digest, former) = (client.digest(update)?, entry.has_happened.then_some(entry.fingerprint));
         let past = if has_happened { Past::Finished(former) } else { Past::Unfinished };
-        session.following.note_finish(client, queue, (update, digest), past)?;
-        finally.set(task, stored.ledger.fingerprint, former.unwrap_or(digest));
+        if session.following.note_finish(client, queue, (update, digest), past)? {
+            resuming::note_left_out(client, &tables, session.commits).map_err(Error::harmless)?;
+            session.following.has_noted_left_out = true;
+        }
+        if session.following.counts_its_results(queue) {
+            return resuming::refuse(client, &tables, &resuming::other_turns(queue));
+        }
+        finally.set(task, stored.ledger.fingerprint, former.filter(|_| has_happened).unwrap_or(digest));
         finally.add(*count, stored.ledger.finished, 1);
         let update = if has_happened { &nothing } else { update };
         let once = Once { handover: work.handover(), guard, key: Key::default(), update, finally: &finally };

@@ -39,10 +39,9 @@ impl Session {
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
                 let other =
                     uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
-                if other.is_some_and(|it| it.count() < count) {
-                    self.following.note_more_tasks(name);
-                }
-                let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
+                // Only a stage's first turn takes on more tasks. The count of a later one has come from the turns before it.
+                let is_spent =
+                    other.is_some() && turn > 0 || uses.iter().any(|it| it.turn(commits) > Some(turn));
                 let ending = if is_spent { STAND_IN } else { "" };
                 let purpose =
                     format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
@@ -55,11 +54,21 @@ impl Session {
             };
             match found.state {
                 FORGOTTEN => change_state(client, &found.ledger, FORGOTTEN, REPEATED)?,
+                // The program lists the work that is left, so the old numbers of its tasks mean nothing.
+                PASSED if count < found.count() => {
+                    found.discard(client)?;
+                    continue;
+                }
                 PASSED => change_state(client, &found.ledger, PASSED, OPEN)?,
                 _ => {}
             }
-            self.begin_turn(client, tables, name, turn)?;
-            let is_repeated = found.has_been_forgotten() && found.version.0 == commits;
+            self.following.begin_turn(name, turn);
+            let own = uses.iter().filter(|it| it.turn(commits) == Some(turn) && it.count() != count);
+            if let Some(least) = own.map(Use::count).min() {
+                self.following.note_other_count(name, least < count && !found.is_stand_in);
+            }
+            let is_repeated = found.version.0 == commits
+                && (found.has_been_forgotten() || turn == 0 && self.following.is_passed(name));
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
     }
@@ -104,8 +113,8 @@ impl Session {
         is_used: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
-        self.following.has_passed |= self.following.unreached.contains(name);
         let usage = self.forgetting.usage(name);
+        self.following.note_forget(name, usage.turn, is_used);
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);
         if self.rank > 0 {

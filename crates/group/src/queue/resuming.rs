@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use farline::{Client, Error, Result, Update};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
 use crate::meeting::{Session, call};
@@ -15,6 +17,8 @@ use crate::tables::{Tables, insist};
 
 /// The table that says why the group cannot go on.
 const REFUSAL: &str = "queue-refusal";
+/// The table that says after how many commits `finish` has last left out a change.
+const LEFT_OUT: &str = "queue-left-out";
 /// A program may take a new name for every stage.
 const NAMES_MAX: usize = 256;
 
@@ -60,9 +64,21 @@ pub fn skipped_forget(name: &str) -> String {
 
 pub fn other_turns(name: &str) -> String {
     format!(
-        "a stage that was done again has not come to the same uses of queue {name:?} as before, so tasks may have been \
-         left out or added; commit after each `forget` and go on from the view's stage, or give each use its own name"
+        "a stage that was done again has had updates of queue {name:?} left out, which may have been new work or needed \
+         again; give each round's queue its own name, or commit after each `forget` and go on from the view's stage, and \
+         use `apply` to reset what the tasks change"
     )
+}
+
+/// It must come before the first such task is finished, so that it counts even if this try is never judged.
+pub fn note_left_out(client: &mut Client, tables: &Tables, commits: u64) -> Result<()> {
+    write_note(client, tables, LEFT_OUT, &commits)
+}
+
+fn write_note(client: &mut Client, tables: &Tables, purpose: &str, note: &impl Serialize) -> Result<()> {
+    let (table, mut update) = (tables.provide(client, purpose, &pages::schema(), 2)?, Update::new());
+    pages::set_value(&mut update, &table, 0, note)?;
+    insist(client, &update).map(|_unconditional| ())
 }
 
 impl Use {
@@ -109,12 +125,11 @@ impl Session {
         tables: &Tables,
         late: &mut LateForgets,
     ) -> Result<()> {
-        if let Some((_, table)) = tables.list(client, &self.generation.guard, REFUSAL)?.first()
-            && let Some(refusal) = pages::read_value(client, table, 0)?
-        {
+        if let Some(refusal) = self.read_note(client, tables, REFUSAL)? {
             return Err(Error::Invalid(refusal));
         }
         let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
+        self.following.has_noted_left_out = self.read_note(client, tables, LEFT_OUT)? == Some(commits);
         self.find_retries(&uses);
         self.barrier(client, call("resume", ()))?;
         for found in uses {
@@ -138,22 +153,31 @@ impl Session {
         self.barrier(client, call("resumed", ()))
     }
 
+    fn read_note<T: DeserializeOwned>(
+        &self,
+        client: &mut Client,
+        tables: &Tables,
+        purpose: &str,
+    ) -> Result<Option<T>> {
+        let found = tables.list(client, &self.generation.guard, purpose)?;
+        found.first().map_or(Ok(None), |(_, table)| pages::read_value(client, table, 0))
+    }
+
     /// Learns how far the earlier tries at this stage have come with each name.
     fn find_retries(&mut self, uses: &[Use]) {
         let commits = self.commits;
         let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
         for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
             self.following.unreached.insert(name.clone());
-            if last.version.1 > 0 || last.has_been_forgotten() {
-                self.following.add_retry(name, last.version.1);
-            }
+            let reached = last.version.1;
+            self.following.add_retry(name, reached, reached > 0 || last.has_been_forgotten());
         }
     }
 
     /// Drops a use that an earlier stage has left, and that this one has not claimed from.
     pub fn forget_late(&self, client: &mut Client, tables: &Tables, found: &Use) -> Result<Lateness> {
         if found.was_just(Finding::Doubtful, self.commits) {
-            return self.refuse(client, tables, &skipped_forget(&found.name));
+            return refuse(client, tables, &skipped_forget(&found.name));
         }
         found.discard(client)?;
         Ok(match found.drained.finding {
@@ -162,16 +186,14 @@ impl Session {
             _ => Lateness::Harmless,
         })
     }
+}
 
-    /// Fails, and has every later join fail too, so that no member goes on as if the stage were whole.
-    pub fn refuse<T>(&self, client: &mut Client, tables: &Tables, reason: &str) -> Result<T> {
-        let refusal = format!(
-            "group {:?} cannot go on: {reason}; then remove the group, and begin its work afresh",
-            tables.name
-        );
-        let (table, mut update) = (tables.provide(client, REFUSAL, &pages::schema(), 2)?, Update::new());
-        pages::set_value(&mut update, &table, 0, &refusal)?;
-        let _unconditional = insist(client, &update)?;
-        Err(Error::Invalid(refusal))
-    }
+/// Fails, and has every later join fail too, so that no member goes on as if the stage were whole.
+pub fn refuse<T>(client: &mut Client, tables: &Tables, reason: &str) -> Result<T> {
+    let refusal = format!(
+        "group {:?} cannot go on: {reason}; then remove the group, and begin its work afresh",
+        tables.name
+    );
+    write_note(client, tables, REFUSAL, &refusal)?;
+    Err(Error::Invalid(refusal))
 }
