@@ -171,6 +171,65 @@ fn whole_rounds(member: &mut Member) -> Result<u64> {
 }
 
 #[test]
+fn a_loop_ends_right_or_is_refused() {
+    try_drawn_shapes(|shape, memory| {
+        let mut stages = memory.stages.into_inner().unwrap().into_values();
+        // These make the very calls of right programs, and checks/known has both.
+        stages.any(|(has_gone_on, rounds)| {
+            has_gone_on && (rounds == 1 || (shape.place, shape.task) == (Place::Memory, Task::AddsAlike))
+        })
+    });
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_does_one_that_goes_on_by_itself_in_a_stage_of_single_turns() {
+    try_drawn_shapes(|shape, _| shape.place == Place::Memory);
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_does_one_that_takes_its_place_from_its_results_once_and_reads_them_after_each_round() {
+    let cluster = common::cluster(Disorder::Mild);
+    let shape = Shape { task: Task::AddsAlike, ..Shape::draw(&mut Rng::with_seed(0)) };
+    let work = |member: &mut Member, _| {
+        (read(member, 0)?..SWEEPS).try_for_each(|round| {
+            shape.sweep(member, round)?;
+            member.forget("q").and_then(|member| read(member, 0)).map(drop)
+        })
+    };
+    let behind_first_round = Change { call: 2 * TASKS as u32 + 3, is_fatal: true };
+    if let Some((_, counts)) = run_for_counts(cluster.name(), work, &[vec![behind_first_round]]) {
+        assert_eq!(counts, shape.expected());
+    }
+}
+
+/// Each member meets up to three changes. A loop that begins afresh, and repeats its updates, must not even be refused.
+fn try_drawn_shapes(may_end_wrong: impl Fn(Shape, Memory) -> bool) {
+    let cluster = common::cluster(Disorder::Mild);
+    let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
+    for seed in first..first + 200 {
+        let random = &mut Rng::with_seed(seed);
+        let (shape, count) = (Shape::draw(random), random.usize(1..=3));
+        let mut draw = |_| Change { call: random.u32(1..=34), is_fatal: random.bool() };
+        let changes: Vec<Vec<_>> = (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
+        let memory = Memory::default();
+        let is_sure = match shape.place {
+            Place::Stage => shape.task != Task::ReadsAndSets || shape.stage_rounds == 1,
+            Place::IgnoredRecord => shape.stage_rounds == 1,
+            _ => false,
+        };
+        match run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes) {
+            Some((_, counts)) => assert!(
+                counts == shape.expected() || may_end_wrong(shape, memory),
+                "{shape:?} with {changes:?} has left {counts:?}"
+            ),
+            None => assert!(!is_sure || shape.forget == Forget::BehindCommit, "{shape:?} with {changes:?}"),
+        }
+    }
+}
+
+#[test]
 #[ignore]
 fn census() {
     let cluster = common::cluster(Disorder::Mild);

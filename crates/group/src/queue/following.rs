@@ -7,6 +7,7 @@ use farline::{Client, Result, Trace, Update};
 
 use super::evidence::{Changes, Evidence, Turn};
 use super::resuming::{other_turns, refuse};
+use super::stored::Use;
 use crate::Group;
 use crate::meeting::{Session, call};
 use crate::tables::Tables;
@@ -18,6 +19,8 @@ struct Retry {
     reached: u32,
     /// Whether this try has forgotten the name before its first turn.
     is_passed: bool,
+    /// Whether they had finished the first turn, and not forgotten it. Then this try gets none of its tasks.
+    is_skipped: bool,
     is_behind_turn: bool,
     /// What has been changed since the latest turn began. It belongs to the loop if another turn follows.
     since: Changes,
@@ -55,6 +58,7 @@ impl Retry {
             if self.evidence.last.replace(Turn { number, ..Turn::default() }).is_some() {
                 self.evidence.changed.merge(&since);
             }
+            self.evidence.has_left_out |= self.is_skipped && number > 0;
             self.is_behind_turn = false;
         }
     }
@@ -81,11 +85,15 @@ impl Retry {
 }
 
 impl Following {
-    pub fn add_retry(&mut self, name: &str, reached: u32, was_forgotten: bool) {
+    /// `last` is the latest use of the name.
+    pub fn add_retry(&mut self, last: &Use) {
+        let reached = last.version.1;
+        let was_forgotten = reached > 0 || last.has_been_forgotten();
         // A try that has left out changes in one of several turns may have ended before it was judged.
         let has_left_out = self.has_noted_left_out && reached > 0;
         let evidence = Evidence { has_left_out, has_forgotten: !was_forgotten, ..Evidence::default() };
-        self.retries.insert(name.into(), Retry { reached, evidence, ..Retry::default() });
+        let is_skipped = !was_forgotten && last.is_finished;
+        self.retries.insert(last.name.clone(), Retry { reached, is_skipped, evidence, ..Retry::default() });
     }
 
     pub fn is_tracing(&self) -> bool {

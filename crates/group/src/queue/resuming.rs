@@ -169,8 +169,7 @@ impl Session {
         let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
         for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
             self.following.unreached.insert(name.clone());
-            let reached = last.version.1;
-            self.following.add_retry(name, reached, reached > 0 || last.has_been_forgotten());
+            self.following.add_retry(last);
         }
     }
 
