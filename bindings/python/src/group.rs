@@ -8,6 +8,7 @@ use farline_group::{Applied, Operation, Parcels, Plan, Policy, Reducible};
 use numpy::{Element, PyArray1, PyReadonlyArray1};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use std::ops::ControlFlow;
 
 /// A partition, a sender and the bytes.
 type Parcel = (u32, usize, Vec<u8>);
@@ -235,8 +236,17 @@ impl Group {
         self.once(python, &given, |group, client, update| group.apply(client, key, update))
     }
 
-    fn claim(&self, python: Python<'_>, queue: &str, count: u64) -> PyResult<Option<u64>> {
-        self.call(python, |group, client| group.claim(client, queue, count))
+    /// Returns the claim's result, or the seconds after which to take the next step.
+    fn claim_step(
+        &self,
+        python: Python<'_>,
+        queue: &str,
+        count: u64,
+    ) -> PyResult<(Option<u64>, Option<f64>)> {
+        Ok(match self.call(python, |group, client| group.claim_step(client, queue, count))? {
+            ControlFlow::Break(task) => (task, None),
+            ControlFlow::Continue(pause) => (None, Some(pause.as_secs_f64())),
+        })
     }
 
     fn finish(&self, python: Python<'_>, queue: &str, task: u64, given: Vec<Given<'_>>) -> PyResult<i64> {

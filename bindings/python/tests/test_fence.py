@@ -3,6 +3,8 @@
 import asyncio
 import contextvars
 import queue
+import subprocess
+import sys
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -340,3 +342,88 @@ def test_no_awaited_join_renews_a_task_that_earlier_work_has_started(client, gra
 
     group.join()
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_older_than_group", [False, True])
+def test_an_old_job_that_is_put_back_stays_old(client, graph, group, is_older_than_group):
+    jobs, change = queue.Queue(), changes(client, graph)[0]
+    if not is_older_than_group:
+        group.join()
+    first, second = contextvars.copy_context(), contextvars.copy_context()
+    group.join()
+    jobs.put("old")
+    job = first.run(jobs.get)
+    group.join()
+    jobs.put("new")
+    assert second.run(jobs.get) == "new" and not second.run(is_fenced, change)
+    for server in [first, second]:
+        server.run(jobs.put, job)
+        assert second.run(jobs.get) == "old" and second.run(is_fenced, change)
+
+
+def test_a_buffer_that_is_put_back_renews_nobody_and_fences_no_server(client, graph, group):
+    jobs, buffers, change = queue.Queue(), queue.Queue(), changes(client, graph)[0]
+    group.join()
+    old, server = contextvars.copy_context(), contextvars.copy_context()
+    buffers.put(bytearray(8))
+    jobs.put(1)
+    server.run(lambda: (jobs.get(), buffers.put(buffers.get())))
+    group.join()
+    jobs.put(2)
+    server.run(lambda: (jobs.get(), buffers.put(buffers.get())))
+    assert not server.run(is_fenced, change)
+
+    fresh = queue.Queue()
+    fresh.put(bytearray(8))
+    contextvars.copy_context().run(lambda: fresh.put(fresh.get()))
+    old.run(fresh.get)
+    assert old.run(is_fenced, change)
+
+
+@pytest.mark.parametrize("kind", [queue.Queue, queue.LifoQueue, queue.PriorityQueue, asyncio.Queue])
+def test_jobs_that_are_thrown_away_leave_nothing_behind(client, graph, group, kind):
+    jobs, server = kind(), contextvars.copy_context()
+    for _ in range(3):
+        group.join()
+        (jobs._queue if kind is asyncio.Queue else jobs.queue).clear()
+        for partition in [0, 0, 1, 1]:
+            jobs.put_nowait(partition)
+        server.run(jobs.get_nowait)
+        assert not server.run(is_fenced, changes(client, graph)[0])
+
+
+def test_a_job_that_is_left_when_others_are_thrown_away_stays_old(client, graph, group):
+    jobs, server = queue.Queue(), contextvars.copy_context()
+    group.join()
+    jobs.put(0), jobs.put(1)
+    group.join()
+    jobs.put(0), jobs.put(2)
+    jobs.queue.remove(1)
+    fenced = [(server.run(jobs.get), server.run(is_fenced, changes(client, graph)[0])) for _ in range(3)]
+    assert fenced == [(0, True), (0, False), (2, False)]
+
+
+FORKED_MEMBER = """
+import os, sys, threading, farline
+
+with farline.Client(sys.argv[1]) as client:
+    table = client.open_table(sys.argv[2])
+    client.load(table, 0, client.export(table))
+if os.fork():
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+client = farline.Client(sys.argv[1])
+group, joined, may_end = farline.Group(client, sys.argv[3]), threading.Event(), threading.Event()
+threading.Thread(target=lambda: (group.join(), group.join(), joined.set(), may_end.wait(), group.leave())).start()
+joined.wait()
+try:
+    client.update(farline.Update().add(0, client.open_table(sys.argv[2]).field("total"), 1))
+except farline.GroupChangedError:
+    print("fenced")
+finally:
+    may_end.set()
+"""
+
+
+def test_the_thread_that_has_forked_a_member_is_fenced_in_it(cluster, graph, name):
+    command = [sys.executable, "-c", FORKED_MEMBER, cluster, graph.name, f"{name}-forked"]
+    assert subprocess.run(command, stdout=subprocess.PIPE, timeout=120, check=True).stdout == b"fenced\n"

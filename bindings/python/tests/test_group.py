@@ -230,3 +230,24 @@ def test_run_ends_if_the_cluster_serves_reads_but_takes_no_change():
             assert isinstance(pool.submit(group.run, print).exception(60), farline.TimedOutError)
         finally:
             cluster.close()
+
+
+def test_a_claim_that_waits_lets_the_members_other_threads_finish(cluster, name):
+    """Each member holds the only task of one queue, and waits for the other's."""
+    all_hold = threading.Barrier(2)
+
+    def work(group, _, view):
+        own, other = ["edges", "vertices"][:: 1 - 2 * view.rank]
+        assert group.claim(own, 1) == 0
+        all_hold.wait(60)
+        waiting, finished = [], threading.Event()
+        threading.Thread(target=lambda: waiting.append(group.claim(other, 1)), daemon=True).start()
+        time.sleep(0.5)
+        threading.Thread(target=lambda: group.finish(own, 0) and finished.set(), daemon=True).start()
+        if not finished.wait(30):
+            with farline.Client(cluster) as client:
+                farline.Group.remove(client, name)
+        wait_until(lambda: waiting or not finished.is_set())
+        return waiting
+
+    assert together(cluster, name, 2, work) == [[None], [None]]

@@ -3,7 +3,7 @@
 use crate::{Error, Result};
 
 /// The process in which a call began.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Process(u32);
 
 impl Process {

@@ -4,7 +4,9 @@
 //! other thread that lives is in *doubt*, and its updates are refused. An old job of a pool makes the same calls as a new
 //! one, so such a thread is trusted again only once it has said that its work belongs to the present guard.
 
+use crate::process::Process;
 use farline_verbs::rules::Rule;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -25,8 +27,14 @@ pub struct Thread {
 impl Thread {
     /// The one that calls.
     pub fn current() -> Thread {
-        thread_local!(static CURRENT: Thread = Thread::read("/proc/thread-self/stat").unwrap_or_default());
-        CURRENT.with(|thread| *thread)
+        // A forked child inherits the value, but is another thread.
+        thread_local!(static KNOWN: Cell<Option<(Process, Thread)>> = const { Cell::new(None) });
+        let process = Process::this();
+        let known = KNOWN.get().filter(|known| known.0 == process);
+        let known =
+            known.unwrap_or_else(|| (process, Thread::read("/proc/thread-self/stat").unwrap_or_default()));
+        KNOWN.set(Some(known));
+        known.1
     }
 
     fn read(stat: &str) -> Option<Thread> {

@@ -33,13 +33,17 @@ impl Patience {
         (self.started.elapsed() / LATENESS).max(self.shortest).min(self.longest)
     }
 
-    /// The client is polled meanwhile, so that its submitted operations go on.
     pub fn wait(&self, client: &mut Client) {
-        let (began, pause) = (Instant::now(), self.pause());
-        client.poll(pause);
-        // A completion that the caller has yet to take ends every poll at once.
-        if client.in_flight() > 0 {
-            std::thread::sleep(pause.saturating_sub(began.elapsed()).min(Duration::from_millis(20)));
-        }
+        wait(client, self.pause());
+    }
+}
+
+/// The client is polled meanwhile, so that its submitted operations go on.
+pub fn wait(client: &mut Client, pause: Duration) {
+    let began = Instant::now();
+    client.poll(pause);
+    // A completion that the caller has yet to take ends every poll at once.
+    if client.in_flight() > 0 {
+        std::thread::sleep(pause.saturating_sub(began.elapsed()).min(Duration::from_millis(20)));
     }
 }

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import operator
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -14,6 +15,7 @@ from numpy.typing import ArrayLike
 from . import _native, _work
 from ._client import Client
 from ._given import Array, unmasked
+from ._labels import Beginnings
 from ._reducing import reduce
 from ._update import Update
 from .errors import (
@@ -161,7 +163,7 @@ class Group:
         self._group = _native.Group(client._client, name, settings, number)
         # A group from an older checkpoint remembers its keys with the first byte of the prefix alone.
         self._key_prefix = KEY_PREFIX if self._group.has_marks() else KEY_PREFIX[:1]
-        self._latest: tuple[int, _work.Beginnings] | None = None
+        self._latest: tuple[int, Beginnings] | None = None
         self._unheard_joins = 0
         self._view: View | None = None
         _work.follow_work()
@@ -332,7 +334,12 @@ class Group:
 
         If all are taken it waits, since a member may be lost. It returns None once all are finished.
         """
-        return self._group.claim(queue, _whole(count, "a count of tasks", 64))
+        while True:
+            task, pause_seconds = self._group.claim_step(queue, _whole(count, "a count of tasks", 64))
+            if pause_seconds is None:
+                return task
+            # Meanwhile other threads have the client, and may finish what the other members wait for.
+            time.sleep(pause_seconds)
 
     def tasks(self, queue: str, count: int) -> Iterator[int]:
         """Claims one task after another, until all are finished."""

@@ -12,18 +12,17 @@ import asyncio
 import functools
 import queue
 import threading
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from contextvars import ContextVar, Token
 from multiprocessing.pool import ThreadPool
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, TypeVar
 
 from . import _native
+from ._labels import Beginnings, Label, Labels
 
 T = TypeVar("T")
-Beginnings: TypeAlias = dict[int, _native.Beginning]
 
 BEGINNINGS = ContextVar[Beginnings | None]("farline_work", default=None)
 """For each client that has joined a group, when the present work began."""
@@ -36,6 +35,8 @@ GIVEN_TO_TASK = ContextVar[Beginnings | None]("farline_given_to_task", default=N
 TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
 """The ids of the last items that it has taken, each behind that of its queue."""
 TAKEN_MAX = 8
+SOURCE = ContextVar("farline_source", default=0)
+"""The id of the first queue from which it has taken anything."""
 JOB = threading.local()
 """Its `begun` collects the work that the thread's present job has begun, for whoever waits for that.
 
@@ -127,11 +128,11 @@ def follow_work() -> None:
     _follow_into_calls(Future, "add_done_callback", fn=0)
     for call in POOL_CALLS:
         _follow_into_calls(ThreadPool, call, func=0, callback=3, error_callback=4)
-    for module in (queue, asyncio):
+    for module, store in [(queue, "queue"), (asyncio, "_queue")]:
         for kind in (module.Queue, module.LifoQueue, module.PriorityQueue):
             # gevent puts compiled ones in their place, which cannot be wrapped.
             with suppress(AttributeError, TypeError):
-                _follow_through_queues(kind)
+                _follow_through_queues(kind, store)
 
 
 def _follow_into_threads(kind: Any) -> None:
@@ -223,29 +224,41 @@ def _follow_into_calls(kind: Any, method: str, **functions: int) -> None:
     setattr(kind, method, call)
 
 
-def _follow_through_queues(kind: Any) -> None:
+def _follow_through_queues(kind: Any, store: str) -> None:
     """Whoever takes an item goes on with the work that has put it there, unless it was given later work.
 
-    An item that is put back was only borrowed, as a buffer is, and passes no work on.
+    An item that is put back may be a borrowed buffer or a job to try again. So it renews nobody, and it
+    counts only for those who have that queue as their source.
     """
     plain_put, plain_get = kind._put, kind._get
 
     def put(self: Any, item: object) -> None:
+        labels = Labels.of(self, getattr(self, store))
         plain_put(self, item)
-        if (beginnings := BEGINNINGS.get()) and (id(self), id(item)) not in TAKEN.get():
-            vars(self).setdefault("_farline_work", {}).setdefault(id(item), deque()).append(beginnings)
+        work = BEGINNINGS.get()
+        labels.add(item, Label(work, (id(self), id(item)) in TAKEN.get()) if work else None)
 
     def get(self: Any) -> object:
-        item, waiting = plain_get(self), vars(self).get("_farline_work", {})
+        labels = Labels.of(self, getattr(self, store))
+        item = plain_get(self)
+        if not TAKEN.get():
+            SOURCE.set(id(self))
         TAKEN.set(((id(self), id(item)), *TAKEN.get())[:TAKEN_MAX])
-        if entries := waiting.get(id(item)):
-            own, given = ASSIGNED.get() or {}, entries.popleft()
-            if not getattr(JOB, "may_serve", True):
-                given = {number: it for number, it in given.items() if number not in JOB.given}
-            if not IS_STATED.get():
-                BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})
-            if not entries:
-                del waiting[id(item)]
+        label = labels.take(item)
+        if label and not IS_STATED.get() and (not label.is_put_back or SOURCE.get() == id(self)):
+            _go_on_with(label)
         return item
 
     kind._put, kind._get = put, get
+
+
+def _go_on_with(label: Label) -> None:
+    own, given = ASSIGNED.get() or {}, label.work
+    if not getattr(JOB, "may_serve", True):
+        given = {number: it for number, it in given.items() if number not in JOB.given}
+    if label.is_put_back:
+        present = BEGINNINGS.get() or {}
+        given = present | {
+            number: min(it, present[number]) for number, it in given.items() if number in present
+        }
+    BEGINNINGS.set(own | {number: max(it, own.get(number, it)) for number, it in given.items()})

@@ -10,17 +10,23 @@ mod naming;
 pub mod resuming;
 mod stored;
 
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
+
 use farline::Comparison::Unequal;
 use farline::{Client, Error, Outcome, Result, Update};
 
 use crate::ledger::{Applied, Entry, Key, Once};
-use crate::patience::Patience;
+use crate::patience::{self, Patience};
 use crate::tables::{check_name, insist};
 use crate::{Group, pages};
 use following::Past;
 use stored::{ALWAYS_LATE, Use};
 
 const TASKS_PER_READ: u64 = 256;
+
+/// The result of a claim, or how long to wait before the next look.
+type Claim = ControlFlow<Option<u64>, Duration>;
 
 /// What a member knows of a queue in one generation.
 pub struct Queue {
@@ -39,6 +45,8 @@ pub struct Queue {
     /// Whether the last `finish` has ended with an error.
     has_failed: bool,
     is_drained: bool,
+    /// Of the claim that is under way.
+    patience: Option<Patience>,
 }
 
 impl Queue {
@@ -58,6 +66,7 @@ impl Queue {
             held,
             has_failed,
             is_drained,
+            patience: None,
         }
     }
 
@@ -67,8 +76,8 @@ impl Queue {
         generation: u32,
         size: usize,
         guard: farline::RecordId,
-    ) -> Result<Option<u64>> {
-        let (patience, ledger) = (Patience::among(size), &self.stored.ledger);
+    ) -> Result<Claim> {
+        let (patience, ledger) = (self.patience.take().unwrap_or(Patience::among(size)), &self.stored.ledger);
         loop {
             if let Some(mut entry) = self.candidates.pop() {
                 let (id, mut update) = (entry.id, Update::new());
@@ -80,7 +89,7 @@ impl Queue {
                 }
                 if insist(client, &update)? == Outcome::Committed {
                     self.held = Some(entry);
-                    return Ok(Some(entry.id));
+                    return Ok(Break(Some(entry.id)));
                 }
                 self.candidates.clear();
             }
@@ -93,7 +102,7 @@ impl Queue {
             if is_finished && (!self.is_repeated || self.passed == self.count) {
                 self.stored.drained = pages::decode(records.get(1 + ids.len(), ledger.key))?;
                 self.is_drained = true;
-                return Ok(None);
+                return Ok(Break(None));
             }
             let entries = ids.iter().zip(1..).map(|(&id, index)| ledger.entry(&records, index, id));
             self.candidates = entries
@@ -106,7 +115,7 @@ impl Queue {
             if self.candidates.is_empty() {
                 self.passed = end;
                 if !is_own && !is_finished {
-                    patience.wait(client);
+                    return Ok(Continue(self.patience.insert(patience).pause()));
                 }
             }
         }
@@ -120,6 +129,17 @@ impl Group {
     /// If all are taken it waits, since a member may be lost. It returns `None` once all are finished. A member holds one task of a queue at a time.
     /// After an error of [`finish`](Self::finish), it is given that task again, unless that has been finished after all.
     pub fn claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
+        loop {
+            match self.claim_step(client, queue, count)? {
+                Break(task) => return Ok(task),
+                Continue(pause) => patience::wait(client, pause),
+            }
+        }
+    }
+
+    /// For the bindings: as [`claim`](Self::claim), but the caller does the waiting, and can let go of the client meanwhile.
+    #[doc(hidden)]
+    pub fn claim_step(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Claim> {
         check_name("a queue", queue)?;
         if let Some(commits) = self.commits_right_before(queue) {
             self.late_forgets.claimed = Some((queue.into(), commits));
@@ -129,7 +149,7 @@ impl Group {
             .map_err(|error| if error.may_have_happened() { self.give_up(error) } else { error })
     }
 
-    fn try_claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Option<u64>> {
+    fn try_claim(&mut self, client: &mut Client, queue: &str, count: u64) -> Result<Claim> {
         let (tables, is_late) = (self.tables.clone(), self.late_forgets.has(queue));
         let session = self.session(client)?;
         let usage = session.forgetting.usage(queue);
@@ -161,12 +181,13 @@ impl Group {
             }
             if !known.stored.ledger.read(client, guard, held.id)?.is_done() {
                 known.has_failed = false;
-                return Ok(Some(held.id));
+                return Ok(Break(Some(held.id)));
             }
         }
         (known.held, known.has_failed) = (None, false);
         match known.claim(client, generation.layout.generation, generation.size(), guard)? {
-            None => session.note_drained(client, queue).map(|()| None),
+            Break(None) => session.note_drained(client, queue).map(|()| Break(None)),
+            Continue(pause) => Ok(Continue(pause)),
             task => {
                 session.forgetting.has_advanced = true;
                 Ok(task)
