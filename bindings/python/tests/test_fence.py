@@ -413,7 +413,8 @@ if os.fork():
     sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
 client = farline.Client(sys.argv[1])
 group, joined, may_end = farline.Group(client, sys.argv[3]), threading.Event(), threading.Event()
-threading.Thread(target=lambda: (group.join(), group.join(), joined.set(), may_end.wait(), group.leave())).start()
+steps = [group.join, group.join, joined.set, may_end.wait, group.leave]
+threading.Thread(target=lambda: [step() for step in steps]).start()
 joined.wait()
 try:
     client.update(farline.Update().add(0, client.open_table(sys.argv[2]).field("total"), 1))

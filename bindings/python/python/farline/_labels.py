@@ -27,7 +27,7 @@ class Labels:
 
     @staticmethod
     def of(queue: object, items: Collection[object]) -> Labels:
-        """Programs also take `items` away directly, as by `clear`. Those that are left keep the oldest labels."""
+        """Programs also take `items` away directly, as by `clear`. The rest keep the oldest labels."""
         labels: Labels = vars(queue).get("_farline_labels") or vars(queue).setdefault(
             "_farline_labels", Labels()
         )
