@@ -24,6 +24,8 @@ pub struct Usage {
     pub has_replaced_hidden: bool,
     /// How many queues of this name it has used and forgotten.
     pub turn: u32,
+    /// Whether it has forgotten the name without having used it.
+    pub has_passed: bool,
     /// Whether it has found a queue finished whose `forget` a change may have skipped.
     pub is_doubtful: bool,
 }
@@ -36,6 +38,8 @@ pub struct Forgetting {
     /// Whether this generation has ended a stage, and whether it has claimed a task or forgotten anything.
     pub has_committed: bool,
     pub has_advanced: bool,
+    /// Whether it has called `apply` since the last commit.
+    pub has_applied: bool,
     /// In the first member: the hidden tables, each with the update that marks it.
     hidden: Vec<(Table, Update)>,
     /// In the first member: for parcels that replace hidden ones, the update that says that they are whole.
@@ -64,6 +68,11 @@ impl Forgetting {
         !self.usages.is_empty()
     }
 
+    /// Whether the stage has used any queue. A `forget` then belongs to it, and not behind the last commit.
+    fn has_used_queue(&self) -> bool {
+        self.usages.values().any(|it| it.has_claimed || it.turn > 0)
+    }
+
     fn is_behind_commit(&self, name: &str) -> bool {
         self.has_committed && self.usages.get(name).is_none_or(|it| !it.has_claimed && it.turn == 0)
     }
@@ -73,7 +82,7 @@ impl Forgetting {
     }
 
     pub fn end_stage(&mut self) {
-        self.has_committed = true;
+        (self.has_committed, self.has_applied) = (true, false);
         self.usages.clear();
         self.due.append(&mut self.hidden);
         self.replacements.drain().for_each(|(_, whole)| _ = self.due_replacements.append(&whole));
@@ -97,10 +106,12 @@ impl Group {
     /// were done again stays in the store until it is committed.
     pub fn forget(&mut self, client: &mut Client, name: &str) -> Result<()> {
         let tables = self.tables.clone();
-        let behind = self.commits_right_before(name);
+        let has_worked =
+            self.session.iter().any(|it| it.forgetting.has_used_queue() || it.forgetting.has_applied);
+        let behind = self.commits_right_before(name).filter(|_| !has_worked);
         match self.together(client, |session, client| session.forget(client, &tables, name)) {
-            Ok(true) => self.late_forgets.add(name),
-            Ok(false) => {}
+            Ok(true) if !has_worked => self.late_forgets.add(name),
+            Ok(_) => {}
             Err(error) => {
                 // The work of an earlier generation leaves the session as it is.
                 if let Some(commits) = behind.filter(|_| self.session.is_none()) {
@@ -122,11 +133,12 @@ impl Session {
     /// It says whether the call was [`Lateness::Habitual`].
     fn forget(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         check_name("kept parcels or a queue", name)?;
-        let has_claimed = std::mem::take(&mut self.forgetting.usage(name).has_claimed);
-        let users = self.meet(client, call("forget", name), has_claimed.into(), Update::new())?;
+        let own =
+            [self.forgetting.has_used_queue(), std::mem::take(&mut self.forgetting.usage(name).has_claimed)];
+        let [is_amid_stage, is_used] = self.vote(client, call("forget", name), own)?;
         self.forgetting.drop_due(client)?;
         self.forgetting.has_advanced = true;
-        let own = self.forget_queue(client, tables, name, users > 0)?;
+        let own = self.forget_queue(client, tables, name, is_used, is_amid_stage)?;
         let own =
             [own == Lateness::Habitual, own == Lateness::Suspect, self.forget_parcels(client, tables, name)?];
         let [is_habitual, is_suspect, has_hidden] = self.vote(client, call("forgotten", ()), own)?;

@@ -354,3 +354,27 @@ fn sweeps_until_a_shared_flag_stays_clear() {
         }
     });
 }
+
+#[test]
+fn a_queue_that_every_call_begins_with_until_a_later_stage_forgets_it() {
+    assert_is_always_right(|member, first| {
+        if first < 2 {
+            member.sweep("setup", 0)?;
+            if first == 0 {
+                member.commit(1)?;
+            }
+            member.sweep("q", 1)?.forget("setup")?.forget("q")?.commit(2)?;
+        }
+        member.sweep("a", 2)?.sweep("b", 3).map(drop)
+    });
+}
+
+#[test]
+fn forget_of_the_last_stages_queue_behind_another_queue() {
+    assert_is_always_right(|member, first| {
+        (first..SWEEPS / 2).try_for_each(|stage| {
+            member.sweep("a", 2 * stage)?.forget("a")?.forget("q")?;
+            member.sweep("q", 2 * stage + 1)?.commit(stage + 1).map(drop)
+        })
+    });
+}

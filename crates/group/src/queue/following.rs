@@ -17,8 +17,6 @@ use crate::tables::Tables;
 struct Retry {
     /// The last turn that they had begun.
     reached: u32,
-    /// Whether this try has forgotten the name before its first turn.
-    is_passed: bool,
     /// Whether they had finished the first turn, and not forgotten it. Then this try gets none of its tasks.
     is_skipped: bool,
     is_behind_turn: bool,
@@ -100,8 +98,8 @@ impl Following {
         !self.retries.is_empty()
     }
 
-    pub fn is_passed(&self, name: &str) -> bool {
-        self.retries.get(name).is_some_and(|it| it.is_passed)
+    pub fn is_retry(&self, name: &str) -> bool {
+        self.retries.contains_key(name)
     }
 
     /// Whether this try has reset all that `update` changes, without reading it first. Then nothing is left of that
@@ -174,13 +172,9 @@ impl Following {
     /// For a `forget`, which ends this turn if that `is_used`.
     pub fn note_forget(&mut self, name: &str, turn: u32, is_used: bool) {
         self.has_passed |= self.unreached.contains(name);
-        match self.retries.get_mut(name) {
-            Some(retry) if is_used => {
-                retry.enter(turn);
-                (retry.is_behind_turn, retry.evidence.has_forgotten) = (true, true);
-            }
-            Some(retry) => retry.is_passed |= turn == 0,
-            None => {}
+        if let Some(retry) = self.retries.get_mut(name).filter(|_| is_used) {
+            retry.enter(turn);
+            (retry.is_behind_turn, retry.evidence.has_forgotten) = (true, true);
         }
     }
 

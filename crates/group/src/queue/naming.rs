@@ -10,6 +10,7 @@ use super::resuming::Lateness;
 use super::stored::{
     BLANK, Drained, FORGOTTEN, Finding, OPEN, PASSED, REPEATED, SPANNING, STAND_IN, Use, change_state,
 };
+use crate::forgetting::Usage;
 use crate::ledger::Ledger;
 use crate::meeting::Session;
 use crate::tables::Tables;
@@ -31,9 +32,10 @@ impl Session {
         name: &str,
         count: u64,
     ) -> Result<Queue> {
-        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
+        let (commits, Usage { turn, has_passed, .. }) = (self.commits, *self.forgetting.usage(name));
         loop {
-            let uses = self.uses(client, tables, Some(name))?;
+            let mut uses = self.uses(client, tables, Some(name))?;
+            uses.retain(|it| !has_passed || it.version.0 >= commits);
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
@@ -68,7 +70,7 @@ impl Session {
                 self.following.note_other_count(name, least < count && !found.is_stand_in);
             }
             let is_repeated = found.version.0 == commits
-                && (found.has_been_forgotten() || turn == 0 && self.following.is_passed(name));
+                && (found.has_been_forgotten() || turn == 0 && has_passed && self.following.is_retry(name));
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
     }
@@ -83,6 +85,8 @@ impl Session {
             Finding::Never | Finding::Kept => Finding::Kept,
             same if before.commits >= commits => same,
             _ if before.generation == generation => Finding::Kept,
+            // It was adopted, so it may just as well be this stage's own.
+            _ if before.generation == 0 => Finding::Stale,
             // A call that comes behind a commit is no part of what every call of the work begins with.
             _ if self.forgetting.has_committed => Finding::Doubtful,
             Finding::First | Finding::Doubtful if before.commits + 1 == commits => Finding::Doubtful,
@@ -104,17 +108,20 @@ impl Session {
         }
     }
 
-    /// `is_used` says whether any member has claimed from it in this turn. Only the first member learns the result.
+    /// `is_used` says whether any member has claimed from it in this turn, and `is_amid_stage` whether from any
+    /// queue in this stage. Only the first member learns the result.
     pub fn forget_queue(
         &mut self,
         client: &mut Client,
         tables: &Tables,
         name: &str,
         is_used: bool,
+        is_amid_stage: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
         let usage = self.forgetting.usage(name);
         self.following.note_forget(name, usage.turn, is_used);
+        usage.has_passed |= !is_used && usage.turn == 0;
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);
         if self.rank > 0 {
@@ -126,17 +133,14 @@ impl Session {
             match found.turn(commits) {
                 None if found.lasts(commits) => {}
                 Some(_) if next == 0 && found.version.0 < commits => {
-                    lateness = self.forget_late(client, tables, &found)?;
+                    lateness = self.judge_late(client, tables, &found)?;
+                    // A later try at the stage may begin with it.
+                    if is_amid_stage { self.hide_use(client, found)? } else { found.discard(client)? }
                 }
                 // It comes from an earlier try at this stage.
                 Some(0) if next == 0 && found.state == OPEN => found.set_state(client, PASSED, commits)?,
                 Some(turn) if turn >= next => {}
-                Some(turn) if !found.is_stand_in && !is_spent(turn) => {
-                    if !self.forgetting.is_hidden(&found.ledger.table) {
-                        found.set_state(client, FORGOTTEN, commits)?;
-                        self.forgetting.hide(found.ledger.table, Update::new());
-                    }
-                }
+                Some(turn) if !found.is_stand_in && !is_spent(turn) => self.hide_use(client, found)?,
                 _ => {
                     self.forgetting.unhide(&found.ledger.table);
                     found.discard(client)?;
@@ -144,5 +148,13 @@ impl Session {
             }
         }
         Ok(lateness)
+    }
+
+    fn hide_use(&mut self, client: &mut Client, found: Use) -> Result<()> {
+        if !self.forgetting.is_hidden(&found.ledger.table) {
+            found.set_state(client, FORGOTTEN, self.commits)?;
+            self.forgetting.hide(found.ledger.table, Update::new());
+        }
+        Ok(())
     }
 }

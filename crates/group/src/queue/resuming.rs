@@ -143,7 +143,7 @@ impl Session {
                 continue;
             }
             if is_habitual || found.lateness == OVERDUE {
-                self.forget_late(client, tables, &found)?;
+                self.judge_late(client, tables, &found).and_then(|_| found.discard(client))?;
             } else if found.is_stand_in && found.version.0 == commits {
                 found.discard(client)?;
             } else if found.version.0 == commits && (turn > 0 || found.state == REPEATED) {
@@ -173,12 +173,11 @@ impl Session {
         }
     }
 
-    /// Drops a use that an earlier stage has left, and that this one has not claimed from.
-    pub fn forget_late(&self, client: &mut Client, tables: &Tables, found: &Use) -> Result<Lateness> {
+    /// For the `forget` of a use that an earlier stage has left, and that this one has not claimed from.
+    pub fn judge_late(&self, client: &mut Client, tables: &Tables, found: &Use) -> Result<Lateness> {
         if found.was_just(Finding::Doubtful, self.commits) {
             return refuse(client, tables, &skipped_forget(&found.name));
         }
-        found.discard(client)?;
         Ok(match found.drained.finding {
             Finding::Doubtful | Finding::Stale => Lateness::Suspect,
             _ if found.was_just(Finding::First, self.commits) => Lateness::Habitual,
