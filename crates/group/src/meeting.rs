@@ -92,11 +92,17 @@ impl Session {
     }
 
     /// Waits for every member, and says for each of the `flags` whether any has raised it.
-    pub fn vote(&mut self, client: &mut Client, call: u64, flags: [bool; 3]) -> Result<[bool; 3]> {
-        const BITS: u32 = 21;
+    pub fn vote<const N: usize>(
+        &mut self,
+        client: &mut Client,
+        call: u64,
+        flags: [bool; N],
+    ) -> Result<[bool; N]> {
+        const BITS: usize = 21;
+        const { assert!(N * BITS <= 64) };
         let word = flags.iter().rfold(0, |word, &flag| word << BITS | u64::from(flag));
         let sums = self.meet(client, call, word, Update::new())?;
-        Ok([0, 1, 2].map(|index| sums >> (index * BITS) & ((1 << BITS) - 1) > 0))
+        Ok(std::array::from_fn(|index| sums >> (index * BITS) & ((1 << BITS) - 1) > 0))
     }
 
     /// For a member that is alone, and so skips its meetings.
@@ -122,7 +128,7 @@ impl Session {
             }
             patience.wait(client);
         };
-        let [_, calls, words] = [0, 1, 2].map(|index| now[index].wrapping_sub(before[index]));
+        let [_, calls, words] = std::array::from_fn(|index| now[index].wrapping_sub(before[index]));
         *before = now;
         if calls != call.wrapping_mul(size) {
             return Err(Error::Invalid(DIFFERENT_CALLS.into()));

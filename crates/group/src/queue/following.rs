@@ -143,7 +143,7 @@ impl Following {
         evidence.has_left_out |= turn.has_left_out;
         evidence.read.merge(&reads);
         evidence.changed.results.merge(&changes);
-        Ok(turn.has_left_out && !self.has_noted_left_out)
+        Ok(evidence.has_left_out && !self.has_noted_left_out)
     }
 
     /// For this member's first `claim` of a turn.

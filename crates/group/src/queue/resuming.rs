@@ -66,7 +66,7 @@ pub fn other_turns(name: &str) -> String {
     format!(
         "a stage that was done again has had updates of queue {name:?} left out, which may have been new work or needed \
          again; give each round's queue its own name, or commit after each `forget` and go on from the view's stage, and \
-         use `apply` to reset what the tasks change"
+         put the generation in the name if the stage clears its tasks' results"
     )
 }
 
