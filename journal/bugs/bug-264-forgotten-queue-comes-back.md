@@ -25,7 +25,9 @@ on and once with it replaced. It then draws two changes for each of one or two m
 
 **What is left.** Until its first `forget`, a stage's queue looks like any other, whose finished tasks are not handed out
 again. A loop that counts in memory can still end early if the change comes late in that first sweep, as in 1839ed06.
-It cannot if it begins with `forget`. A loop that clears a shared flag for its tasks to raise is refused, by the rule of bug 296.
+It cannot if it begins with `forget`. A loop that clears a shared flag for its tasks to raise is refused, by the rule of bug 296,
+unless the change comes in that first sweep. To hand the finished tasks out again after any plain update would repeat their other effects,
+which 1839ed06 did not. The untried way is to store which fields each task has changed.
 
 **Cost.** A change has the stage's forgotten sweeps computed again, with a read for each task until one would have changed
 a record. A loop that ends on a threshold, and so changes records in its last sweep, is refused if the change comes about

@@ -331,28 +331,34 @@ fn a_stage_that_forgets_first_and_counts_its_tasks_in_memory() {
     });
 }
 
-/// Each run ends right or is refused. It clears its flag, so it must forget first to get all the tasks of its first turn.
-#[test]
-fn sweeps_until_a_shared_flag_stays_clear() {
+fn sweep_until_a_flag_stays_clear(member: &mut Member) -> Result<()> {
     const FLAG: u64 = SWEEPS * TASKS;
-    refusals(1, |member, _| {
-        member.forget("q")?;
-        loop {
-            clear(member, FLAG)?;
-            while let Some(task) = member.claim("q")? {
-                let mut update = Update::new();
-                if let Some(sweep) = member.next_sweep(task) {
-                    update.add(sweep * TASKS + task, member.count, 1).set(FLAG, member.count, 1);
-                }
-                member.call(|group, client| group.finish(client, "q", task, &update))?;
+    loop {
+        clear(member, FLAG)?;
+        while let Some(task) = member.claim("q")? {
+            let mut update = Update::new();
+            if let Some(sweep) = member.next_sweep(task) {
+                update.add(sweep * TASKS + task, member.count, 1).set(FLAG, member.count, 1);
             }
-            member.forget("q")?;
-            let own = member.client.read(&member.table, &[FLAG])?.get(0, member.count);
-            if member.call(|group, client| group.all_reduce(client, &[own], Operation::Max))? == [0] {
-                return Ok(());
-            }
+            member.call(|group, client| group.finish(client, "q", task, &update))?;
         }
-    });
+        member.forget("q")?;
+        let own = member.client.read(&member.table, &[FLAG])?.get(0, member.count);
+        if member.call(|group, client| group.all_reduce(client, &[own], Operation::Max))? == [0] {
+            return Ok(());
+        }
+    }
+}
+
+#[test]
+fn a_loop_on_a_shared_flag_ends_right_or_is_refused() {
+    refusals(1, |member, _| sweep_until_a_flag_stays_clear(member.forget("q")?));
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_does_a_loop_on_a_flag_that_does_not_forget_first() {
+    refusals(1, |member, _| sweep_until_a_flag_stays_clear(member));
 }
 
 #[test]
@@ -376,5 +382,20 @@ fn forget_of_the_last_stages_queue_behind_another_queue() {
             member.sweep("a", 2 * stage)?.forget("a")?.forget("q")?;
             member.sweep("q", 2 * stage + 1)?.commit(stage + 1).map(drop)
         })
+    });
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_queue_that_every_call_begins_with_until_a_stage_with_no_other_forgets_it() {
+    refusals(1, |member, first| {
+        if first < 2 {
+            member.sweep("setup", 0)?;
+            if first == 0 {
+                member.commit(1)?;
+            }
+            member.forget("setup")?.commit(2)?;
+        }
+        member.sweep("a", 1)?.sweep("b", 2)?.sweep("c", 3).map(drop)
     });
 }

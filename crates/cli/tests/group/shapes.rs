@@ -228,28 +228,3 @@ fn try_drawn_shapes(may_end_wrong: impl Fn(Shape, Memory) -> bool) {
         }
     }
 }
-
-#[test]
-#[ignore]
-fn census() {
-    let cluster = common::cluster(Disorder::Mild);
-    let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
-    for seed in first..first + 500 {
-        let random = &mut Rng::with_seed(seed);
-        let (shape, count) = (Shape::draw(random), random.usize(1..=3));
-        let mut draw = |_| Change { call: random.u32(1..=34), is_fatal: random.bool() };
-        let changes: Vec<Vec<_>> = (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
-        let memory = Memory::default();
-        let end =
-            run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes);
-        let word = match &end {
-            None => "refused",
-            Some(it) if it.1 == shape.expected() => "right",
-            _ => "WRONG",
-        };
-        println!(
-            "CENSUS {word} {seed} {shape:?} {} {changes:?} {end:?}",
-            memory.stages.lock().unwrap().values().any(|&(has_gone_on, rounds)| has_gone_on && rounds == 1)
-        );
-    }
-}
