@@ -268,11 +268,18 @@ impl Map {
         holders.iter().zip(since).find(|&(_, &since)| since <= cut).map(|(&member, _)| member)
     }
 
-    /// That, or else the one that was copied last, which may have brought those versions along.
-    pub(crate) fn replica_for(&self, shard: ShardId, cut: CutNumber) -> MemberIndex {
+    /// The serving replicas, in the order in which to look for those versions. Those that surely have them come first, and
+    /// then those that were copied last, which may have brought them along.
+    pub(crate) fn replicas_for(&self, shard: ShardId, cut: CutNumber) -> SmallVec<[MemberIndex; COPIES]> {
         let Placement { holders, since, .. } = self.placement(shard);
-        let newest = holders.iter().zip(since).max_by_key(|&(_, since)| since).map(|(&member, _)| member);
-        self.replica_since(shard, cut).or(newest).expect("every shard has a serving replica")
+        let mut replicas: SmallVec<[_; COPIES]> = holders.iter().zip(since).collect();
+        replicas.sort_by_key(|&(_, &since)| (since > cut).then_some(std::cmp::Reverse(since)));
+        replicas.into_iter().map(|(&member, _)| member).collect()
+    }
+
+    /// The first of those.
+    pub(crate) fn replica_for(&self, shard: ShardId, cut: CutNumber) -> MemberIndex {
+        self.replica_since(shard, cut).unwrap_or_else(|| self.replicas_for(shard, cut)[0])
     }
 
     /// Why a member trails, if it does.

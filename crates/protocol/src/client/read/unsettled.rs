@@ -21,6 +21,8 @@ pub enum Seen {
     /// Its replica was late.
     Nothing,
     Torn,
+    /// Its chain ended too soon, and it has been given another replica.
+    NoWayBack,
     Version {
         stamp: u64,
         links: Option<u64>,
@@ -32,7 +34,7 @@ impl Unsettled {
     pub fn need(&self, state: CutNumber) -> Option<Fetch> {
         match self.seen {
             Seen::Nothing => Some(Fetch::Elsewhere),
-            Seen::Torn => Some(Fetch::Again),
+            Seen::Torn | Seen::NoWayBack => Some(Fetch::Again),
             Seen::Version { stamp, .. } if stamp <= state.0 || !Rule::R6.holds() => None,
             Seen::Version { links: None, .. } => Some(Fetch::Again),
             Seen::Version { links: Some(_), .. } => Some(Fetch::Back),

@@ -62,7 +62,7 @@ pub struct Copier {
     scouted_at: Time,
     answered_at: Time,
     run: Option<Run>,
-    /// While this has work, the READs are its own, and the run's slots are not yet counted as copied.
+    /// Its READs come between two runs, as interludes do, so a long way back keeps no log.
     carrier: Carrier,
     /// The READ that is under way.
     serial: Option<u32>,
@@ -106,7 +106,7 @@ impl Copier {
     /// Forgets the READ that is under way, since the map has changed.
     pub fn restart(&mut self) {
         (self.run, self.serial, self.response, self.waiting_since) = (None, None, None, None);
-        self.carrier = Carrier::default();
+        self.carrier.restart();
         self.postponed.clear();
         self.pace.forget_sources();
     }
@@ -148,9 +148,9 @@ impl Copier {
         in_place: &InPlace,
         outbox: &mut Outbox,
     ) {
-        if let Some(response) = self.response.take_if(|_| !self.carrier.is_idle()) {
+        if let Some(response) = self.response.take_if(|_| self.run.is_none()) {
             self.next_try = if response.is_some() { shared.now } else { shared.now + RETRY_INTERVAL };
-            self.carrier.take(applier, &response.unwrap_or_default());
+            self.carrier.take(shared.now, applier, &response.unwrap_or_default());
             self.waiting_since = None;
         }
         let Applier { metadata, tables, .. } = &*applier;
@@ -186,18 +186,27 @@ impl Copier {
                 self.on_failure(shared.now, role, shard);
             }
         }
-        if let Some(Run { end, .. }) =
-            self.run.take_if(|run| run.stretches.is_empty() && self.carrier.is_idle())
+        if let Some(Run { end, .. }) = self.run.take_if(|run| run.stretches.is_empty())
             && let Some(Follower { base: Base::Partial { reached, .. }, .. }) = followers.get_mut(&end.shard)
         {
             *reached = end;
         }
+        let is_copied = |shard| followers.get(&shard).is_some_and(|it| it.base != Base::Complete);
+        if self.carrier.shard().is_some_and(|shard| !(is_copied(shard) && carrying::has_time(role, shard))) {
+            self.carrier = Carrier::default();
+        }
+        let carrier_source = (self.serial.is_none() && self.run.is_none())
+            .then(|| self.carrier.source(role, tables))
+            .flatten();
         for (&shard, follower) in followers.iter_mut() {
             // One that is waiting for its turn needs no log yet.
             if follower.has_yet_to_begin() && self.run.as_ref().is_none_or(|run| run.end.shard != shard) {
                 follower.copy_afresh(shard, metadata, tables);
             }
-            if follower.base != Base::Complete && follower.uncopied(tables).next().is_none() {
+            if follower.base != Base::Complete
+                && follower.uncopied(tables).next().is_none()
+                && self.carrier.shard() != Some(shard)
+            {
                 let applied = if Rule::C6.holds() { follower.applied } else { metadata.cut };
                 *follower = Follower::complete(applied);
             }
@@ -209,15 +218,15 @@ impl Copier {
         if self.run.is_none() && self.rests(shared.now, followers, metadata.cut) {
             return;
         }
+        if let Some(source) = carrier_source {
+            self.waiting_since.get_or_insert((shared.now, self.failures));
+            let tag =
+                tags::tag(purpose::COPY, *self.serial.insert(shared.serials.take(purpose::COPY)), SLOTS);
+            return self.carrier.ask(&mut outbox.request(role.peer(source), role.map.member_key(), tag));
+        }
         self.run = self.run.take().or_else(|| self.next_run(role, followers, tables));
         let Some(Run { end, stretches }) = &self.run else { return self.restart() };
         self.waiting_since.get_or_insert((shared.now, self.failures));
-        if !self.carrier.is_idle() {
-            let (peer, serial) =
-                (role.peer(self.carrier.source(role, end.shard)), shared.serials.take(purpose::COPY));
-            let tag = tags::tag(purpose::COPY, *self.serial.insert(serial), SLOTS);
-            return self.carrier.ask(&mut outbox.request(peer, role.map.member_key(), tag));
-        }
         if stretches.iter().any(|stretch| tables.get(stretch.shape.table).is_none()) {
             self.run = None;
             shared.wake = shared.now;
@@ -308,7 +317,7 @@ impl Copier {
                     }
                 }
                 if carries {
-                    self.carrier.consider(store, offset);
+                    self.carrier.consider(end.shard, store, offset);
                 }
             }
             again.extend((!torn.is_empty()).then_some(Stretch { shape, slots_each: 1, offsets: torn }));

@@ -1,6 +1,12 @@
 //! The last snapshot of a table outlasts the replicas on which it was taken, since copies bring its versions along (C7).
 
 use super::*;
+use farline_protocol::model::limits::FIRST_TABLE;
+use farline_protocol::model::metadata::Pin;
+use farline_protocol::wire::layout::CONTROL;
+use farline_protocol::wire::message::Command;
+use farline_protocol::wire::snapshot::Snapshot;
+use farline_verbs::outbox;
 
 /// Replaces a node, while `work` goes on.
 fn replace(rig: &mut Rig, node: u16, mut work: impl FnMut(&mut Rig)) {
@@ -60,5 +66,128 @@ fn a_replica_that_relieves_late_members_has_the_last_snapshot_though_it_was_a_sp
         (0..next).for_each(|_| rig.await_commit());
         rig.crash(1);
         assert_eq!(rig.read_at(table, 0..512, snapshot), Ok(vec![1; 512]));
+    });
+}
+
+/// A table of 64 records, which were all 1 at the snapshot that is returned, and are now 2.
+fn changed_since_a_pin(rig: &mut Rig, pin: Pin) -> (Shape, Option<Snapshot>) {
+    let table = rig.create(64);
+    rig.add(table);
+    let snapshot = Some(rig.pin(pin));
+    rig.add(table);
+    (table, snapshot)
+}
+
+/// Whether a copy asks for the links of some slots with it. The horizons come last.
+fn asks_for_links(message: &Message) -> bool {
+    let Body::Verbs(_, words) = &message.body else { return false };
+    let regions = Vec::from_iter(outbox::parse(words).flatten().map(|verb| verb.region));
+    message.from != rig::CLIENT
+        && regions.ends_with(&[CONTROL])
+        && regions.iter().any(|it| it.0 >= FIRST_TABLE.0)
+}
+
+/// A client that slept through the replacement of all nodes would know none.
+fn keep_in_touch(rig: &mut Rig) {
+    rig.describe();
+}
+
+/// Lengthens the chain of one record in the pinned ring, as the reads of a distant client do.
+fn pin_a_slot(rig: &mut Rig, shape: Shape, times: usize) {
+    for _ in 0..times {
+        rig.command(Command::PinSlots(vec![(shape.table, shape.place(5).offset())]));
+    }
+}
+
+#[test]
+fn the_last_export_moves_with_its_records_however_many_pins_of_their_slots_have_come_since() {
+    let mut rig = Rig::with_settings(3, small_steps());
+    let (table, export) = changed_since_a_pin(&mut rig, Pin::ALL);
+    pin_a_slot(&mut rig, table, 100);
+    (1..=3).for_each(|node| replace(&mut rig, node, keep_in_touch));
+    assert_eq!(rig.read_at(table, 0..64, export), Ok(vec![1; 64]));
+}
+
+/// The way back takes over ten seconds, and meanwhile the updates would fill the log several times over.
+#[test]
+fn a_long_way_back_keeps_no_update_waiting_and_outlasts_a_new_map() {
+    let mut rig = Rig::with_settings(3, Settings { log_bytes: 4 << 20, ..Settings::default() });
+    let (table, export) = changed_since_a_pin(&mut rig, Pin::ALL);
+    pin_a_slot(&mut rig, table, 4000);
+    let began_ms = rig.now_ms;
+    for node in 1..=3 {
+        replace(&mut rig, node, |rig| {
+            let asked_ms = rig.now_ms;
+            rig.add(table);
+            assert!(rig.now_ms < asked_ms + 1000, "an update has waited for {} ms", rig.now_ms - asked_ms);
+            if rig.now_ms > began_ms + 2000 && !rig.hosts.contains_key(&9) {
+                rig.start(9);
+            }
+        });
+    }
+    assert_eq!(rig.read_at(table, 0..64, export), Ok(vec![1; 64]));
+}
+
+#[test]
+fn the_last_snapshot_moves_with_its_records_though_another_table_is_dropped_meanwhile() {
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let others = [(); 3].map(|()| rig.create(8));
+        let (table, snapshot) = changed_since_a_pin(&mut rig, pin);
+        others.into_iter().for_each(|other| rig.add(other));
+        for (node, other) in (1..=3).zip(others) {
+            // The slots have come, and the versions have not.
+            rig.hold(asks_for_links);
+            let mut other = Some(other);
+            replace(&mut rig, node, |rig| {
+                if let Some(other) = other.take_if(|_| rig.is_holding()) {
+                    rig.command(Command::Drop(other.table));
+                    rig.run(50);
+                    rig.release();
+                }
+            });
+            assert!(other.is_none(), "no version was carried");
+        }
+        assert_eq!(rig.read_at(table, 0..64, snapshot), Ok(vec![1; 64]));
+    });
+}
+
+#[test]
+fn the_last_snapshot_moves_with_its_records_though_links_are_reset_for_a_while() {
+    in_each_ring(|pin| {
+        let mut rig = Rig::new(3);
+        let (table, snapshot) = changed_since_a_pin(&mut rig, pin);
+        for node in 1..=3 {
+            let mut resets = 0;
+            rig.hold(asks_for_links);
+            replace(&mut rig, node, |rig| {
+                resets += u32::from(rig.is_holding());
+                if resets < 20 {
+                    rig.reset(asks_for_links)
+                } else {
+                    rig.release()
+                }
+                keep_in_touch(rig);
+            });
+        }
+        assert_eq!(rig.read_at(table, 0..64, snapshot), Ok(vec![1; 64]));
+    });
+}
+
+/// A rebuild has no time for older versions. So reads, and later copies, must look past the newest replica.
+#[test]
+fn a_snapshot_that_has_moved_outlasts_a_rebuild_and_further_moves() {
+    in_each_ring(|pin| {
+        let mut rig = Rig::with_settings(3, small_steps());
+        let (table, snapshot) = changed_since_a_pin(&mut rig, pin);
+        (1..=3).for_each(|node| replace(&mut rig, node, keep_in_touch));
+        rig.crash(4);
+        rig.start(7);
+        rig.run_until(20_000, |rig| rig.serving().contains(&7));
+        // This one's chain on the rebuilt replica ends only after some steps.
+        pin_a_slot(&mut rig, table, 3);
+        assert_eq!(rig.read_at(table, 0..64, snapshot), Ok(vec![1; 64]));
+        (5..=7).for_each(|node| replace(&mut rig, node, keep_in_touch));
+        assert_eq!(rig.read_at(table, 0..64, snapshot), Ok(vec![1; 64]));
     });
 }

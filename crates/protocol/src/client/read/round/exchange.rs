@@ -175,6 +175,9 @@ impl Round {
                 newest = newest.max(stamp.unwrap_or(0));
                 shared.counters.torn_reads += u64::from(stamp.is_none());
                 let place = Place { offset: part.offsets[item], ..part.place };
+                if self.may_lack_versions && !is_back {
+                    self.slots.insert(start, place.offset);
+                }
                 let links = if has_links_apart {
                     Some(rest[item] >> place.lasting_link_shift() << 32)
                 } else {

@@ -61,8 +61,35 @@ impl Round {
         }));
     }
 
+    /// C7: has each record whose chain has ended too soon fetched from its next replica, which may have brought more along.
+    fn leave_short_chains(&mut self, view: &View) {
+        let state = &self.state;
+        for record in self.unsettled.iter_mut().filter(|it| it.need(state.cut) == Some(Fetch::Back)) {
+            let ring = state.ring(record.place);
+            if ring == Ring::Recent
+                || !matches!(record.seen, Seen::Version { links: Some(links), .. } if ring.offset_in(links) == NO_LINK)
+            {
+                continue;
+            }
+            let offset = self.slots[&record.start];
+            let next = view.metadata.table(record.place.table).and_then(|table| {
+                let replicas = view.map().replicas_for(table.shape.occupant(offset).0, state.cut);
+                replicas.into_iter().skip_while(|&member| member != record.member).nth(1)
+            });
+            match next {
+                Some(next) => {
+                    (record.member, record.place.offset, record.seen) = (next, offset, Seen::NoWayBack)
+                }
+                None => self.end = Some(Progress::TooOld),
+            }
+        }
+    }
+
     /// Adds requests for the records that are known to need them.
     pub(super) fn follow_up(&mut self, replicas: &Replicas, view: &View) {
+        if self.may_lack_versions {
+            self.leave_short_chains(view);
+        }
         let state = self.state.cut;
         for fetch in [Fetch::Elsewhere, Fetch::Again, Fetch::Back] {
             for Unsettled { mut place, mut member, start, seen, .. } in
@@ -79,13 +106,6 @@ impl Round {
                         member = self.laggards.next_replica(view, replicas, place.shard);
                     }
                     _ => {}
-                }
-                if fetch == Fetch::Back
-                    && self.may_lack_versions
-                    && offset == NO_LINK
-                    && self.state.ring(place) != Ring::Recent
-                {
-                    self.end = Some(Progress::TooOld);
                 }
                 self.trip.fanout.push(member, place, offset, start);
             }

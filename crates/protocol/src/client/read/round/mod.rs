@@ -31,6 +31,7 @@ use crate::model::stages::Stage;
 use crate::wire::snapshot::Snapshot;
 use farline_verbs::Outbox;
 use farline_verbs::rules::Rule;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// All the light rounds together may have as many records as the others.
@@ -69,6 +70,8 @@ pub struct Round {
     laggards: Laggards,
     /// Whether it reads a replica that was copied after its state, where a chain may end too soon.
     may_lack_versions: bool,
+    /// If so, where the records that were too new lie in their tables, by their places in the buffer.
+    slots: BTreeMap<u32, u64>,
     end: Option<Progress>,
 }
 
@@ -91,6 +94,7 @@ impl Round {
         (self.delivered_at, self.has_turned_back) = (None, false);
         self.unsettled.clear();
         self.may_lack_versions = false;
+        self.slots.clear();
     }
 
     pub fn has_gone_far_back(&self) -> bool {
