@@ -108,24 +108,27 @@ fn the_last_export_moves_with_its_records_however_many_pins_of_their_slots_have_
     assert_eq!(rig.read_at(table, 0..64, export), Ok(vec![1; 64]));
 }
 
-/// The way back takes over ten seconds, and meanwhile the updates would fill the log several times over.
+/// The way back takes about eight seconds. If the log were kept for so long, it could fill, and updates would wait.
 #[test]
-fn a_long_way_back_keeps_no_update_waiting_and_outlasts_a_new_map() {
-    let mut rig = Rig::with_settings(3, Settings { log_bytes: 4 << 20, ..Settings::default() });
-    let (table, export) = changed_since_a_pin(&mut rig, Pin::ALL);
-    pin_a_slot(&mut rig, table, 4000);
-    let began_ms = rig.now_ms;
-    for node in 1..=3 {
-        replace(&mut rig, node, |rig| {
-            let asked_ms = rig.now_ms;
-            rig.add(table);
-            assert!(rig.now_ms < asked_ms + 1000, "an update has waited for {} ms", rig.now_ms - asked_ms);
-            if rig.now_ms > began_ms + 2000 && !rig.hosts.contains_key(&9) {
-                rig.start(9);
-            }
-        });
-    }
-    assert_eq!(rig.read_at(table, 0..64, export), Ok(vec![1; 64]));
+fn a_long_way_back_keeps_no_more_log_than_any_copy_and_outlasts_a_new_map() {
+    let [short, long] = [300, 4000].map(|pins| {
+        let mut rig = Rig::new(3);
+        let (table, export) = changed_since_a_pin(&mut rig, Pin::ALL);
+        pin_a_slot(&mut rig, table, pins);
+        let (began_ms, mut most_bytes) = (rig.now_ms, 0);
+        for node in 1..=3 {
+            replace(&mut rig, node, |rig| {
+                rig.add(table);
+                most_bytes = most_bytes.max(rig.activity(3).log_bytes);
+                if rig.now_ms > began_ms + 1000 && !rig.hosts.contains_key(&9) {
+                    rig.start(9);
+                }
+            });
+        }
+        assert_eq!(rig.read_at(table, 0..64, export), Ok(vec![1; 64]));
+        most_bytes
+    });
+    assert!(long < 2 * short, "the log has grown to {long} bytes, against {short}");
 }
 
 #[test]
