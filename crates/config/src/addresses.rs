@@ -5,16 +5,17 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::{env, fs, io};
+
+use once_cell::race::OnceBox;
 
 use crate::{ClusterName, Past, write_private};
 
-static LAST_PLACE: OnceLock<PathBuf> = OnceLock::new();
+static LAST_PLACE: OnceBox<PathBuf> = OnceBox::new();
 
 /// Gives this process a further folder to keep addresses in, for when its home directory is full or read-only.
 pub fn also_remember_in(folder: PathBuf) {
-    let _the_first_counts = LAST_PLACE.set(folder);
+    let _the_first_counts = LAST_PLACE.set(Box::new(folder));
 }
 
 impl ClusterName {

@@ -39,6 +39,7 @@ pub use health::{EtcdHealth, SEATS, Voter, spare_machines};
 pub use identity::{Mark, Past};
 pub use last_word::LastWord;
 pub use ledger::{Ledger, Seat, Service};
+pub use members::prepare_for_forks;
 pub use name::ClusterName;
 pub use own_folder::{make_own_folder, require_own_folder};
 pub use place::{PLACE_FILE, is_copy, record_place};

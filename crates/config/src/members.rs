@@ -147,6 +147,12 @@ impl Line {
     }
 }
 
+/// Has the HTTP library make what it would otherwise make under a lock, in its first request. This one names no host.
+pub fn prepare_for_forks() {
+    let _refused_before_it_is_sent =
+        ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build()).get("/").call();
+}
+
 /// Does `work` for all `items` at once, so that silent members cost one wait together.
 pub(crate) fn at_once<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
     thread::scope(|scope| {

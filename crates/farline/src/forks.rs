@@ -1,4 +1,6 @@
 //! Counts the program's forks. One of a large program holds all its threads up, but that is its own work, and no stop.
+//!
+//! A child inherits every lock that another thread held, and nobody ever frees it. So a client has no static lock.
 
 use once_cell::race::OnceBool;
 use rustix::time::{ClockId, clock_gettime};
@@ -9,6 +11,19 @@ static BEGUN: AtomicU64 = AtomicU64::new(0);
 static ENDED: AtomicU64 = AtomicU64::new(0);
 /// It wraps, and means nothing while a fork is under way.
 static WORK_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
+
+/// Two libraries do make something under such a lock. So they do it while this one is loaded, before any call.
+#[expect(unsafe_code, reason = "only the loader runs before every call")]
+#[used]
+// SAFETY: the loader calls each function in this section once. This one needs nothing that `main` sets up.
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = {
+    extern "C" fn prepare() {
+        farline_config::prepare_for_forks();
+        farline_transport::prepare_for_forks();
+    }
+    prepare
+};
 
 /// Those that have ended by some moment.
 #[derive(Clone, Copy, Default)]

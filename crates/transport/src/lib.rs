@@ -41,6 +41,7 @@ pub use ferry::Ferry;
 pub use handshake::{Secret, act_as_node};
 pub use knocker::Knocker;
 pub use machine::machine_back_off;
+pub use packing::prepare_for_forks;
 pub use paths::timing::{BRIDGED_INTERVAL, DIRECT_INTERVAL, SILENCE_LIMIT, WATCH_INTERVAL};
 pub use paths::{Neighbours, RelayHealth, stall_detector};
 pub use relay::{ALIVE_INTERVAL, cadence, grid, pacing};

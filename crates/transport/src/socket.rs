@@ -1,14 +1,14 @@
 //! A stream socket that never blocks, and how one is opened.
 
 use crate::poller::Registration;
+use once_cell::race::OnceBox;
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketAddrAny, SocketFlags, SocketType, sockopt};
 use std::cell::Cell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::OnceLock;
 
-static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
+static SOURCE: OnceBox<Ipv4Addr> = OnceBox::new();
 
 /// It may be of any family.
 #[derive(Debug)]
@@ -98,7 +98,7 @@ pub fn read_some(mut source: impl Read, room: &mut [u8]) -> io::Result<usize> {
 /// Makes every link that this process opens from now on leave from `source`, one of this machine's
 /// addresses. Only the first call counts.
 pub fn set_source_address(source: Ipv4Addr) {
-    SOURCE.get_or_init(|| source);
+    SOURCE.get_or_init(|| Box::new(source));
 }
 
 pub fn source_address() -> Option<Ipv4Addr> {

@@ -22,7 +22,7 @@ use rustls::{
 };
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 /// The most that one system call carries. It bounds what a link holds beside its frames.
 const PIECE_BYTES: usize = 128 << 10;
@@ -32,9 +32,9 @@ const KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04
 /// The provider's first choice of key exchange is P-384, with which a handshake takes several times the processor's time.
 /// A failover makes thousands of them at once.
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but is small and quick to build")]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+fn provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() })
-});
+}
 
 /// One end of a link's TLS session.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ pub struct Tls {
 impl Tls {
     /// The end of an endpoint that has called the agent at `agent`. `preamble` leaves first, as it is.
     pub fn for_endpoint(secret: &Secret, agent: SocketAddr, preamble: &[u8]) -> Tls {
-        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        let mut config = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .dangerous()
@@ -63,7 +63,7 @@ impl Tls {
 
     /// The end of the agent that others reach at `agent`.
     pub fn for_agent(secret: &Secret, agent: SocketAddr) -> Tls {
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(Arc::new(Expected(endpoint_key(secret))))
@@ -185,7 +185,7 @@ macro_rules! signature_checks {
             key: &CertificateDer,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            let algorithms = &PROVIDER.signature_verification_algorithms;
+            let algorithms = &provider().signature_verification_algorithms;
             verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, algorithms)
         }
 
@@ -263,7 +263,7 @@ mod tests {
         let (secret, address) = (Secret::generate(), SocketAddr::from(([127, 0, 0, 1], 1)));
         let shake_hands = |own_secret: &Secret| {
             let own_key = AlwaysResolvesClientRawPublicKeys::new(endpoint_key(own_secret));
-            let config = ClientConfig::builder_with_provider(PROVIDER.clone())
+            let config = ClientConfig::builder_with_provider(provider())
                 .with_protocol_versions(&[&TLS13])?
                 .dangerous()
                 .with_custom_certificate_verifier(Arc::new(Expected(agent_key(&secret, address))))

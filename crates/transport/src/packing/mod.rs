@@ -55,6 +55,11 @@ fn first_or_padded<'a, T: Copy, const N: usize>(items: &'a [T], padded: &'a mut 
     })
 }
 
+/// Has the library of vector instructions find what the processor can do. It would do so under a lock, at its first use.
+pub fn prepare_for_forks() {
+    let _kept_by_the_library = Level::new();
+}
+
 impl Templates {
     fn level(&mut self) -> Level {
         *self.level.get_or_insert_with(Level::new)

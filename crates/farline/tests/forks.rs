@@ -1,0 +1,114 @@
+//! A child that is forked during another thread's first calls inherits no lock that it needs.
+
+#![expect(unsafe_code, reason = "an allocator can hold a thread at any step, and a `Command` need not fork")]
+
+use farline_config::ClusterName;
+use nix::libc;
+use rustix::net::{AddressFamily, SocketType, bind, getsockname, socket};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::{fs, thread};
+
+static IS_HOLDING: AtomicBool = AtomicBool::new(false);
+/// How many allocations have been held, and how many of those may go on.
+static HELD: AtomicU64 = AtomicU64::new(0);
+static RELEASED: AtomicU64 = AtomicU64::new(0);
+
+thread_local!(static IS_FORKER: Cell<bool> = const { Cell::new(false) });
+
+struct Holding;
+
+#[global_allocator]
+static ALLOCATOR: Holding = Holding;
+
+// SAFETY: it only waits before it calls the system's allocator.
+unsafe impl GlobalAlloc for Holding {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if IS_HOLDING.load(SeqCst) && !IS_FORKER.get() {
+            let turn = HELD.fetch_add(1, SeqCst);
+            while IS_HOLDING.load(SeqCst) && RELEASED.load(SeqCst) <= turn {
+                thread::sleep(std::time::Duration::from_micros(50));
+            }
+        }
+        // SAFETY: the caller's promises are passed on.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: likewise.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// Returns whether `work` has ended well in a child.
+fn ends_in_a_child(work: impl Fn() -> bool) -> bool {
+    let mut status = 0;
+    // SAFETY: the child never returns from here, and is ended if it hangs.
+    unsafe {
+        let child = libc::fork();
+        if child == 0 {
+            IS_HOLDING.store(false, SeqCst);
+            libc::alarm(30);
+            libc::_exit(i32::from(!work()));
+        }
+        libc::waitpid(child, &raw mut status, 0) == child && status == 0
+    }
+}
+
+#[test]
+fn a_child_can_ask_etcd_at_whichever_allocation_of_the_first_request_it_is_forked() {
+    // It is bound and does not listen, so every request fails at once.
+    let closed = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    bind(&closed, &SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+    let address = SocketAddr::try_from(getsockname(&closed).unwrap()).unwrap();
+    let cluster: ClusterName = format!("etcd://{address}/forks").parse().unwrap();
+    let ask = || cluster.config_store().read().is_err();
+    // The request's own thread outlives the call if the forks use its time up.
+    let has_request = || {
+        let names = fs::read_dir("/proc/self/task").unwrap().flatten().map(|it| it.path().join("comm"));
+        names.flat_map(fs::read_to_string).any(|name| name == "etcd\n")
+    };
+    IS_FORKER.set(true);
+    IS_HOLDING.store(true, SeqCst);
+    let mut all_ended = true;
+    thread::scope(|scope| {
+        let first = scope.spawn(ask);
+        while all_ended && (!first.is_finished() || has_request()) {
+            if HELD.load(SeqCst) > RELEASED.load(SeqCst) {
+                all_ended = ends_in_a_child(ask);
+                RELEASED.fetch_add(1, SeqCst);
+            }
+        }
+        IS_HOLDING.store(false, SeqCst);
+    });
+    assert!(all_ended, "the child that was forked at allocation {RELEASED:?} has hung");
+    assert!(RELEASED.load(SeqCst) > 20, "only {RELEASED:?} children were forked");
+}
+
+/// The names of the static locks in the source files under `folder`.
+fn static_locks(folder: &Path) -> Vec<String> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let of_file = |path: &Path| {
+        let text = fs::read_to_string(path).unwrap();
+        let statics = text.split(" static ").skip(1).chain(text.split("\nstatic ").skip(1));
+        let declarations = statics.filter_map(|rest| rest.split('=').next()?.split_once(": "));
+        let is_lock = |kind: &str| kind.contains("Lock") || kind.contains("Mutex") || kind.trim() == "Once";
+        let locks = declarations.filter(|(name, kind)| !name.contains(' ') && is_lock(kind));
+        Vec::from_iter(locks.map(|(name, _)| name.to_owned()))
+    };
+    entries.flat_map(|path| if path.is_dir() { static_locks(&path) } else { of_file(&path) }).collect()
+}
+
+#[test]
+fn no_code_of_a_client_has_a_static_lock() {
+    let crates = ["admin", "config", "farline", "group", "protocol", "transport", "verbs"];
+    let folders = crates.into_iter().chain(["../bindings/c", "../bindings/python"]);
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let mut locks = Vec::from_iter(folders.flat_map(|name| static_locks(&root.join(name).join("src"))));
+    locks.sort();
+    // The first is only in builds for sabotage, the third is made as Python imports the package, and the others are a node's.
+    assert_eq!(locks, ["FROM_ENVIRONMENT", "ON_WAIT", "SET_WAKEUP", "SPARES"]);
+}
