@@ -121,7 +121,8 @@ impl Writer {
             self.locking
                 .holds
                 .prefetch_for(queues.waiting.get(PREFETCH_AHEAD).and_then(|it| it.locked().next()));
-            let is_for_combiner = if all_are_hot && pending.operands.len() <= SMALL_BATCH_MAX {
+            let is_small = pending.operands.len() <= SMALL_BATCH_MAX;
+            let is_for_combiner = if (all_are_hot && is_small) || pending.is_too_slow_for_locks {
                 !pending.form.locked().is_empty()
             } else {
                 !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))

@@ -44,6 +44,8 @@ pub struct Pending {
     /// How often it has found a lock taken, and when it first did.
     pub losses: u8,
     pub first_missed: Time,
+    /// It may have kept a lock from the combiner for so long that its writer was evicted, and would do so again.
+    pub is_too_slow_for_locks: bool,
     /// The caller has been told that the outcome is unknown, so it must never be tried again.
     pub overdue: bool,
     /// Its writer was paused for too long. What has happened stands, but it must never be tried again.
@@ -67,6 +69,7 @@ impl Pending {
             won_in: WaveNumber(0),
             losses: 0,
             first_missed: Time::ZERO,
+            is_too_slow_for_locks: false,
             overdue: false,
             lapsed: false,
         })
@@ -151,6 +154,7 @@ impl SpareBoxes {
         (pending.token, pending.guard) = (token, guard);
         (pending.handed_over, pending.deadline) = (time.start, time.end);
         (pending.losses, pending.overdue, pending.lapsed) = (0, false, false);
+        pending.is_too_slow_for_locks = false;
         pending
     }
 }

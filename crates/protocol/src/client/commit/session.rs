@@ -12,7 +12,7 @@ use crate::model::limits::forwarded_max;
 use crate::model::session_outcome::SessionOutcome;
 use crate::model::slot::Lock;
 use crate::model::table::Place;
-use crate::timing::{CLIENT_RETRY_INTERVAL, RETRY_INTERVAL_MAX, retry_interval};
+use crate::timing::{CLIENT_RETRY_INTERVAL, PATIENCE, RETRY_INTERVAL_MAX, retry_interval};
 use crate::wire::inbox::Session;
 use crate::wire::message::{ClientMetadata, Response};
 use crate::wire::passing::Call;
@@ -95,7 +95,14 @@ impl Writer {
             && session_outcome.as_ref().is_some_and(|it| it.last_batch == BatchNumber(0));
         let needs_scope = was_in_vain && have_tables_changed && epoch == self.epoch;
         let left_behind = self.locks_left_behind(session_outcome.as_ref());
+        let unsent = self.queues.waiting.len();
         self.settle(shared, session_outcome);
+        if epoch == self.epoch {
+            // Those that were under way have been put before the others.
+            for pending in self.queues.waiting.iter_mut().rev().skip(unsent) {
+                pending.is_too_slow_for_locks |= shared.now >= pending.tried + PATIENCE;
+            }
+        }
         left_behind.into_iter().for_each(|(place, lock)| self.locking.releases.add(place, lock));
         self.session = Some(Session { writer_id, incarnation });
         (self.stale, self.joined) = (Stale::new(metadata.map.epoch, oldest_standing), shared.now);
