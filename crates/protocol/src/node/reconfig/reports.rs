@@ -55,7 +55,10 @@ impl Reconfiguration {
     }
 
     pub fn probed(&mut self, shared: &Shared, replica: &mut Replica, probe: Probe) -> Status {
-        if let Some(map) = replica.map().filter(|_| probe.asks_to_vouch && replica.is_sealed()) {
+        // Its answer vouches for no later map than its own. To renounce that again and again could keep it from opening.
+        if let Some(map) =
+            replica.map().filter(|map| probe.asks_to_vouch && probe.map.1 <= map.epoch && replica.is_sealed())
+        {
             self.continuity.renounce(map.epoch, replica.sealed, self.store.is_asked());
         }
         let outranks = probe.rank.is_some_and(|rank| Some(rank) < self.rank);

@@ -98,7 +98,8 @@ impl Reconfiguration {
                 obstacle: self.obstacle.clone(),
                 stall,
                 store_trouble: self.custody.trouble.clone(),
-                asks_to_vouch: self.continuity.is_broken() || self.store.known.is_in_doubt,
+                asks_to_vouch: self.continuity.is_broken()
+                    || (self.store.known.is_in_doubt && self.store.known.map() == Some(map)),
             };
             detector.probe(shared, outbox, probe, self.is_monitor);
         }

@@ -390,3 +390,26 @@ fn two_of_five_may_crash_during_a_break_though_one_machine_has_no_shards() {
     [1, 2].into_iter().for_each(|node| rig.crash(node));
     rig.add(table);
 }
+
+/// Every read of the store outlasts a round of probes, and those keep asking the members to vouch.
+#[test]
+fn a_sealed_member_opens_the_map_that_a_slow_store_holds_in_doubt_and_so_ends_the_doubt() {
+    let (mut rig, table, backup) = backed_up(Rig::new(3));
+    rig.cut_off_from_store = [3].into();
+    rig.hold(|message| message.to == 3 && matches!(message.request(), Some(Request::Open(_))));
+    rig.start(4);
+    rig.run_until(FAILOVER_MS, |rig| rig.configuration.map() != backup.map());
+    let proposed = rig.configuration.proposed.next();
+    rig.configuration = Configuration { proposed, is_in_doubt: true, ..rig.configuration.clone() };
+    rig.store_lag_ms = 120;
+    for _ in 0..10 {
+        (1..=4).for_each(|node| rig.host(node).node.read_config_store());
+        rig.run(200);
+    }
+    assert!(rig.configuration.is_in_doubt);
+    rig.release();
+    rig.cut_off_from_store.clear();
+    rig.run_until(FAILOVER_MS, |rig| !rig.configuration.is_in_doubt);
+    rig.add(table);
+    rig.assert_reads(table, 2);
+}
