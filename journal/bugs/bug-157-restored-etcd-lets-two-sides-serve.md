@@ -80,6 +80,8 @@ The rule that successors speak only for a minority has gone. Both scenes on real
 **What no store can tell apart.** Two machines of three lose power with their members of etcd, and come back. Or they go on with a fourth, and are then booted from images of their disks from the moment at which they were cut off, while the fourth is out of reach.
 The third machine and both new nodes see the same bytes in the two runs. A store that goes on by itself after two crashes therefore serves old records in the second.
 The manual says to restart etcd's other members in that case, which makes the break a whole one. A disk that never carries out a write is such an image too.
+A store could still wait for an operator in both runs. That would break the 5 s after every loss of power on two machines of three, and `two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no_operator` with it, so it was not built.
+Since that way exists, this is listed as an open bug. `nor_do_two_that_have_booted_from_old_images_beside_a_member_of_the_store_that_has_run_on` is expected to fail.
 
 **Not built.**
 

@@ -1,11 +1,19 @@
-# Bug 329, open: a refused update makes a salvage give up a trailing survivor's records
+# Bug 329: a refused update made a salvage give up a trailing survivor's records
 
 **Who found it.** A tester (a model) of the core.
 
-**How it shows.** One node of five trails, one update is refused, and three other nodes crash. The salvage gives up the survivor's shards, though no record has changed. They are still written to the file of perhaps old records.
+**How it showed.** One node of five trailed, one update was refused, and three other nodes crashed. The salvage gave up the survivor's shards, though no record had changed. They were still written to the file of perhaps old records.
 
-**Cause.** A refusal goes in a batch, and every batch moves `Metadata::last_change`.
+**Cause.** A refusal goes in a batch, and every batch moved `Metadata::last_change`.
 
-**A fix to try.** A ready line would say how many of its last batches have no edits, and so would the combiner. A cut would carry that for each writer. This was drafted, but neither built nor tested. It changes the wire, and leaves the arbiter's refusals.
+**Fix.** A ready line says how many of its last batches have no edits but guarded ones. The sequencer knows the same of the combiner's batches, and whether the arbiter has let a guarded update commit. If none of a cut's batches changes a record, the cut has the event `UnchangedSince`, which puts `last_change` back.
 
-**Test.** `checks/known/refused-update-makes-a-salvage-lose-records.py` is expected to fail.
+**Not taken.** A first draft gave each writer's entry in a cut one more field. That would have changed the cuts that the configuration store holds, and it missed the arbiter's refusals.
+
+**Test.** `crates/protocol/tests/stories/cluster/refusals_and_salvage.rs` has a refusal by the writer, one by the arbiter, and each beside an update that commits. The tester's script now finds no record lost that a survivor held.
+
+**Cost.** The wire has changed. A cut with only refusals is a few bytes longer.
+
+## "Nothing to salvage" just after the crashes
+
+The same tester ran `farline salvage` within 2 s of three crashes, and was told that there was nothing to salvage. The command believed a member that had yet to miss the others. If it finds all the serving replicas of some shard silent itself, it now asks again for up to 5 s. `a_salvage_just_after_the_crashes_waits_for_the_members_to_notice_them` in `crates/cli/tests/failover/salvage.rs` shows it.

@@ -42,3 +42,11 @@ Found by another tester.
 **Test.** `a_directory_of_links_to_a_clusters_folders_is_neither_taken_down_nor_started` in `crates/cli/tests/local.rs`.
 
 **Cost.** `processes` cannot be a link to another disk, as `data` and `logs` can.
+
+## A client that names such a copy
+
+The record of a directory's place now has its device and its time of birth too. A directory is a copy if its inode or its device has changed, and so has its path or its birth. That tells a copy in the original's place, and one in a snapshot of the file system, from a directory that was moved or mounted anew.
+
+`down_on_a_copy_that_is_where_the_original_was_stops_none_of_its_nodes` now also asks the copy for its tables, and `crates/config/src/place.rs` has a test of each case.
+
+The cost is that a directory which is both moved and given another device number counts as a copy, until `farline up` is run there. A copy in the original's place is still not told where the file system keeps no times of birth.

@@ -8,7 +8,7 @@ use farline::{Client, Error, Options, Result};
 use farline_config::ConfigStore;
 use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
-use farline_protocol::timing::SILENCE_LIMIT;
+use farline_protocol::timing::PROMISED_FAILOVER;
 use farline_protocol::wire::message::{
     ClientMetadata, Command, MAP_IS_CHANGING, Rejection, Request, Response,
 };
@@ -69,9 +69,9 @@ impl Survey {
     /// A cluster that needs a salvage may still change its map, to take a node in or as replicas catch up.
     /// A member that has just begun to watch the others then takes a moment to miss those that are gone.
     fn take(client: &mut Client, deadline: Instant) -> Result<Survey> {
-        let mut must_agree_by = None;
+        let mut first_doubt = None;
         loop {
-            if let Some(survey) = Survey::take_unless_changing(client, &mut must_agree_by)? {
+            if let Some(survey) = Survey::take_unless_changing(client, &mut first_doubt)? {
                 return Ok(survey);
             }
             if Instant::now() >= deadline {
@@ -83,11 +83,11 @@ impl Survey {
 
     fn take_unless_changing(
         client: &mut Client,
-        must_agree_by: &mut Option<Instant>,
+        first_doubt: &mut Option<Instant>,
     ) -> Result<Option<Survey>> {
         let map = opened_map(client)?;
         let responses = client.ask_each(map.members.iter().map(|member| request(&map, member, None)));
-        let (mut missing, mut opinions) = (Vec::new(), Vec::new());
+        let (mut missing, mut opinions, mut denial) = (Vec::new(), Vec::new(), None);
         for (member, response) in map.members.iter().zip(responses) {
             match response {
                 Ok(Response::Missing { members, stranded }) => opinions.push((member, members, stranded)),
@@ -96,15 +96,20 @@ impl Survey {
                 Ok(Response::Rejected(Rejection::Invalid(reason))) if reason == MAP_IS_CHANGING => {
                     return Ok(None);
                 }
-                Ok(other) => {
-                    let (address, reason) = (member.address, Error::unexpected(other));
-                    return Err(Error::Invalid(format!(
-                        "there is nothing to salvage, says {address}: {reason}"
-                    )));
-                }
+                Ok(other) => denial = denial.or(Some((member.address, Error::unexpected(other)))),
                 Err(denied @ Error::Connect { .. }) => return Err(denied),
                 Err(_) => missing.push(member.id),
             }
+        }
+        // The members take longer than this machine to miss those that have just crashed.
+        let mut may_yet_notice =
+            || first_doubt.get_or_insert_with(Instant::now).elapsed() < PROMISED_FAILOVER;
+        if let Some((address, reason)) = denial {
+            let is_missing = |member: &MemberIndex| missing.contains(&map.members[member.index()].id);
+            if map.shards.iter().any(|it| it.serving().iter().all(is_missing)) && may_yet_notice() {
+                return Ok(None);
+            }
+            return Err(Error::Invalid(format!("there is nothing to salvage, says {address}: {reason}")));
         }
         let Some((coordinator, _, stranded)) = opinions.first() else {
             return Err(Error::Failed("no member responds, so only a checkpoint is left to restore".into()));
@@ -114,7 +119,7 @@ impl Survey {
         if let Some((Member { address, .. }, ..)) =
             opinions.iter().find(|(_, members, _)| *members != missing)
         {
-            if Instant::now() < *must_agree_by.get_or_insert(Instant::now() + 2 * SILENCE_LIMIT) {
+            if may_yet_notice() {
                 return Ok(None);
             }
             return Err(Error::Failed(format!(

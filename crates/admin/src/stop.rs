@@ -125,7 +125,7 @@ fn save(
         return Ok((None, present));
     } else if is_empty {
         saved::record_no_tables(client, present);
-        let note = Job::NoteNoTables(listing.ancestors());
+        let note = Job::NoteNoTables(listing.displaced());
         jobs::try_jobs(client, "tidying", listing.disks.keys().map(|&node| (node, note.clone())), observe)?;
         return Ok((None, present));
     }

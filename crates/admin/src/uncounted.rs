@@ -131,6 +131,14 @@ impl Listing {
         self.present.map_or(Vec::new(), |present| present.ancestors(&self.confirmed(), &self.lineage()))
     }
 
+    /// The confirmed ones whose place the present state has taken.
+    pub fn displaced(&self) -> Vec<StateId> {
+        let lineage = self.lineage();
+        let is_displaced =
+            |&it: &StateId| self.present.is_some_and(|present| present.has_displaced(it, &lineage));
+        self.confirmed().into_iter().filter(is_displaced).collect()
+    }
+
     pub fn kind(&self, state: StateId) -> Kind {
         if self.of(state).any(|(_, folder)| folder.is_scheduled) { Kind::Scheduled } else { Kind::AskedFor }
     }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farline::{Client, Error};
-use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard};
+use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard, UNKNOWN_TABLES};
 use farline_workers::println;
 use serde::Serialize;
 
@@ -94,6 +94,11 @@ fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<
 
 pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
     lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
+    if lost_records.contains_key(UNKNOWN_TABLES) {
+        println!(
+            "more may be lost: the survivors cannot tell whether tables were made or grown without them"
+        );
+    }
 }
 
 fn print_shortfall(shortfall: &Shortfall) {

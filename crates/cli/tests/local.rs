@@ -201,6 +201,7 @@ fn down_on_a_copy_that_is_where_the_original_was_stops_none_of_its_nodes() {
         let mut copy = Command::new("cp");
         copy.arg("-aT").args(["moved", "lab"].map(|name| sandbox.path(name))).status().unwrap().success()
     });
+    fail(&mut sandbox.farline("table list --cluster lab"), "there is no cluster at");
     assert!(succeed(&mut sandbox.farline("down --cluster lab")).contains("stopped 0 nodes"));
     assert_serves(sandbox.path("moved").to_str().unwrap());
     assert!(succeed(&mut sandbox.farline("down --cluster moved")).contains("stopped 3 nodes"));

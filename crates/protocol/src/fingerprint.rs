@@ -288,6 +288,7 @@ fn layouts() -> Vec<String> {
     let statistics = Statistics { committed: 5, refused: 6, lock_conflicts: 7, commit_microseconds: 8 };
     let heartbeat = Heartbeat {
         unreported: 2,
+        unedited: 1,
         reading: crate::Time::from_secs(9),
         backdating: crate::Time::from_millis(300),
         ready_bytes: 1 << 20,

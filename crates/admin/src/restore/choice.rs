@@ -106,24 +106,27 @@ impl<'a> Found<'a> {
             .newest(eligible)
             .ok_or_else(|| Error::Failed("no node has a confirmed checkpoint".into()))?;
         let confirmed = self.confirmed();
-        // A new store knows nothing, but a folder may know that it is not the last.
         let last = self.newest(&confirmed);
-        let noted = || self.0.iter().filter(|(_, it)| Some(it.state) == last).find_map(|(_, it)| it.sequel);
         // A store that has been restored from a snapshot may not even know the cluster.
         let is_news = |&it: &StateId| {
             known.has_missed(it)
                 || matches!(known.saved, Some(Saved::Checkpoint(old)) if self.has_replaced(it, old, known.stop))
         };
-        let missed = last.filter(is_news).map(|it| noted().unwrap_or(Saved::Checkpoint(it)));
+        let recorded = last.filter(is_news).map(Saved::Checkpoint).or(known.saved);
+        // The store may be new or have gone back, but a folder may know that it is not the last.
+        let notes = self.0.iter().filter(|(_, it)| Some(it.state) == last).filter_map(|(_, it)| it.sequel);
+        let is_found = |state| confirmed.iter().any(|&it| it == state || self.has_come_of(it, state));
+        let is_absent = |&it: &Saved| !matches!(it, Saved::Checkpoint(state) if is_found(state));
         // A table that was dropped is just what the restore of one table is for.
-        let saved =
-            missed.or(known.saved).or_else(noted).filter(|&it| !is_for_one_table || it != Saved::NoTables);
+        let counts = |&it: &Saved| !is_for_one_table || it != Saved::NoTables;
+        let absent = recorded.into_iter().chain(notes).filter(counts).find(is_absent);
+        let saved = absent.or(recorded.filter(counts));
         let advice = format!(
             "say which you want (--checkpoint); the nodes have found {}, and `farline checkpoint list` shows their tables",
             names(&confirmed)
         );
         if let Some(Saved::Checkpoint(last)) = saved
-            && !confirmed.iter().any(|&it| it == last || self.has_come_of(it, last))
+            && !is_found(last)
         {
             return Err(Error::Failed(format!(
                 "no node has {last}, the last confirmed checkpoint, so nothing was restored: mount its disks, start their \

@@ -168,6 +168,28 @@ fn a_plain_restore_takes_the_last_stop_though_the_store_has_forgotten_it() {
 }
 
 #[test]
+fn nor_does_it_bring_back_tables_that_were_dropped_before_that_stop() {
+    for restore in ["restore", "restore --checkpoint EARLY"] {
+        let (lab, _nodes) = with_a_stop_forgotten(&[restore, "table drop graph"]);
+        fail(&mut lab.farline("restore"), "a stop with no tables");
+    }
+}
+
+#[test]
+fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
+    for restore in ["restore", "restore --checkpoint EARLY"] {
+        let (lab, _nodes) = with_a_stop_forgotten(&[restore, UPDATE]);
+        let last = json(&mut lab.farline("checkpoint list"))["checkpoints"][0]["name"].take();
+        let last = last.as_str().unwrap();
+        for node in 0..3 {
+            let [home, away] = [format!("data-{node}/checkpoint-{last}"), format!("away-{node}")];
+            std::fs::rename(lab.sandbox.path(&home), lab.sandbox.path(&away)).unwrap();
+        }
+        fail(&mut lab.farline("restore"), &format!("no node has {last}"));
+    }
+}
+
+#[test]
 fn a_restored_clusters_checkpoint_is_its_own_though_the_store_has_missed_it() {
     let (lab, mut nodes) = serving();
     let first = json(&mut lab.farline("stop"))["checkpoint"]["name"].take();

@@ -424,6 +424,15 @@ fn after_the_sequencer_crashes_third_under_load_every_record_that_had_been_copie
 }
 
 #[test]
+fn a_salvage_just_after_the_crashes_waits_for_the_members_to_notice_them() {
+    let cluster = cluster_with(Plan::default());
+    Tally::create(&mut patient_client(&cluster), 1000);
+    let before = stop_every_replica(cluster.name(), 5, ShardId(0));
+    kill(&crate::rig::serving_pids(&before, ShardId(0)));
+    assert_eq!(farline_admin::shortfall(cluster.name()).unwrap().missing.len(), 3);
+}
+
+#[test]
 fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zeros() {
     let mut cluster = cluster_with(Plan::default());
     let (mut client, mut reader) = (patient_client(&cluster), connect(&cluster));

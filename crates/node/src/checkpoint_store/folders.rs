@@ -182,15 +182,22 @@ impl DataDirectory {
                 && its_copies <= copies
                 && !kept.contains(&other)
         });
-        removed.and(self.note_sequel(Saved::Checkpoint(state), |other| state.has_come_of(other, &origins)))
+        let is_displaced = |other| Present { state, restored_from }.has_displaced(other, lineage);
+        removed.and(self.note_sequel(Saved::Checkpoint(state), is_displaced))
     }
 
-    /// Notes what has been `saved` in each folder that `has_led_to_it`, and knows of no sequel yet.
-    pub fn note_sequel(&self, saved: Saved, has_led_to_it: impl Fn(StateId) -> bool) -> Result<()> {
+    /// Notes what has been `saved` in each folder that `is_displaced` by it, and knows of no sequel yet.
+    pub fn note_sequel(&self, saved: Saved, is_displaced: impl Fn(StateId) -> bool) -> Result<()> {
         let _lock = self.lock();
         let mut earlier = folders(&self.place.path())?;
-        earlier.retain(|(state, folder)| has_led_to_it(*state) && sequel::read(folder).is_none());
+        earlier.retain(|(state, folder)| is_displaced(*state) && sequel::read(folder).is_none());
         earlier.iter().try_for_each(|(_, folder)| sequel::write(folder, saved))
+    }
+
+    /// Makes room for the note of what a cluster that has gone back to `state` saves next.
+    pub fn forget_sequel(&self, state: StateId) -> Result<()> {
+        let _lock = self.lock();
+        sequel::remove(&self.folder(state))
     }
 
     /// A directory that has gone is on no disk that another could share.

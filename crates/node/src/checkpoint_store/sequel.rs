@@ -1,4 +1,4 @@
-//! The note in a checkpoint's folder of what its cluster has saved since. A new configuration store does not know that.
+//! The note in a checkpoint's folder of what its cluster has saved since. A new or restored store does not know that.
 //!
 //! It is one line: a checkpoint's name, or `no tables`. A release that does not know the file passes it over.
 
@@ -33,4 +33,13 @@ pub fn write(folder: &Path, saved: Saved) -> Result<()> {
         .and_then(|()| fs::rename(folder.join(SEQUEL_DRAFT), folder.join(SEQUEL)))
         .and_then(|()| sync(folder))
         .with_context(|| format!("cannot write in {}", folder.display()))
+}
+
+pub fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_file(folder.join(SEQUEL)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed
+            .and_then(|()| sync(folder))
+            .with_context(|| format!("cannot write in {}", folder.display())),
+    }
 }

@@ -179,7 +179,7 @@ impl Waits {
 }
 
 /// The rest of a ready line's last word is the heartbeat's.
-const MICROSECONDS_MAX: u64 = (1 << 40) - 1;
+const MICROSECONDS_MAX: u64 = (1 << 32) - 1;
 
 /// What a writer says of itself in the second half of its ready line. The counts are of one incarnation.
 #[derive(Clone, Copy, Debug, Default)]
@@ -209,7 +209,7 @@ impl Statistics {
             committed,
             refused,
             lock_conflicts,
-            u64::from(beside) << 40 | commit_microseconds.min(MICROSECONDS_MAX),
+            u64::from(beside) << 32 | commit_microseconds.min(MICROSECONDS_MAX),
         ]
     }
 

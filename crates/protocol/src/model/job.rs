@@ -151,6 +151,16 @@ impl Present {
         let origins = self.state.origins(self.restored_from, lineage);
         checkpoints.iter().copied().filter(|&earlier| self.state.has_come_of(earlier, &origins)).collect()
     }
+
+    /// Whether it has taken the place of an `earlier` checkpoint. It has come of that, or else a restore has gone back
+    /// to a state of a cluster which led to that.
+    pub fn has_displaced(self, earlier: StateId, lineage: &[(StateId, StateId)]) -> bool {
+        let origins = self.state.origins(self.restored_from, lineage);
+        let is_kin =
+            |it: StateId| origins.iter().chain([&self.state]).any(|own| it.is_of_cluster(own.history));
+        let has_kin = is_kin(earlier) || lineage.iter().any(|&(it, origin)| it == earlier && is_kin(origin));
+        self.state.has_come_of(earlier, &origins) || (earlier < self.state && has_kin)
+    }
 }
 
 /// Which checkpoints a new one leaves in place, beside those that it has not come of.
@@ -328,6 +338,8 @@ pub enum Job {
     NoteNoTables(Vec<StateId>),
     /// Report that a checkpoint has failed for this reason, until one is marked.
     NoteFailure(String),
+    /// Remove the note of what was saved after this checkpoint, since the cluster is going back to it.
+    ForgetSequel(StateId),
 }
 
 impl Job {

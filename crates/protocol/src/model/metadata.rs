@@ -131,6 +131,8 @@ pub enum Event {
     PinSlots(Vec<SlotId>),
     /// A writer has taken the rulings on its batches up to this one.
     RulingsTaken(WriterId, BatchNumber),
+    /// The batches of this cut change no record, as when all their updates were refused. Nor has any since that cut.
+    UnchangedSince(CutNumber),
 }
 
 impl Event {
@@ -200,7 +202,7 @@ pub struct Metadata {
     pub cut: CutNumber,
     /// The tables that exist.
     pub tables: BTreeMap<TableId, Arc<TableEntry>>,
-    /// The last cut that had a batch. No record has changed since.
+    /// The last cut whose batches may have changed a record. None has changed since.
     pub last_change: CutNumber,
     /// How many times tables have been created, dropped, grown or renamed.
     pub table_changes: u64,
@@ -454,6 +456,7 @@ impl Metadata {
                 }
             }
             Event::PinSlots(_) => {}
+            Event::UnchangedSince(cut) => self.last_change = *cut,
             &Event::RulingsTaken(writer_id, batch) => {
                 self.sessions
                     .entry(writer_id)

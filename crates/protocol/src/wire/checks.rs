@@ -200,6 +200,7 @@ impl Metadata {
             Event::Rename(table, _) | Event::Installed(table, _) => {
                 !exists.contains_key(&table) && self.tables.contains_key(&table)
             }
+            Event::UnchangedSince(cut) => cut <= self.cut,
             Event::Restoring(..)
             | Event::Decided(..)
             | Event::Forget(_)

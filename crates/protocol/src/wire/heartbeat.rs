@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! high to low     reading of the sequencer's clock, in ms (40) | load of the ready batches, in 16 KiB (16) | count (8)
-//! and beside it   backdating, in ms (16) | unreported batches (8)
+//! and beside it   backdating, in ms (16) | unreported batches (8) | unedited batches (8)
 //! ```
 //!
 //! A line that bears a reading was written after that moment, by the clock of the very node that judges it. So the
@@ -28,6 +28,8 @@ pub struct Heartbeat {
     pub count: u8,
     /// How many of its ready batches it has yet to report. It needs no ruling on an earlier one (B6).
     pub unreported: u8,
+    /// How many of its last ready batches change no record unless the arbiter lets a guarded update commit, at least.
+    pub unedited: u8,
 }
 
 impl Heartbeat {
@@ -36,7 +38,7 @@ impl Heartbeat {
         let backdating_ms = self.backdating.as_micros().div_ceil(1000).try_into().unwrap_or(u16::MAX);
         (
             (self.reading.as_millis() as u64) << 24 | load << 8 | u64::from(self.count),
-            u32::from(backdating_ms) << 8 | u32::from(self.unreported),
+            u32::from(backdating_ms) << 16 | u32::from(self.unreported) << 8 | u32::from(self.unedited),
         )
     }
 
@@ -47,6 +49,7 @@ impl Heartbeat {
             ready_bytes: usize::from((word >> 8) as u16) * LOAD_UNIT_BYTES,
             count: word as u8,
             unreported: (last >> 40) as u8,
+            unedited: (last >> 32) as u8,
         }
     }
 }

@@ -59,6 +59,8 @@ pub struct Acknowledgements {
     pub closed: BatchNumber,
     /// The last whose updates have been reported.
     pub reported: BatchNumber,
+    /// The last that changes a record whatever the arbiter rules. It need not be ready.
+    pub edited: BatchNumber,
     /// What the rulings come to that it has taken since the last ready line.
     pub untold_ruling_bytes: usize,
     /// It goes with each ready line.
@@ -240,8 +242,11 @@ impl Acknowledgements {
         self.told_ready = self.ready;
         self.told_outcomes_taken = self.outcomes_taken;
         self.untold_ruling_bytes = 0;
-        let heartbeat =
-            Heartbeat { unreported: self.ready.0.saturating_sub(self.reported.0) as u8, ..heartbeat };
+        let heartbeat = Heartbeat {
+            unreported: self.ready.0.saturating_sub(self.reported.0) as u8,
+            unedited: self.ready.0.saturating_sub(self.edited.0).try_into().unwrap_or(u8::MAX),
+            ..heartbeat
+        };
         let line = self.statistics.ready_line(
             session.incarnation,
             self.ready,

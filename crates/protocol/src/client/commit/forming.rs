@@ -51,6 +51,9 @@ impl Writer {
             return self.spare_batches.push(batch);
         }
         (self.last_batch, batch.load_bytes) = (batch.number, portion.bytes());
+        if self.changes.has_unguarded_edits() {
+            self.acknowledgements.edited = batch.number;
+        }
         batch.post(shared, sender, &self.changes);
         if batch.awaits_vouchers() && !lateness.has_comparison() {
             lateness.compare_clocks(shared, sender.view, sender.outbox);

@@ -65,7 +65,8 @@ impl Pulse {
         let backdating =
             first_stop.map_or(Duration::ZERO, |stop| self.read_by.unwrap_or(now).saturating_sub(stop));
         let count = self.last.count.wrapping_add(1);
-        self.last = Heartbeat { reading: self.reading, backdating, ready_bytes, count, unreported: 0 };
+        self.last =
+            Heartbeat { reading: self.reading, backdating, ready_bytes, count, ..Heartbeat::default() };
         (self.last, way)
     }
 

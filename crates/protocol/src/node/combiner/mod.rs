@@ -39,6 +39,7 @@ struct Posting {
     unanswered: usize,
     decided: Decided,
     has_bounded: bool,
+    has_edits: bool,
 }
 
 impl Posting {
@@ -167,17 +168,19 @@ impl Combiner {
         self.posting.front().is_some_and(|batch| batch.number <= self.imaged)
     }
 
-    /// The last batch that is in memory on every replica with all before it (R4), and their outcomes.
-    pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided)> {
+    /// The last batch that is in memory on every replica with all before it (R4), their outcomes, and whether they
+    /// change a record.
+    pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided, bool)> {
         let mut taken = self.posting.pop_front_if(|batch| batch.number <= self.imaged)?;
         while let Some(next) = self.posting.pop_front_if(|batch| batch.number <= self.imaged) {
             assert_eq!(next.number, taken.number.next(), "the combiner's batches become ready in order");
             taken.number = next.number;
+            taken.has_edits |= next.has_edits;
             next.decided
                 .into_iter()
                 .for_each(|(writer, outcomes)| taken.decided.entry(writer).or_default().extend(outcomes));
         }
-        Some((taken.number, taken.decided))
+        Some((taken.number, taken.decided, taken.has_edits))
     }
 
     pub fn cut_closed(&mut self, last_batch: BatchNumber) {
@@ -282,6 +285,7 @@ impl Combiner {
             unanswered: 0,
             decided,
             has_bounded,
+            has_edits: self.changes.has_unguarded_edits(),
         });
     }
 }

@@ -15,6 +15,8 @@ pub struct Draft<'a> {
     pub arbiter: &'a mut Arbiter,
     /// Whether it is the first of an epoch that makes cuts. That may wait long for a replica that is catching up.
     pub is_first: bool,
+    /// Whether one of its batches may change a record.
+    pub has_edits: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -27,7 +29,8 @@ impl<'a> Draft<'a> {
     ) -> Draft<'a> {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { metadata.cut.next() } else { metadata.cut };
-        Draft { cut: Cut { number, ..Cut::default() }, metadata, combiner, arbiter, is_first }
+        let cut = Cut { number, ..Cut::default() };
+        Draft { cut, metadata, combiner, arbiter, is_first, has_edits: false }
     }
 
     pub fn advance(&mut self, advance: Advance) {

@@ -58,6 +58,11 @@ impl Changes {
         self.records.is_empty()
     }
 
+    /// Whether any record changes whatever the arbiter rules. To free its lock is no change.
+    pub fn has_unguarded_edits(&self) -> bool {
+        self.records.iter().any(|touched| touched.edit_count > 0 && touched.guard == Guard::NONE)
+    }
+
     /// The number by which this batch knows a record. They are given out from 0 up.
     #[inline]
     pub fn record(&mut self, place: Place) -> u32 {

@@ -2,6 +2,7 @@
 
 use super::*;
 use farline_protocol::client::Done;
+use farline_protocol::model::ids::TableId;
 use farline_protocol::model::job::ScanCommand;
 use farline_protocol::model::schema::{NAME_BYTES_MAX, Schema, Type};
 use farline_protocol::model::table::TableSpec;
@@ -236,8 +237,8 @@ fn a_checkpoint_counts_as_damaged_after_a_salvage_that_may_have_lost_tables_of_w
     assert_eq!(damaged, [farline_protocol::model::metadata::UNKNOWN_TABLES]);
 }
 
-#[test]
-fn a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage() {
+/// An empty table is grown to 1,000 records while node 3 trails, and only that node survives.
+fn salvaged_after_an_unseen_growth() -> (Rig, TableId) {
     let mut rig = Rig::new(4);
     let table = rig.create(0).table;
     rig.run(200);
@@ -250,6 +251,19 @@ fn a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage() 
     rig.give_up_the_missing(3);
     [5, 6].into_iter().for_each(|node| rig.start(node));
     rig.run_until_calm();
+    (rig, table)
+}
+
+#[test]
+#[ignore = "an open bug: no survivor knows the table's last size"]
+fn all_the_records_of_a_growth_that_the_survivors_have_missed_are_listed_as_lost() {
+    let description = salvaged_after_an_unseen_growth().0.describe();
+    assert_eq!(description.losses().lost_count(description.tables[0].shape), 1000);
+}
+
+#[test]
+fn a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage() {
+    let (mut rig, table) = salvaged_after_an_unseen_growth();
     let shape = rig.describe().tables[0].shape;
     assert_eq!(shape.record_count, 1);
     assert_eq!(rig.read_at(shape, [0], None), Err(Failure::Lost(table, 0)));

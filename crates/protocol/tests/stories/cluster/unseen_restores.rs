@@ -316,6 +316,24 @@ fn nor_does_one_that_has_booted_from_an_old_image_of_its_disk() {
     });
 }
 
+/// They take most of the store back with them, and its member on the third machine runs on.
+#[test]
+#[ignore = "it is a known issue: this looks just like their loss of power"]
+fn nor_do_two_that_have_booted_from_old_images_beside_a_member_of_the_store_that_has_run_on() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    let old_words = [2, 3].map(|node| (node, Predecessor::under(rig.map(), rig.hosts[&node].id).unwrap()));
+    go_on_with(&mut rig, table, &[2, 3, 4]);
+    [2, 3].into_iter().for_each(|node| rig.crash(node));
+    restore(&mut rig, backup);
+    rig.store_break = StoreCheck::PartlyBroken;
+    stay_with(&mut rig, &[1, 2, 3]);
+    give_the_store_to(&mut rig, &[1, 2, 3]);
+    rig.last_words.extend(old_words);
+    [2, 3].into_iter().for_each(|node| rig.start_as(node, |it| it.network = 2));
+    rig.run(FAILOVER_MS);
+    assert_no_read_ends(&mut rig, table);
+}
+
 #[test]
 fn nor_does_one_that_has_the_word_of_an_earlier_process() {
     restart_after_a_handover(|rig, old_word| {

@@ -67,6 +67,7 @@ impl Docket {
                     Ok(Heard { ruling, guarded, refused }) => {
                         totals.updates_committed += guarded - refused;
                         totals.updates_refused += refused;
+                        draft.has_edits |= guarded > refused;
                         taken.has_guarded |= guarded > 0;
                         if guarded > 0 || !ruling.values.is_empty() {
                             take_room(ruling.bytes());

@@ -115,6 +115,7 @@ impl Sessions {
             watched.has_guarded |= has_guarded;
             silent.extend((obstacle == Some(Obstacle::Malformed)).then_some(writer_id));
             if batch > last_batch {
+                draft.has_edits |= ready.saturating_sub(told.unedited.into()) > last_batch.0;
                 self.settling.note(watched.counted_from());
                 let statistics = Statistics::from_line(line);
                 totals.hear(std::mem::replace(&mut watched.statistics, statistics), statistics);
