@@ -10,9 +10,11 @@
 
 The same mistake was in the writing of the notes. Only a checkpoint's ancestors got one, so a checkpoint that an operator had gone back behind passed for the last. Now every earlier checkpoint of the same line of clusters gets one (`Present::has_displaced`).
 
+A first try told only the nodes whose folder was not also among the paths of `--from`. In a local cluster every folder is, as `an_older_one_is_not_taken_while_the_last_is_away` showed.
+
 **Test.** `nor_does_it_bring_back_tables_that_were_dropped_before_that_stop` and the test after it in `crates/cli/tests/checkpoints/awaiting.rs`, each with and without a step back. Both testers' scripts are now refused.
 
-**Cost.** The nodes have one more job. A disk that is away during a restore keeps its note, so a later plain restore may ask which checkpoint is meant. `farline status` does not read the notes, so it can still print a restore that is then refused.
+**Cost.** The nodes have one more job. A copy, or a disk that no node has during a restore, keeps its note, so a later plain restore may ask which checkpoint is meant. `farline status` does not read the notes, so it can still print a restore that is then refused.
 
 ## What is left: no disk in reach has the note
 

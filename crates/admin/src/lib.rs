@@ -57,7 +57,7 @@ pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};
 pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall, why_updates_wait};
-pub use saved::has_nothing_to_restore;
+pub use saved::{Restorable, has_nothing_to_restore, restorable};
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};
 pub use stop::{Parting, Stopped, is_stopped, parting, stop, withdraw};

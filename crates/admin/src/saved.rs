@@ -57,6 +57,40 @@ fn record(client: &mut Client, note: impl Fn(&mut Configuration) + Send + 'stati
     }
 }
 
+/// What the store holds, if it answers in time.
+pub(crate) fn stored_if_at_hand(client: &mut Client) -> Option<Configuration> {
+    let timeout = client.timeout();
+    client.set_timeout(STORE_WAIT);
+    let stored = crate::status::stored(client);
+    client.set_timeout(timeout);
+    stored.ok()
+}
+
+/// How the newest checkpoint on the disks can be brought back into a cluster that has begun empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restorable {
+    /// A plain restore will do, for all that the configuration store says.
+    Plainly,
+    /// The store says that the last stop found no tables. But it has never heard of the checkpoint's cluster, so it may
+    /// have gone back to a time before that.
+    IfNamed,
+    /// Its tables were dropped before the last stop.
+    Dropped,
+}
+
+/// Asks the configuration store about the checkpoint of this name.
+pub fn restorable(cluster: &ClusterName, checkpoint: &str) -> Restorable {
+    let stored = read_configuration(&mut cluster.config_store()).map(|(_, it)| it).unwrap_or_default();
+    let is_known = |state: StateId| stored.given_up.iter().any(|it| state.is_of_cluster(it.cluster));
+    if stored.saved != Some(Saved::NoTables) {
+        Restorable::Plainly
+    } else if stored.given_up.is_empty() || checkpoint.parse().is_ok_and(is_known) {
+        Restorable::Dropped
+    } else {
+        Restorable::IfNamed
+    }
+}
+
 /// Whether the configuration store says that the last stop found no tables, so that a plain restore is refused.
 pub fn has_nothing_to_restore(cluster: &ClusterName) -> bool {
     read_configuration(&mut cluster.config_store()).is_ok_and(|(_, it)| it.saved == Some(Saved::NoTables))

@@ -8,12 +8,12 @@ use crate::{resume, salvage, saved, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
-use farline_protocol::map::Map;
+use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
 use farline_protocol::timing::{POLL_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX, STOP_LEASE, STOP_LINGER};
-use farline_protocol::wire::message::{Command, Request, Response};
+use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -75,6 +75,7 @@ fn carry_out(
     let (checkpoint, present @ Present { state: saved, .. }) = order(client, StopStep::Begin)
         .map_err(Error::harmless)
         .and_then(|()| save(client, keep, observe))
+        .and_then(|saved| require_no_rivals(client, name).map(|()| saved))
         // Should this fail too, the lease runs out.
         .inspect_err(|_| _ = order(client, StopStep::CallOff))?;
 
@@ -91,8 +92,8 @@ fn carry_out(
     observe(Progress { stage: "leaving", done_bytes: 0, total_bytes: 0 });
     dismiss(client, name, &map, &answering, Dismissal { attempt, saved })?;
     let members = map.members.iter().map(|member| member.address);
-    let nodes = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining).count();
-    let bequest = Bequest { checkpoint: checkpoint.as_ref().map(|it| it.name.clone()), nodes };
+    let ended = map.members.iter().filter(|it| answering.contains(&it.address) && !it.draining);
+    let bequest = bequest(client.description(), &Vec::from_iter(ended.cloned()), checkpoint.as_ref());
     let clearing = clear_map(client, &map, bequest, present);
     // No cut has recorded the stop, and a node that has fallen silent may only be cut off.
     if let Err(error) = &clearing
@@ -162,6 +163,39 @@ fn save(
             }
         }
     }
+}
+
+/// Fails if other nodes may serve under the cluster's name. The stop would neither save nor end them, and the next cluster
+/// would know nothing of them.
+fn require_no_rivals(client: &mut Client, cluster: &ClusterName) -> Result<()> {
+    let map = &client.description().map;
+    // One witness that has ended is enough to stop the reads under its map.
+    let has_ended = |&node: &_| {
+        map.index_of(node).is_some_and(|it| endings::is_proven(cluster, &map.members[it.index()]))
+    };
+    let reason = if map.unsealed.iter().all(|witnesses| witnesses.iter().any(has_ended)) {
+        let stored = saved::stored_if_at_hand(client);
+        stored.filter(|it| it.displaced.is_some()).and_then(|it| it.trouble())
+    } else {
+        Some(
+            "nodes that were passed over may still serve reads: start them again, or use `farline salvage` with \
+             --give-up and --confirm-ended"
+                .into(),
+        )
+    };
+    reason.map_or(Ok(()), |it| {
+        Err(Error::Partial(format!("these nodes' tables were saved, but no node was ended, since {it}")))
+    })
+}
+
+/// A cluster that has grown has fewer shards than as many founders would make, and a table takes a slot in each.
+fn bequest(description: &ClientMetadata, ended: &[Member], checkpoint: Option<&Checkpoint>) -> Bequest {
+    let (map, nodes) = (&description.map, ended.len());
+    let tables = Vec::from_iter(description.tables.iter().map(|it| it.spec.clone()));
+    let may_need_fewer = map.shards.len() < Map::usual_shards(nodes).into();
+    let planned = may_need_fewer.then(|| bootstrap::plan(map, map.epoch, ended, &tables).ok()).flatten();
+    let shards = planned.map(|it| it.shards).filter(|&it| it < Map::usual_shards(nodes));
+    Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards }
 }
 
 /// The members, and the nodes that have asked to become members, as far as they answer.

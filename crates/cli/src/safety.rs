@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use farline_admin::{CheckpointStatus, Outage};
+use farline_admin::{CheckpointStatus, Outage, Restorable};
+use farline_config::ClusterName;
 use indicatif::HumanDuration;
 
 use crate::checkpoint::age;
@@ -79,10 +80,20 @@ pub fn explain(
 }
 
 /// The end of a sentence, and the command that restores the last checkpoint.
-pub fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Option<String> {
+fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Option<String> {
     let age = age(checkpoint.unix_milliseconds?);
     let command = format!("farline restore --cluster {}{options}", quoted(cluster));
     Some(format!("this brings back the checkpoint {age}:\n  {command}"))
+}
+
+/// The same for a cluster that has begun anew with no tables, unless it has nothing to bring back. `shown` names it.
+pub fn offer(checkpoint: &CheckpointStatus, cluster: &ClusterName, shown: &str) -> Option<String> {
+    let name = checkpoint.last.as_ref().filter(|_| !checkpoint.is_own)?;
+    match farline_admin::restorable(cluster, name) {
+        Restorable::Plainly => restoring(checkpoint, shown, ""),
+        Restorable::IfNamed => restoring(checkpoint, shown, &format!(" --checkpoint {name}")),
+        Restorable::Dropped => None,
+    }
 }
 
 /// As one word for a shell.

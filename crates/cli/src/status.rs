@@ -34,9 +34,11 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let (cluster, started) = (arguments.cluster.required()?.to_string(), Instant::now());
     let survey = || farline_admin::status(&cluster, options());
     let store = arguments.cluster.required()?.config_store();
-    let print = |status: Status, runs, awaited, is_empty| {
+    let print = |status: Status, runs, awaited, offer: Option<String>| {
         let status = Status { etcd: status.etcd.or_else(|| store.health()), ..status };
-        arguments.print(&Report { status, runs, awaited }, |report| print_table(report, &cluster, is_empty))
+        arguments.print(&Report { status, runs, awaited }, |report| {
+            print_table(report, &cluster, offer.as_deref())
+        })
     };
     // Scripts learn from the exit status whether the cluster serves, and an operator from the error why it does not.
     // The wait for that may outlast the map, so what is printed is of the map that was found to serve.
@@ -50,32 +52,27 @@ pub fn run(arguments: Reporting) -> Result<()> {
         if status.outage.as_ref().is_some_and(|it| it.restarted.len() == status.nodes.len())
             && farline_admin::has_served(&cluster)
         {
-            print(status, Vec::new(), None, false)?;
+            print(status, Vec::new(), None, None)?;
             bail!("the cluster does not serve, since all its nodes have been restarted");
         }
         let mut client = match arguments.cluster.connect_with(options()) {
             Ok(client) => client,
-            Err(error) => return print(survey().unwrap_or(status), Vec::new(), None, false).and(Err(error)),
+            Err(error) => return print(survey().unwrap_or(status), Vec::new(), None, None).and(Err(error)),
         };
         let is_current = u64::from(client.description().map.epoch.0) == status.epoch;
         if is_current || started.elapsed() > TIMEOUT {
             let awaited = farline_admin::awaited(&mut client)?;
             client.set_timeout(RUNS_TIMEOUT);
-            let may_restore = status.checkpoint.last.is_some() && !status.checkpoint.is_own;
             let runs = Run::list(&mut client);
-            return print(
-                if is_current { status } else { survey()? },
-                runs,
-                awaited,
-                client.description().tables.is_empty()
-                    && may_restore
-                    && !farline_admin::has_nothing_to_restore(arguments.cluster.required()?),
-            );
+            let (status, name) = (if is_current { status } else { survey()? }, arguments.cluster.required()?);
+            let offer = || safety::offer(&status.checkpoint, name, &cluster);
+            let offer = client.description().tables.is_empty().then(offer).flatten();
+            return print(status, runs, awaited, offer);
         }
     }
 }
 
-fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, is_empty: bool) {
+fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, offer: Option<&str>) {
     let health = match status.short_shards {
         0 => "every shard has three complete replicas".to_owned(),
         short => format!("{short} shards have fewer than three complete replicas"),
@@ -104,10 +101,7 @@ fn print_table(Report { status, runs, awaited }: &Report, cluster: &str, is_empt
         println!("{}", safety::explain(outage, &status.checkpoint, cluster));
     } else if let Some(awaited) = awaited {
         println!("{}", awaited::explain(awaited, status.checkpoint.last.as_ref(), cluster));
-    } else if let Some(restoring) = safety::restoring(&status.checkpoint, cluster, "")
-        && is_empty
-        && !status.checkpoint.is_own
-    {
+    } else if let Some(restoring) = offer {
         println!("the cluster has begun anew, with no tables, and {restoring}");
     }
     println!();

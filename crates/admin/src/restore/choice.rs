@@ -149,7 +149,7 @@ impl<'a> Found<'a> {
             |last| self.has_come_of(last, newest) || (newest < last && self.share_a_disk(last, newest));
         match saved {
             Some(Saved::NoTables) => {
-                Some("is from before a stop with no tables, so its own may have been dropped before the cluster was stopped".into())
+                Some("may be from before a stop with no tables, so its own may have been dropped before the cluster was stopped".into())
             }
             Some(Saved::Checkpoint(last))
                 if !newest.is_of_cluster(last.history) && !is_forerunner_of(last) =>
@@ -191,6 +191,16 @@ pub fn names(states: &BTreeSet<StateId>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The epochs leap in a repair, but the cuts go on from those of the members that are kept.
+    #[test]
+    fn a_checkpoint_of_a_history_that_a_repair_has_abandoned_is_not_the_newest_for_its_many_cuts() {
+        let [abandoned, kept]: [StateId; 2] =
+            ["5000-000000000000000a-3-300", "9000-000000000000000a-2050-40"]
+                .map(|name| name.parse().unwrap());
+        assert_eq!(Found(&[]).newest(&[abandoned, kept].into()), Some(kept));
+        assert!(!Found(&[]).has_come_of(abandoned, kept));
+    }
 
     #[test]
     fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {

@@ -29,8 +29,8 @@ pub struct Sources {
     pub damage: BTreeSet<String>,
     /// The other confirmed checkpoints.
     pub others: Vec<StateId>,
-    /// The nodes whose own folder of it has a note of what was saved next.
-    pub noted_on: Vec<SocketAddr>,
+    /// The nodes that have found a note of what was saved after it.
+    pub noted_on: BTreeSet<SocketAddr>,
 }
 
 /// What is asked for.
@@ -166,7 +166,7 @@ pub fn find(
     }
     let others = confirmed.into_iter().filter(|&other| other != state).collect();
     let is_scheduled = folders.iter().any(|(_, it)| it.state == state && it.is_scheduled);
-    let is_noted = |it: &Folder| it.state == state && it.sequel.is_some() && !it.is_in_others;
+    let is_noted = |it: &Folder| it.state == state && it.sequel.is_some();
     Ok(Sources {
         noted_on: folders.iter().filter(|(_, it)| is_noted(it)).map(|&(address, _)| address).collect(),
         unix_milliseconds: crate::catalogue::time_of(state, folders.iter().map(|(_, it)| it)),

@@ -116,14 +116,9 @@ fn founding(count: usize, all: usize) -> String {
 
 fn serving(plan: &Plan, status: &Status, is_empty: bool) -> String {
     let count = status.nodes.len();
-    match safety::restoring(&status.checkpoint, &plan.cluster().in_full().to_string(), "") {
-        Some(restoring)
-            if is_empty
-                && !status.checkpoint.is_own
-                && !farline_admin::has_nothing_to_restore(&plan.cluster()) =>
-        {
-            format!("{count} nodes are serving, with no tables; {restoring}")
-        }
+    let offer = || safety::offer(&status.checkpoint, &plan.cluster(), &plan.cluster().in_full().to_string());
+    match is_empty.then(offer).flatten() {
+        Some(restoring) => format!("{count} nodes are serving, with no tables; {restoring}"),
         _ if is_empty => format!("{count} nodes are serving"),
         _ => format!("{count} nodes are serving, with the cluster's tables"),
     }

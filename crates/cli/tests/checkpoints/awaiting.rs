@@ -1,12 +1,13 @@
 //! A cluster whose records are due back does not pass for an empty one, until an operator says that it is.
 
-use std::process::Child;
+use std::process::{Child, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
-use farline::{Client, Error};
+use farline::{Client, Error, Schema, Type};
 use farline_admin::{Resumer, Stage};
 use farline_config::ClusterName;
-use farline_protocol::map::Configuration;
+use farline_protocol::map::{Configuration, Opened};
 use farline_protocol::model::job::Saved;
 
 use crate::common::{Sandbox, fail, json, succeed, wait_until};
@@ -187,6 +188,58 @@ fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
         }
         fail(&mut lab.farline("restore"), &format!("no node has {last}"));
     }
+}
+
+#[test]
+fn a_restore_is_offered_though_the_store_has_gone_back_to_a_stop_with_no_tables() {
+    let (lab, mut nodes) = serving();
+    succeed(&mut lab.farline("table drop graph"));
+    succeed(&mut lab.farline("stop"));
+    let (_, snapshot) = lab.name().parse::<ClusterName>().unwrap().config_store().read_proven().unwrap();
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    for command in ["table create graph --records 9 label:u64", UPDATE, "stop"] {
+        succeed(&mut lab.farline(command));
+    }
+    amend_the_store(&lab, |stored| *stored = Configuration::from_stored(snapshot.as_ref().unwrap()).unwrap());
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    let status = succeed(&mut lab.farline("status"));
+    succeed(&mut lab.sandbox.farline(status.lines().find_map(|it| it.strip_prefix("  farline ")).unwrap()));
+    assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
+}
+
+#[test]
+fn a_stop_ends_no_node_while_another_set_of_nodes_claims_the_name() {
+    let [(lab, _nodes), (other, _its_nodes)] = [serving(), serving()];
+    let displaced = Arc::new(Opened::first(Arc::new(other.map())));
+    amend_the_store(&lab, |stored| stored.displaced = Some(Arc::clone(&displaced)));
+    fail(&mut lab.farline("stop"), "farline repair --keep");
+    succeed(&mut lab.farline(UPDATE));
+}
+
+/// Six founders would make twice as many shards, and each table takes a slot in every one.
+#[test]
+fn the_nodes_of_a_cluster_that_has_grown_have_room_for_the_checkpoint_of_their_stop() {
+    let lab = Lab { sandbox: Sandbox::new() };
+    succeed(&mut lab.farline("secret"));
+    let start = |node: usize, founders: usize| {
+        let options = format!("--nodes {founders} --machine m{node} --data data-{node} --memory 10MiB");
+        let mut command = lab.farline(&format!("node --agent-threads 1 --history 1MiB {options}"));
+        command.stderr(Stdio::null()).spawn().unwrap()
+    };
+    let mut nodes = await_service(&lab.sandbox, "lab", (0..3).map(|node| start(node, 3)).collect());
+    nodes.extend((3..6).map(|node| start(node, 3)));
+    wait_until("the shards are spread over all", || {
+        let map = lab.map();
+        map.active().count() == 6
+            && !map.is_rebuilding()
+            && map.indexes().all(|it| map.shards_of(it).count() < 36)
+    });
+    let (mut client, schema) = (lab.client(), Schema::new().plain("all", Type::Bytes(4096)));
+    (0..50).for_each(|index| _ = client.create_table(&format!("t{index}"), &schema, 10).unwrap());
+    succeed(&mut lab.farline("stop"));
+    let _nodes = await_service(&lab.sandbox, "lab", (0..6).map(|node| start(node, 6)).collect());
+    succeed(&mut lab.farline("restore"));
+    assert_eq!(lab.client().tables().unwrap().len(), 50);
 }
 
 #[test]

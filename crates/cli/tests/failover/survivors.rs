@@ -206,6 +206,22 @@ fn a_salvage_does_not_take_a_map_that_another_change_has_opened_for_its_own() {
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
 }
 
+/// The next cluster would take updates while those two served the old records.
+#[test]
+fn a_stop_ends_no_node_while_those_that_were_passed_over_may_still_serve() {
+    let cluster = cluster_with(Plan { nodes: 3, ..Plan::default() });
+    updated_tally(&mut patient_client(&cluster), 100);
+    let (name, members) = (cluster.name().to_owned(), map(cluster.name()).members);
+    let (sleeper, gone) = members.split_first().unwrap();
+    stop(sleeper.pid);
+    wait_until("two machines are left", || !map(&name).makes_cuts());
+    gone.iter().for_each(|member| stop(member.pid));
+    signal(sleeper.pid, Signal::CONT);
+    wait_until("it has taken over", || !map(&name).unsealed.is_empty());
+    fail(farline(&cluster).arg("stop"), "no node was ended, since nodes that were passed over");
+    kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
+}
+
 /// An operator starts new nodes and then asks, so the question meets the maps that take them in.
 #[test]
 fn a_change_of_map_is_no_reason_to_say_that_there_is_nothing_to_salvage() {

@@ -205,7 +205,7 @@ impl CheckpointStore {
                         data.map(|data| data.note_sequel(Saved::NoTables, |it| states.contains(&it)))
                             .transpose()?;
                     }
-                    Job::ForgetSequel(state) => required(data)?.forget_sequel(state)?,
+                    Job::ForgetSequel(state) => data.map_or(Ok(()), |data| data.forget_sequel(state))?,
                     Job::Supersede { state, copies, uncounted, retention } => {
                         required(data)?.supersede(state, copies, &uncounted, &retention)?
                     }

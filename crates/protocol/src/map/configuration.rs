@@ -211,9 +211,10 @@ impl Configuration {
     pub fn open_first_map(&mut self, cluster: u64) {
         self.proposed = self.proposed.next();
         let founders = std::mem::take(&mut self.founders);
-        let map = match self.founding.take() {
-            Some(founding) => founding.draw(self.proposed, founders),
-            None => Map::first(cluster, self.proposed, founders),
+        let map = match (self.founding.take(), self.stopped.as_ref().and_then(|it| it.shards)) {
+            (Some(founding), _) => founding.draw(self.proposed, founders),
+            (None, Some(shards)) => Map::first_with_shards(cluster, self.proposed, shards, founders),
+            (None, None) => Map::first(cluster, self.proposed, founders),
         };
         let lineage = Lineage::after(&self.given_up);
         self.opened = Some(Arc::new(Opened { lineage, ..Opened::first(Arc::new(map)) }));

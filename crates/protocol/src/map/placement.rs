@@ -324,6 +324,7 @@ struct Load {
 struct Loads {
     members: Vec<Load>,
     fair_share: usize,
+    saved_shard_bytes: u64,
     /// Every update waits for the last of the spares, so one is given so many shards before another is given any.
     shards_per_spare: usize,
     active: Vec<MemberIndex>,
@@ -376,6 +377,7 @@ impl Loads {
         Loads {
             members,
             fair_share,
+            saved_shard_bytes,
             shards_per_spare: if is_large { (fair_share / REPLICAS_PER_SPARED_SHARD).max(1) } else { 1 },
             active: map.active().collect(),
             random: fastrand::Rng::with_seed(map.cluster ^ u64::from(map.epoch.0)),
@@ -536,8 +538,38 @@ impl Loads {
             map.shard_ids().for_each(|shard| self.even_out(map, shard, None));
         }
         if !map.is_rebuilding() {
+            map.indexes().for_each(|member| self.make_room_for_the_checkpoint(map, member));
+        }
+        if !map.is_rebuilding() {
             while let Some((shard, from, to)) = map.move_from_a_pair(|it| self.can_take_more(it)) {
                 self.plan_move(map, shard, from, to);
+            }
+        }
+    }
+
+    /// The members that have too little may have all the shards of one that has too many for its part of the checkpoint. A
+    /// replica then goes to one that has just enough, and the next map evens that out. It never comes back, since it goes
+    /// only to more memory, and leaves the shares as even as they were.
+    fn make_room_for_the_checkpoint(&mut self, map: &mut Map, from: MemberIndex) {
+        let (shards, memory_bytes) =
+            (Vec::from_iter(map.shards_of(from)), map.members[from.index()].memory_bytes);
+        if self.saved_shard_bytes.saturating_mul(shards.len() as u64) <= memory_bytes {
+            return;
+        }
+        let held = self.members[from.index()].replicas;
+        for shard in shards {
+            let others: Vec<_> = map.staying(shard).filter(|&member| member != from).collect();
+            let suits = |member: &Member, load: Load| {
+                member.memory_bytes > memory_bytes
+                    && load.replicas < held
+                    && !(member.draining
+                        || load.is_late
+                        || map.would_give_two_machines_every_shard(shard, member))
+            };
+            if map.placement(shard).followers.is_empty()
+                && let Some(to) = self.copier(map, shard, &others, suits)
+            {
+                return self.plan_move(map, shard, from, to);
             }
         }
     }

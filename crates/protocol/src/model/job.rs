@@ -67,15 +67,17 @@ impl StateId {
         (self.history ^ number).trailing_zeros() >= CLUSTER_BITS
     }
 
-    /// Its place among the states of one cluster. An epoch that makes no cuts may have several with one cut.
-    fn rank(self) -> (CutNumber, Epoch, u64) {
-        (self.cut, self.epoch, self.unix_milliseconds)
+    /// Whether it can have come no later than another state of its cluster. An epoch that makes no cuts may have several
+    /// with one cut. If the cuts and the epochs disagree, a repair has abandoned one of the two histories.
+    fn is_no_later_than(self, other: StateId) -> bool {
+        let rank = |it: StateId| (it.cut, it.epoch, it.unix_milliseconds);
+        self.epoch <= other.epoch && rank(self) <= rank(other)
     }
 
     /// Whether this state is known to be older than `later`, given what that one's cluster had been `restored_from`.
     /// A restore may have given it up in between. No state precedes itself, and no two each other.
     pub fn precedes(self, later: StateId, restored_from: Option<StateId>) -> bool {
-        let is_not_after = |other: StateId| self.is_of_cluster(other.history) && self.rank() <= other.rank();
+        let is_not_after = |other: StateId| self.is_of_cluster(other.history) && self.is_no_later_than(other);
         self != later && (is_not_after(later) || restored_from.is_some_and(is_not_after))
     }
 
@@ -98,7 +100,7 @@ impl StateId {
 
     /// Whether `earlier` led to this state or to one of its [`origins`](Self::origins), with no restore in between.
     pub fn has_come_of(self, earlier: StateId, origins: &BTreeSet<StateId>) -> bool {
-        let leads_to = |other: &StateId| earlier.history == other.history && earlier.rank() <= other.rank();
+        let leads_to = |other: &StateId| earlier.history == other.history && earlier.is_no_later_than(*other);
         earlier != self && (leads_to(&self) || origins.iter().any(leads_to))
     }
 }

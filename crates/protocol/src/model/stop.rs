@@ -48,6 +48,9 @@ pub struct Bequest {
     pub checkpoint: Option<String>,
     /// How many members ended.
     pub nodes: usize,
+    /// How many shards the next cluster is to have, if the checkpoint would not fit in the usual number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shards: Option<u16>,
 }
 
 impl Bequest {

@@ -80,6 +80,16 @@ fn follow_with(
     roll: Roll,
     has_finished: impl Fn(MemberIndex, ShardId) -> bool,
 ) -> Option<Map> {
+    follow_after_saving((shard_bytes, 0), old, roll, has_finished)
+}
+
+/// The same, after a checkpoint of tables of the second size.
+fn follow_after_saving(
+    (shard_bytes, saved_shard_bytes): (u64, u64),
+    old: &Map,
+    roll: Roll,
+    has_finished: impl Fn(MemberIndex, ShardId) -> bool,
+) -> Option<Map> {
     let takes_part = |index: MemberIndex| {
         roll.iter().any(|(member, cause)| member.id == old.members[index.index()].id && cause.is_none())
     };
@@ -106,7 +116,7 @@ fn follow_with(
         members: roll.into_iter().map(standing).collect(),
         late: Vec::new(),
         shard_bytes,
-        saved_shard_bytes: 0,
+        saved_shard_bytes,
         floor: old.began,
     };
     let map = succession.draw();
