@@ -10,7 +10,7 @@ use farline_config::ClusterName;
 use farline_protocol::map::{Configuration, Opened};
 use farline_protocol::model::job::Saved;
 
-use crate::common::{Sandbox, fail, json, succeed, wait_until};
+use crate::common::{Sandbox, fail, fail_midway, json, succeed, wait_until};
 use crate::lab::Lab;
 use crate::stopping::{await_service, spawn_nodes, start_nodes};
 
@@ -212,7 +212,7 @@ fn a_stop_ends_no_node_while_another_set_of_nodes_claims_the_name() {
     let [(lab, _nodes), (other, _its_nodes)] = [serving(), serving()];
     let displaced = Arc::new(Opened::first(Arc::new(other.map())));
     amend_the_store(&lab, |stored| stored.displaced = Some(Arc::clone(&displaced)));
-    fail(&mut lab.farline("stop"), "farline repair --keep");
+    fail_midway(&mut lab.farline("stop"), "farline repair --keep");
     succeed(&mut lab.farline(UPDATE));
 }
 

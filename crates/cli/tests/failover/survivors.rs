@@ -218,7 +218,10 @@ fn a_stop_ends_no_node_while_those_that_were_passed_over_may_still_serve() {
     gone.iter().for_each(|member| stop(member.pid));
     signal(sleeper.pid, Signal::CONT);
     wait_until("it has taken over", || !map(&name).unsealed.is_empty());
-    fail(farline(&cluster).arg("stop"), "no node was ended, since nodes that were passed over");
+    crate::common::fail_midway(
+        farline(&cluster).arg("stop"),
+        "no node was ended, since nodes that were passed over",
+    );
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
 }
 
