@@ -18,3 +18,5 @@ A test found it, and a tester narrowed it down: `the_largest_schemas_are_restore
 
 **The fix first broke another.** It connected the loaders from the job's own thread, and connecting starts a thread. So a node that could start only one had none left for the loader, as `a_restore_goes_on_with_the_loaders_that_it_can_start` showed.
 Each loader now connects in its own thread again, and tells the job whether to start a further one.
+
+**A longer wait for the last order does not help.** Nine nodes shared one core with 8 to 12 busy loops, and the restore ended with status 4 after about 60 s. A build that repeated the last order for 150 s failed in both of two runs, before it had come to that order. So the time runs out in the first order or in the loaders, while the starved nodes keep changing their map. With two loops the restore took 16 s, and with 18 or more it was refused before it had changed anything. `checks/known/starved-restore.py` is expected to fail.

@@ -21,6 +21,9 @@ use std::sync::Arc;
 pub const UNKNOWN_TABLES: &str = "unknown-tables-lost-in-salvage";
 /// More cuts than months of work could make.
 pub const CUTS_LEAPT: u64 = 1 << 44;
+/// How many table ids and incarnations are left out for each era that the epochs have passed.
+const TABLES_PER_ERA: u32 = 1 << 14;
+const INCARNATIONS_PER_ERA: u64 = 1 << 20;
 
 /// Which tables a snapshot's older versions are kept for, and in which ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +136,8 @@ pub enum Event {
     RulingsTaken(WriterId, BatchNumber),
     /// The batches of this cut change no record, as when all their updates were refused. Nor has any since that cut.
     UnchangedSince(CutNumber),
+    /// The epochs have come to this era, and the ids of tables and writers go on from these. It is a cut's first event.
+    Leap(u32, TableId, Incarnation),
 }
 
 impl Event {
@@ -212,6 +217,8 @@ pub struct Metadata {
     pub sessions: BTreeMap<WriterId, (Incarnation, SessionOutcome)>,
     /// The number of the next writer to join.
     pub next_incarnation: Incarnation,
+    /// The era for which those two have last leapt.
+    pub era: u32,
     /// Evicted writers, which may wake and ask.
     pub departed: Departed,
     /// The checkpoint that the cluster was last restored from.
@@ -244,6 +251,7 @@ impl Metadata {
             next_table: TableId(FIRST_TABLE.0 + (cluster >> 34) as u32),
             sessions: BTreeMap::new(),
             next_incarnation: Incarnation(1),
+            era: 0,
             departed: Departed::default(),
             restored_from: None,
             last_restore: None,
@@ -298,6 +306,15 @@ impl Metadata {
             metadata.tables.insert(shape.table, Arc::new(TableEntry { spec, shape, since: metadata.cut }));
         }
         (!metadata.next_incarnation.is_combiner()).then_some(metadata)
+    }
+
+    /// C10: the epochs leap to a later era when the configuration store has been in doubt. A history that an operator has
+    /// then abandoned may have given out the next ids, and its clients may still hold them. So those leap too.
+    pub(crate) fn leap_to(&self, era: u32) -> Option<Event> {
+        let eras = era.checked_sub(self.era).filter(|&eras| eras > 0)?;
+        let table = TableId(self.next_table.0.checked_add(eras.checked_mul(TABLES_PER_ERA)?)?);
+        let writer = Incarnation(self.next_incarnation.0 + u64::from(eras) * INCARNATIONS_PER_ERA);
+        (writer < Incarnation::combiner(Epoch(0))).then_some(Event::Leap(era, table, writer))
     }
 
     /// The memory that one replica of one shard takes, over all tables.
@@ -456,6 +473,9 @@ impl Metadata {
                 }
             }
             Event::PinSlots(_) => {}
+            &Event::Leap(era, table, writer) => {
+                (self.era, self.next_table, self.next_incarnation) = (era, table, writer)
+            }
             Event::UnchangedSince(cut) => self.last_change = *cut,
             &Event::RulingsTaken(writer_id, batch) => {
                 self.sessions

@@ -200,6 +200,11 @@ impl Metadata {
             Event::Rename(table, _) | Event::Installed(table, _) => {
                 !exists.contains_key(&table) && self.tables.contains_key(&table)
             }
+            Event::Leap(era, table, writer) => {
+                let is_first = (next_table, next_incarnation) == (self.next_table, self.next_incarnation);
+                (next_table, next_incarnation) = (table, writer);
+                is_first && self.leap_to(era).as_ref() == Some(event)
+            }
             Event::UnchangedSince(cut) => cut <= self.cut,
             Event::Restoring(..)
             | Event::Decided(..)

@@ -17,6 +17,7 @@ use super::applier::Applier;
 use super::arbiter::Arbiter;
 use super::combiner::Combiner;
 use crate::Time;
+use crate::map::LEAP;
 use crate::map::Opened;
 use crate::model::ids::CutNumber;
 use crate::model::limits::COMBINER_ID;
@@ -209,6 +210,9 @@ impl Sequencer {
     fn open_next(&mut self, shared: &mut Shared, role: &Role) -> Option<OpenCut> {
         let is_first = self.is_before_first_cut(role);
         let mut draft = Draft::new(role, &mut self.metadata, &mut self.combiner, &mut self.arbiter, is_first);
+        if is_first && let Some(leap) = draft.metadata.leap_to(role.map.epoch.0 / LEAP) {
+            draft.record(leap);
+        }
         self.sessions.take_batches(shared, &mut draft);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
