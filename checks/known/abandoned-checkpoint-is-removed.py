@@ -1,7 +1,9 @@
-"""Later checkpoints remove the only one of a history that a repair has abandoned, though they have not come of it.
+"""Later checkpoints remove the only one of a history that a repair has abandoned, though they have not come
+of it.
 
-Two nodes are paused while the third goes on with two new ones, and takes a checkpoint. Those three and etcd are lost, and
-the operator says so. The history that is kept then makes more cuts than the other had. In the control it makes none.
+Two nodes are paused while the third goes on with two new ones, and takes a checkpoint. Those three and etcd
+are lost, and the operator says so. The history that is kept then makes more cuts than the other had. In the
+control it makes none.
 """
 
 import shutil

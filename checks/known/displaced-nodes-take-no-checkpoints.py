@@ -1,5 +1,5 @@
-"""While etcd names a second, empty cluster, the nodes that have the records take no scheduled checkpoint, and report no
-failure. The control starts no second cluster.
+"""While etcd names a second, empty cluster, the nodes that have the records take no scheduled checkpoint,
+and report no failure. The control starts no second cluster.
 """
 
 import shutil

@@ -1,4 +1,5 @@
-"""A cluster of `farline up` grows from three nodes to six, and is stopped. Six nodes of `up` then refuse its checkpoint.
+"""A cluster of `farline up` grows from three nodes to six, and is stopped. Six nodes of `up` then refuse
+its checkpoint.
 
 With --control it is founded with all six, and takes as many tables as fit.
 """

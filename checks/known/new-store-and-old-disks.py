@@ -1,4 +1,5 @@
-"""The store is new, and every disk in reach was away when the last checkpoint was taken. A plain restore takes an older one.
+"""The store is new, and every disk in reach was away when the last checkpoint was taken. A plain restore
+takes an older one.
 
 With --control the disks stay in place, and only the last checkpoint's folders go.
 """

@@ -1,4 +1,5 @@
-"""Release 0.2.0 has stopped a cluster, started it again, and stopped it before it was restored. A plain restore is refused.
+"""Release 0.2.0 has stopped a cluster, started it again, and stopped it before it was restored. A plain
+restore is refused.
 
 The store is given the value that 0.2.0 leaves then. With --control this release does the same in its place.
 """

@@ -1,4 +1,5 @@
-"""Nine nodes share one core with ten busy loops, and restore 4 MB of schemas. The restore times out, with status 4.
+"""Nine nodes share one core with ten busy loops, and restore 4 MB of schemas. The restore times out, with
+status 4.
 
 With --control there are no loops.
 """
