@@ -202,12 +202,15 @@ def narrow_link(lab, two, mbit):
     lab.whole(4 - two)
 
 
-@scenario("narrow-link-no-room", memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
-def narrow_link_no_room(lab):
+@scenario("narrow-link-no-room-60", 60, 0, memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
+@scenario("narrow-link-no-room-60-paused", 60, 1, memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
+@scenario("narrow-link-no-room-paused", 8, 1, memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
+@scenario("narrow-link-no-room", 8, 0, memory_mib=112, log_mib=1, exports=False, hasty=False, standard=False, envelope=False)
+def narrow_link_no_room(lab, mbit, pause_seconds):
     """A member's link falls to 8 Mbit/s. The tables do not fit on the four others, and the logs are small."""
     host = lab.order[2]
     with lab.excused(clients=on(host)):
-        lab.narrow(host, 8), sleep(25), lab.narrow(host, None)
+        lab.narrow(host, mbit), sleep(3), lab.pause([host] * bool(pause_seconds), pause_seconds), sleep(22), lab.narrow(host, None)
     lab.whole()
 
 

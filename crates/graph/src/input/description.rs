@@ -127,6 +127,7 @@ impl Description {
             place: sample.place(),
             titles,
             columns: dialect.columns,
+            doubtful_count: dialect.doubtful_count,
             has_weights: Outline::shows_weights(&body, dialect.columns).filter(|_| !reading.has_attributes()),
         });
         Ok(Fit { dialect, opening, outline })
