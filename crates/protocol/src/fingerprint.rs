@@ -112,6 +112,7 @@ const FINGERPRINTS: &[&str] = &[
     "71432763690fceb4",
     "2b0a786e72e9872c",
     "38f5023eb041b960",
+    "474c2d75dfcc66ee",
 ];
 
 #[test]
