@@ -64,6 +64,17 @@ fn its_loop_that_forgets_first_does_each_task_once() {
     }
 }
 
+/// The finished queue is the present stage's, as in a loop that gives each stage's queue its own name.
+#[test]
+fn its_finished_queue_may_be_forgotten_behind_the_next_commit() {
+    let (_sandbox, _cluster, ref mut client) = restored("loops");
+    let ended = Group::open(client, "between", Some(0)).unwrap().run(client, |group, client, _| {
+        let task = group.claim(client, "tasks", 4)?;
+        group.commit(client, 2, &[]).and_then(|()| group.forget(client, "tasks")).map(|()| task)
+    });
+    assert_eq!(ended.unwrap(), Some(None));
+}
+
 #[test]
 fn its_group_leaves_nothing_to_a_new_one_if_its_removal_is_cut_short() {
     let (_sandbox, _cluster, ref mut client) = restored("disk");
