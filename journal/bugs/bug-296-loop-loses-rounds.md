@@ -39,7 +39,7 @@ lengths of a stage, one or two members, and up to three changes for each. The se
 | | Right | Refused | Wrong with no error |
 | --- | --- | --- | --- |
 | The second fix | 833 | 467 | 200 |
-| This one | RIGHT | REFUSED | WRONG |
+| This one | 609 | 817 | 74 |
 
 All that still end wrong belong to the first two pairs below. The test lets just those pass, and `checks/known` has a row for each pair.
 

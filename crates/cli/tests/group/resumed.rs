@@ -153,3 +153,19 @@ fn a_queue_whose_count_comes_from_its_results_is_refused_before_a_further_task_h
     assert!(work().unwrap_err().to_string().contains("cannot go on"));
     assert_eq!(counts(client, &table), [1, 0]);
 }
+
+#[test]
+fn a_loop_that_ends_on_its_results_counts_though_it_closes_at_once() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
+    for enough in [2, 4] {
+        group.join(client).unwrap();
+        while counts(client, &table)[0] < enough {
+            sweep(group, client, field, 2, 3);
+            group.forget(client, "q").unwrap();
+        }
+    }
+    group.close(client).unwrap();
+    assert_eq!(counts(client, &table), [4; 2]);
+}

@@ -221,8 +221,8 @@ impl Group {
             return call(self, client);
         }
         if let (Some(trace), Some(session)) = (client.take_trace(false), &mut self.session) {
-            let Following { retries, plain, .. } = &mut session.following;
-            retries.values_mut().for_each(|retry| retry.absorb(&trace, true));
+            let Following { retries, ended, plain, .. } = &mut session.following;
+            retries.values_mut().chain(ended.values_mut()).for_each(|retry| retry.absorb(&trace, true));
             *plain = trace.merge(plain);
         }
         let result = call(self, client);
