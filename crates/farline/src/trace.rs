@@ -1,7 +1,7 @@
 //! For a group: which records a program reads and changes between the group's calls. That tells whether a stage which is
 //! done again can have learnt how far it had come.
 
-use crate::{Client, Update};
+use crate::{Client, Table, Update};
 use farline_protocol::model::ids::TableId;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Change, Step};
@@ -18,8 +18,9 @@ const WHOLE_RECORD: Range<usize> = 0..usize::MAX;
 pub struct Trace {
     pub reads: Touched,
     pub changes: Touched,
-    /// What was overwritten by updates with no condition.
+    /// What was overwritten by updates with no condition, and which of that with zeros.
     pub sets: Touched,
+    pub zeros: Touched,
 }
 
 /// The records, by their table and by the first and the end of the bytes that were touched in them.
@@ -28,7 +29,7 @@ pub struct Trace {
 pub struct Touched(BTreeMap<(TableId, usize, usize), BTreeSet<Place>>);
 
 impl Touched {
-    fn add(&mut self, place: Place, bytes: Range<usize>) {
+    pub(crate) fn add(&mut self, place: Place, bytes: Range<usize>) {
         let places = self.0.entry((place.table(), bytes.start, bytes.end)).or_default();
         if places.len() <= FEW_MAX {
             places.insert(place);
@@ -56,6 +57,15 @@ impl Touched {
         })
     }
 
+    /// Takes out what lies in tables that were made after this one.
+    pub fn split_off_newer(&mut self, table: &Table) -> Touched {
+        Touched(self.0.split_off(&(table.shape().table, usize::MAX, 0)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The fields that were touched in only a few records.
     pub fn few(&self) -> Touched {
         Touched(self.0.clone().into_iter().filter(|it| it.1.len() <= FEW_MAX).collect())
@@ -73,6 +83,7 @@ impl Trace {
         self.reads.merge(&other.reads);
         self.changes.merge(&other.changes);
         self.sets.merge(&other.sets);
+        self.zeros.merge(&other.zeros);
         self
     }
 
@@ -82,9 +93,10 @@ impl Trace {
 
     /// Conditions count as reads. So do all the steps of an update that `fetches` any value.
     pub(crate) fn note_steps(&mut self, steps: impl Iterator<Item = Step>, fetches: bool) {
-        let (mut sets, mut has_conditions) = (Touched::default(), false);
+        let (mut sets, mut zeros, mut has_conditions) = (Touched::default(), Touched::default(), false);
         for step in steps {
             match step.change() {
+                Some(Change::Set) if step.operand == 0 => zeros.add(step.place, step.span.range()),
                 Some(Change::Set) => sets.add(step.place, step.span.range()),
                 Some(_) => self.changes.add(step.place, step.span.range()),
                 None => has_conditions = true,
@@ -93,10 +105,20 @@ impl Trace {
                 self.reads.add(step.place, step.span.range());
             }
         }
+        sets.merge(&zeros);
         self.changes.merge(&sets);
         if !has_conditions {
             self.sets.merge(&sets);
+            self.zeros.merge(&zeros);
         }
+    }
+}
+
+impl Update {
+    /// For a group: whether it would have more effect if it happened twice.
+    #[doc(hidden)]
+    pub fn has_additions(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.change(), Some(Change::AddInteger | Change::AddFloat)))
     }
 }
 

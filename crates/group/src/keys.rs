@@ -29,7 +29,6 @@ impl Group {
         update.blank_receipts();
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
-        session.following.note_apply(update);
         session.forgetting.has_applied = true;
         let (guard, hash) = (session.generation.record_of(session.rank), XxHash3_128::oneshot(key).max(1));
         let once = Once {
@@ -43,6 +42,7 @@ impl Group {
             // To make a ledger changes nothing of the caller's.
             let (level, mut entry) = self.find_entry(client, guard, hash).map_err(Error::harmless)?;
             if let Some(applied) = self.key_levels[level].carry_out(client, &mut entry, &once)? {
+                self.session.iter_mut().for_each(|it| it.following.note_apply(update, applied));
                 return Ok(applied);
             }
         }

@@ -33,6 +33,8 @@ pub struct Evidence {
     pub has_differed: bool,
     /// Whether the first turn had more tasks than before, so that the further ones have happened.
     pub has_grown: bool,
+    /// Whether a stage that began with `forget` had a task left out that names other records than before.
+    pub has_other_tasks: bool,
     /// What it has read at all, before its first turn, and between that and the second.
     pub read: Touched,
     pub read_first: Touched,
@@ -41,7 +43,7 @@ pub struct Evidence {
     pub changed: Changes,
     /// By plain and keyed updates, from then on.
     pub changed_last: Touched,
-    /// What the left-out updates change, and what plain updates have changed before the last of them.
+    /// What the left-out updates would have changed, and what plain updates have changed before the last of them.
     pub left_out: Touched,
     pub overwritten: Touched,
 }
@@ -66,6 +68,7 @@ impl Evidence {
         self.has_forgotten |= other.has_forgotten;
         self.has_left_out |= other.has_left_out;
         self.has_differed |= other.has_differed;
+        self.has_other_tasks |= other.has_other_tasks;
         self.has_grown |= other.has_grown;
         self.read.merge(&other.read);
         self.read_first.merge(&other.read_first);
@@ -93,7 +96,7 @@ impl Evidence {
         let Changes { results, others } = &self.changed;
         let began_blind = self.began_blind();
         let is_wiped = self.overwritten.meets(&self.left_out);
-        if self.has_grown && !began_blind || self.read.meets(&others.few()) {
+        if (self.has_grown || self.has_other_tasks) && !began_blind || self.read.meets(&others.few()) {
             return false;
         }
         let has_moved_on =
@@ -101,6 +104,6 @@ impl Evidence {
         let is_repeat = if last.number == 0 { !has_moved_on } else { began_blind && !self.has_differed };
         let has_converged = !last.has_changes && self.read.meets(results);
         let ends_on_results = self.read_second.meets(results) && last.read_behind.meets(results);
-        is_repeat && !is_wiped || has_converged || ends_on_results && !(is_wiped && last.has_left_out)
+        (is_repeat || ends_on_results) && !is_wiped || has_converged
     }
 }

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use farline::{Client, Result, Trace, Update};
+use farline::{Client, Result, Table, Touched, Trace, Update};
 
 use super::evidence::{Changes, Evidence, Turn};
 use super::resuming::{other_turns, refuse};
 use super::stored::Use;
 use crate::Group;
+use crate::ledger::Applied;
 use crate::meeting::{Session, call};
 use crate::tables::Tables;
 
@@ -17,6 +18,7 @@ use crate::tables::Tables;
 struct Retry {
     /// The last turn that they had begun.
     reached: u32,
+    was_forgotten: bool,
     /// Whether they had finished the first turn, and not forgotten it. Then this try gets none of its tasks.
     is_skipped: bool,
     is_behind_turn: bool,
@@ -49,6 +51,10 @@ pub struct Following {
     pub has_noted_left_out: bool,
 }
 
+fn names_other_records(digest: u64, former: Option<u64>) -> bool {
+    former.is_some_and(|former| former >> 32 != digest >> 32)
+}
+
 impl Retry {
     fn enter(&mut self, number: u32) {
         if self.evidence.last.as_ref().is_none_or(|it| it.number < number) {
@@ -61,13 +67,13 @@ impl Retry {
         }
     }
 
-    fn absorb(&mut self, Trace { reads, changes, .. }: &Trace, is_plain: bool) {
+    fn absorb(&mut self, Trace { reads, changes, .. }: &Trace, overwritten: &Touched) {
         let evidence = &mut self.evidence;
         evidence.read.merge(reads);
         self.since.others.merge(changes);
         let ended = evidence.last.as_ref().map_or(0, |it| it.number + u32::from(self.is_behind_turn));
-        if is_plain && ended <= self.reached {
-            evidence.overwritten.merge(changes);
+        if ended <= self.reached {
+            evidence.overwritten.merge(overwritten);
         }
         match &mut evidence.last {
             None => evidence.read_first.merge(reads),
@@ -91,7 +97,10 @@ impl Following {
         let has_left_out = self.has_noted_left_out && reached > 0;
         let evidence = Evidence { has_left_out, has_forgotten: !was_forgotten, ..Evidence::default() };
         let is_skipped = !was_forgotten && last.is_finished;
-        self.retries.insert(last.name.clone(), Retry { reached, is_skipped, evidence, ..Retry::default() });
+        self.retries.insert(
+            last.name.clone(),
+            Retry { reached, was_forgotten, is_skipped, evidence, ..Retry::default() },
+        );
     }
 
     pub fn is_tracing(&self) -> bool {
@@ -102,17 +111,33 @@ impl Following {
         self.retries.contains_key(name)
     }
 
-    /// Whether this try has reset all that `update` changes, without reading it first. Then nothing is left of that
-    /// update in any earlier try, and it is due whichever turn the loop means.
-    pub fn has_reset(&self, update: &Update) -> bool {
-        let changes = Trace::of(update).changes;
-        !update.is_empty() && self.plain.sets.covers(&changes) && !self.plain.reads.meets(&changes)
+    /// Whether an update is due though its task was finished before. `guard` is as old as this try.
+    pub fn is_due_again(
+        &self,
+        name: &str,
+        (update, digest): (&Update, u64),
+        former: Option<u64>,
+        guard: &Table,
+    ) -> bool {
+        let (Trace { reads, sets, zeros, .. }, mut changes) = (&self.plain, Trace::of(update).changes);
+        if changes.is_empty() {
+            return false;
+        }
+        changes.split_off_newer(guard);
+        // Then nothing is left of any earlier try, whichever turn the loop means.
+        let is_reset = zeros.covers(&changes) || sets.covers(&changes) && !reads.meets(&changes);
+        let is_afresh = self.retries.get(name).is_some_and(|it| !it.was_forgotten);
+        is_reset || is_afresh && names_other_records(digest, former) && !update.has_additions()
     }
 
-    pub fn note_apply(&mut self, update: &Update) {
+    pub fn note_apply(&mut self, update: &Update, applied: Applied) {
         if self.is_tracing() {
-            let trace = Trace::of(update);
-            self.retries.values_mut().for_each(|retry| retry.absorb(&trace, false));
+            let (trace, nothing) = (Trace::of(update), Touched::default());
+            let overwritten = if applied == Applied::Now { &trace.sets } else { &nothing };
+            self.retries.values_mut().for_each(|retry| retry.absorb(&trace, overwritten));
+            if applied == Applied::Now {
+                self.plain = std::mem::take(&mut self.plain).merge(&trace);
+            }
         }
     }
 
@@ -123,22 +148,28 @@ impl Following {
         name: &str,
         (update, digest): (&Update, u64),
         past: Past,
+        guard: &Table,
     ) -> Result<bool> {
         if !self.is_tracing() {
             return Ok(false);
         }
         let Trace { reads, changes, .. } = Trace::of(update);
         self.retries.values_mut().for_each(|retry| retry.since.results.merge(&changes));
-        let Some(Retry { evidence, .. }) = self.retries.get_mut(name) else { return Ok(false) };
+        let Some(Retry { evidence, was_forgotten, .. }) = self.retries.get_mut(name) else {
+            return Ok(false);
+        };
         let turn = evidence.last.as_mut().expect("a task has been claimed");
-        let is_left_out = matches!(past, Past::Finished(_));
-        if (!turn.has_changes || is_left_out && !turn.has_left_out) && client.would_change(update)? {
-            turn.has_changes = true;
-            turn.has_left_out |= is_left_out;
-        }
         if let Past::Finished(former) = past {
+            let mut effects = client.effects(update)?;
+            turn.has_left_out |= !effects.is_empty();
+            turn.has_changes |= turn.has_left_out;
             evidence.has_differed |= former.is_some_and(|former| former != digest);
-            evidence.left_out.merge(&changes);
+            evidence.has_other_tasks |=
+                !*was_forgotten && !effects.is_empty() && names_other_records(digest, former);
+            evidence.left_out.merge(&effects);
+            evidence.overwritten.merge(&effects.split_off_newer(guard));
+        } else if !turn.has_changes {
+            turn.has_changes = !client.effects(update)?.is_empty();
         }
         evidence.has_left_out |= turn.has_left_out;
         evidence.read.merge(&reads);
@@ -222,8 +253,11 @@ impl Group {
         }
         if let (Some(trace), Some(session)) = (client.take_trace(false), &mut self.session) {
             let Following { retries, ended, plain, .. } = &mut session.following;
-            retries.values_mut().chain(ended.values_mut()).for_each(|retry| retry.absorb(&trace, true));
-            *plain = trace.merge(plain);
+            retries
+                .values_mut()
+                .chain(ended.values_mut())
+                .for_each(|retry| retry.absorb(&trace, &trace.changes));
+            *plain = std::mem::take(plain).merge(&trace);
         }
         let result = call(self, client);
         client.take_trace(self.session.as_ref().is_some_and(|it| it.following.is_tracing()));

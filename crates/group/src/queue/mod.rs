@@ -226,12 +226,14 @@ impl Group {
         };
         let (entry, nothing, mut finally) =
             (held.as_mut().expect("it is held"), Update::new(), Update::new());
-        let has_happened = (entry.has_happened || stored.is_stand_in)
-            && !(update.fits_with(OWN_STEPS_MAX) && session.following.has_reset(update));
         *has_failed = true;
         let (digest, former) = (client.digest(update)?, entry.has_happened.then_some(entry.fingerprint));
+        let table = &session.generation.guard;
+        let has_happened = (entry.has_happened || stored.is_stand_in)
+            && !(update.fits_with(OWN_STEPS_MAX)
+                && session.following.is_due_again(queue, (update, digest), former, table));
         let past = if has_happened { Past::Finished(former) } else { Past::Unfinished };
-        if session.following.note_finish(client, queue, (update, digest), past)? {
+        if session.following.note_finish(client, queue, (update, digest), past, table)? {
             resuming::note_left_out(client, &tables, session.commits).map_err(Error::harmless)?;
             session.following.has_noted_left_out = true;
         }
