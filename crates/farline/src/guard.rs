@@ -4,7 +4,7 @@
 //! lifted is its *term*, and work that began in a term that is over is refused here, before it could get a later guard.
 
 use crate::threads::Threads;
-use crate::{Client, Error, Field, Handover, Result, Table, Thread, Trace, Update};
+use crate::{Client, Error, Field, Handover, Result, Table, Thread, Update};
 use farline_protocol::Time;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{STEPS_MAX, Step};
@@ -40,7 +40,6 @@ pub(crate) struct Guard {
     threads: Threads,
     /// Of the present call, if a binding has said.
     origin: Option<Origin>,
-    pub trace: Option<Trace>,
 }
 
 impl Guard {
@@ -122,7 +121,7 @@ impl Client {
             Some(began) => guard.end_term(began..now),
             None => guard.threads.enter(),
         }
-        (guard.holder, guard.trace) = (Arc::downgrade(holder), None);
+        guard.holder = Arc::downgrade(holder);
         // The rest of this call is the first work of the new term.
         (guard.origin, self.call_began) = (None, None);
         Ok(())
@@ -131,7 +130,7 @@ impl Client {
     /// For a group: as [`clear_guard`](Self::clear_guard). If it `has_finished` in this term, nobody does that work again, and it may go on.
     #[doc(hidden)]
     pub fn lift_guard(&mut self, has_finished: bool) {
-        (self.guard.step, self.guard.trace) = (None, None);
+        self.guard.step = None;
         self.late_answers.completers.clear();
         self.connection.driver().results.guard_table = None;
         if let Some(began) = self.guard.term_began.take().filter(|_| !has_finished) {

@@ -59,9 +59,6 @@ struct Intake<'a> {
 impl Intake<'_> {
     #[inline]
     fn take_steps(&mut self, token: Token, steps: &[Step], receipts: &[Receipt]) {
-        if let Some(trace) = &mut self.guard.trace {
-            trace.note_steps(steps.iter().copied(), !receipts.is_empty());
-        }
         let steps = self.guard.sign(steps, self.now);
         self.driver.engine.update_fetching(token, self.time.clone(), &steps, self.guard.place(), receipts);
     }
@@ -70,9 +67,6 @@ impl Intake<'_> {
     fn take_filled(&mut self, token: Token, update: Filled) {
         if self.guard.is_due(self.now) {
             return self.take_steps(token, &Vec::from_iter(update.steps()), update.receipts);
-        }
-        if let Some(trace) = &mut self.guard.trace {
-            trace.note_steps(update.steps(), !update.receipts.is_empty());
         }
         self.driver.engine.update_filled(token, self.time.clone(), update, self.guard.place());
     }
@@ -160,9 +154,6 @@ impl Client {
         let options = ReadOptions { at: at.map(|at| at.0), selection: sets.selection.as_ref() };
         for (serial, (tag, set)) in (first_serial + rows.start as u64..).zip(&sets.rows[rows]) {
             let token = Token { serial, tag: *tag };
-            if let Some(trace) = &mut self.guard.trace {
-                trace.note_reads(&sets.places[set.clone()]);
-            }
             driver.engine.read_with(token, lifetime.end, &sets.places[set.clone()], options);
         }
         // A blocking call polls next, and wakes no other thread for a read.

@@ -98,22 +98,6 @@ impl Client {
         Ok(Cut { tests, pieces: Pieces { updates, fingerprint } })
     }
 
-    /// For a group: a hash of the changes, in whatever order they are given. It is 0 if there are none.
-    /// Its upper half depends only on which records are changed.
-    #[doc(hidden)]
-    pub fn digest(&mut self, update: &Update) -> Result<u64> {
-        let record = &self.lasting_names(update)?;
-        let changes = update.steps.iter().filter(|step| step.change().is_some());
-        let hash = |bytes: &[u8]| XxHash3_64::oneshot(bytes) as u32;
-        let [mut records, mut whole] = [0_u32; 2];
-        for step in changes {
-            let (nonce, id) = record(step);
-            records = records.wrapping_add(hash([nonce, id].map(u64::to_le_bytes).as_flattened()));
-            whole = whole.wrapping_add(hash(describe(step, record, &mut [0; 64])));
-        }
-        Ok(u64::from(records) << 32 | u64::from(whole))
-    }
-
     /// Otherwise only the piece that names a dropped table or a lost record would fail, after others had happened.
     fn check_that_all_is_there(&mut self, update: &Update) -> Result<()> {
         self.check_for_mistake(update)?;

@@ -24,8 +24,9 @@ pub struct Usage {
     pub has_replaced_hidden: bool,
     /// How many queues of this name it has used and forgotten.
     pub turn: u32,
-    /// Whether it has forgotten the name without having used it.
-    pub has_passed: bool,
+    pub has_forgotten: bool,
+    /// Whether it has found the queue that an earlier try had forgotten.
+    pub has_reopened: bool,
     /// Whether it has found a queue finished whose `forget` a change may have skipped.
     pub is_doubtful: bool,
 }
@@ -38,8 +39,8 @@ pub struct Forgetting {
     /// Whether this generation has ended a stage, and whether it has claimed a task or forgotten anything.
     pub has_committed: bool,
     pub has_advanced: bool,
-    /// Whether it has called `apply` since the last commit.
-    pub has_applied: bool,
+    /// The queues that earlier tries at the stage have used, until this one has forgotten any of them.
+    pub unreached: HashSet<String>,
     /// In the first member: the hidden tables, each with the update that marks it.
     hidden: Vec<(Table, Update)>,
     /// In the first member: for parcels that replace hidden ones, the update that says that they are whole.
@@ -73,6 +74,16 @@ impl Forgetting {
         self.usages.values().any(|it| it.has_claimed || it.turn > 0)
     }
 
+    /// Whether it has come as far as the queues of the earlier tries, so that a commit cannot be the one at the stage's top.
+    pub fn has_caught_up(&self) -> bool {
+        let is_reached = |name| self.usages.get(name).is_some_and(|it: &Usage| it.has_claimed);
+        self.unreached.is_empty() || self.unreached.iter().any(is_reached)
+    }
+
+    pub fn has_had_turn(&self, name: &str) -> bool {
+        self.usages.get(name).is_some_and(|it| it.turn > 0)
+    }
+
     fn is_behind_commit(&self, name: &str) -> bool {
         self.has_committed && self.usages.get(name).is_none_or(|it| !it.has_claimed && it.turn == 0)
     }
@@ -82,7 +93,7 @@ impl Forgetting {
     }
 
     pub fn end_stage(&mut self) {
-        (self.has_committed, self.has_applied) = (true, false);
+        self.has_committed = true;
         self.usages.clear();
         self.due.append(&mut self.hidden);
         self.replacements.drain().for_each(|(_, whole)| _ = self.due_replacements.append(&whole));
@@ -102,12 +113,11 @@ impl Forgetting {
 }
 
 impl Group {
-    /// Waits for every member, and drops the kept parcels and the queue of this name. What the stage would need if it
-    /// were done again stays in the store until it is committed.
+    /// Waits for every member, and drops the kept parcels and the queue of this name. The stage's first queue of that name,
+    /// and parcels from earlier stages, are only hidden until the commit, for the case that the stage is done again.
     pub fn forget(&mut self, client: &mut Client, name: &str) -> Result<()> {
         let tables = self.tables.clone();
-        let has_worked =
-            self.session.iter().any(|it| it.forgetting.has_used_queue() || it.forgetting.has_applied);
+        let has_worked = self.session.iter().any(|it| it.forgetting.has_used_queue());
         let behind = self.commits_right_before(name).filter(|_| !has_worked);
         match self.together(client, |session, client| session.forget(client, &tables, name)) {
             Ok(true) if !has_worked => self.late_forgets.add(name),
@@ -133,9 +143,12 @@ impl Session {
     /// It says whether the call was [`Lateness::Habitual`].
     fn forget(&mut self, client: &mut Client, tables: &Tables, name: &str) -> Result<bool> {
         check_name("kept parcels or a queue", name)?;
-        let own =
-            [self.forgetting.has_used_queue(), std::mem::take(&mut self.forgetting.usage(name).has_claimed)];
-        let [is_amid_stage, is_used] = self.vote(client, call("forget", name), own)?;
+        let usage = *self.forgetting.usage(name);
+        let own = [self.forgetting.has_used_queue(), usage.has_claimed, usage.has_reopened];
+        let [is_amid_stage, is_used, has_reopened] = self.vote(client, call("forget", name), own)?;
+        if self.forgetting.unreached.contains(name) {
+            self.forgetting.unreached.clear();
+        }
         self.forgetting.drop_due(client)?;
         self.forgetting.has_advanced = true;
         let own = self.forget_queue(client, tables, name, is_used, is_amid_stage)?;
@@ -143,6 +156,8 @@ impl Session {
             [own == Lateness::Habitual, own == Lateness::Suspect, self.forget_parcels(client, tables, name)?];
         let [is_habitual, is_suspect, has_hidden] = self.vote(client, call("forgotten", ()), own)?;
         let usage = self.forgetting.usage(name);
+        (usage.has_claimed, usage.has_forgotten, usage.has_reopened) = (false, true, has_reopened);
+        usage.turn += u32::from(is_used);
         usage.are_parcels_hidden |= has_hidden || usage.has_replaced_hidden;
         if is_suspect {
             self.forgetting.suspects.insert(name.into());

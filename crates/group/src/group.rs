@@ -243,7 +243,6 @@ impl Group {
         if has_queues {
             session.resume_queues(client, &self.tables, &mut self.late_forgets)?;
         }
-        client.take_trace(session.following.is_tracing());
         self.session = Some(session);
         Ok((stage, state))
     }
@@ -353,7 +352,6 @@ impl Group {
     pub fn close(&mut self, client: &mut Client) -> Result<()> {
         self.check_caller(client)?;
         let (roster, generation) = (self.tables.roster.clone(), self.tried);
-        self.session.iter_mut().for_each(|session| session.following.end_stage());
         let closed_here = self.together(client, |session, client| {
             session.barrier(client, call("close", ()))?;
             Ok(session.rank == 0 && roster.close(client, generation)?)
@@ -443,13 +441,10 @@ impl Group {
         if let Err(late @ Error::GroupChanged { .. }) = self.check_caller(client) {
             return Err(late);
         }
-        let tables = self.tables.clone();
-        let result = self.untraced(client, |group, client| {
-            let session = group.session(client)?;
+        let result = self.session(client).and_then(|session| {
             if client.may_have_refused_timely_work() {
                 return Err(CHANGED);
             }
-            session.settle_turns(client, &tables)?;
             let result = call(session, client)?;
             session.forgetting.drop_due(client).map(|()| result)
         });

@@ -22,15 +22,11 @@ impl Group {
     ///
     /// A long pause ends it, as it does any update: see [`Error::Paused`]. After any error, it is safe to call it again.
     pub fn apply(&mut self, client: &mut Client, key: impl AsRef<[u8]>, update: &Update) -> Result<Applied> {
-        self.untraced(client, |group, client| group.apply_once(client, key.as_ref(), update))
-    }
-
-    fn apply_once(&mut self, client: &mut Client, key: &[u8], update: &Update) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
         let (work, session) = (client.take_on(), self.session(client)?);
-        session.forgetting.has_applied = true;
-        let (guard, hash) = (session.generation.record_of(session.rank), XxHash3_128::oneshot(key).max(1));
+        let (guard, hash) =
+            (session.generation.record_of(session.rank), XxHash3_128::oneshot(key.as_ref()).max(1));
         let once = Once {
             handover: work.handover(),
             guard,
@@ -42,7 +38,6 @@ impl Group {
             // To make a ledger changes nothing of the caller's.
             let (level, mut entry) = self.find_entry(client, guard, hash).map_err(Error::harmless)?;
             if let Some(applied) = self.key_levels[level].carry_out(client, &mut entry, &once)? {
-                self.session.iter_mut().for_each(|it| it.following.note_apply(update, applied));
                 return Ok(applied);
             }
         }

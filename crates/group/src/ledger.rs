@@ -14,7 +14,7 @@ const DONE: u32 = u32::MAX;
 /// The conditions on the entry, which come before the caller's.
 const OWN_CONDITIONS: usize = 2;
 /// Room for those, and for the entry's changes.
-pub const OWN_STEPS_MAX: usize = 16;
+const OWN_STEPS_MAX: usize = 16;
 
 pub type Key = [u8; 16];
 /// The caller's condition that the store has named, unless it was one on the entry.
@@ -41,10 +41,8 @@ pub struct Entry {
     pub key: Key,
     /// The generation in which a task was last claimed.
     pub claimed: u32,
-    /// Whether a task's update has happened before it was handed out again.
-    pub has_happened: bool,
     pub pieces: u32,
-    /// Of the pieces. Once a task has been finished, it is the digest of its update.
+    /// Of the pieces.
     pub fingerprint: u64,
 }
 
@@ -71,7 +69,7 @@ pub struct Ledger {
     pub fingerprint: Field<u64>,
     pub pieces: Field<u32>,
     pub claimed: Field<u32>,
-    /// In the last record of a queue, how many tasks are done. In a task's, how often it was handed out after it was done.
+    /// In the last record of a queue, how many tasks are done.
     pub finished: Field<u64>,
 }
 
@@ -101,7 +99,6 @@ impl Ledger {
             id,
             key: records.get(index, self.key).try_into().expect("the field holds a key"),
             claimed: records.get(index, self.claimed),
-            has_happened: records.get(index, self.finished) > 0,
             pieces: records.get(index, self.pieces),
             fingerprint: records.get(index, self.fingerprint),
         }

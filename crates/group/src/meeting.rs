@@ -20,7 +20,6 @@ use crate::pages::{self, PAGE_BYTES};
 use crate::patience::Patience;
 use crate::plan::Plan;
 use crate::queue::Queue;
-use crate::queue::following::Following;
 use crate::tables::insist;
 
 /// So much mail travels in the update with which its sender arrives.
@@ -53,7 +52,6 @@ pub struct Session {
     pub shelves: HashMap<String, Arc<Shelf>>,
     pub queues: HashMap<String, Queue>,
     pub forgetting: Forgetting,
-    pub following: Following,
     /// How many stages the group has committed, in all its generations.
     pub commits: u64,
     /// The state from which this generation has resumed.
@@ -79,7 +77,6 @@ impl Session {
             shelves,
             queues,
             forgetting: Forgetting::default(),
-            following: Following::default(),
             commits: 0,
             first_state: Vec::new(),
             deposits: 0,

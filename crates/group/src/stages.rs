@@ -40,13 +40,12 @@ impl Group {
             let known = &session.forgetting;
             let own = [
                 known.has_begun(),
-                known.has_committed || known.has_advanced,
-                session.rank == 0 && state != session.first_state,
+                known.has_committed
+                    || known.has_advanced
+                    || session.rank == 0 && state != session.first_state,
+                known.has_caught_up(),
             ];
-            let [has_begun, has_advanced, has_other_state] =
-                session.vote(client, call("commit", stage), own)?;
-            session.following.has_passed &= has_other_state;
-            Ok(has_begun && (has_advanced || has_other_state))
+            Ok(session.vote(client, call("commit", stage), own)? == [true; 3])
         })?;
         let ends_stage = self.prepare_commit(stage, state, is_new)?;
         let board = self.tables.board.clone();
@@ -67,20 +66,19 @@ impl Group {
     /// An earlier one must have shown that every member has done the work before `stage`.
     pub fn commit_with_next_call(&mut self, stage: u64, state: &[u8]) -> Result<()> {
         check_state(state).inspect_err(|_| self.abandon())?;
-        self.prepare_commit(stage, state, true).map(drop)
+        let is_new = self.checked_session()?.forgetting.unreached.is_empty();
+        self.prepare_commit(stage, state, is_new).map(drop)
     }
 
     /// It says whether the commit ends a stage. A loop that commits at its top does so again when it resumes, which ends none.
-    fn prepare_commit(&mut self, stage: u64, state: &[u8], may_be_new: bool) -> Result<bool> {
+    fn prepare_commit(&mut self, stage: u64, state: &[u8], is_new: bool) -> Result<bool> {
         let (board, before) = (self.tables.board.clone(), self.stage);
         let session = self.checked_session()?;
-        let has_caught_up =
-            std::mem::take(&mut session.following.unreached).is_empty() || session.following.has_passed;
-        let ends_stage = stage != before || may_be_new && has_caught_up;
+        let ends_stage = stage != before || is_new;
+        session.forgetting.unreached.clear();
         (session.pending, session.commits) = (Update::new(), session.commits + u64::from(ends_stage));
         if ends_stage {
             session.forgetting.end_stage();
-            session.following.end_stage();
         }
         session.mark_spanning();
         session.forgetting.mark_due(&mut session.pending);

@@ -178,21 +178,6 @@ fn forget_before_the_commit() {
 }
 
 #[test]
-fn forget_as_the_first_step() {
-    assert_is_always_right(|member, first| {
-        (first..SWEEPS)
-            .try_for_each(|stage| member.forget("q")?.sweep("q", stage)?.commit(stage + 1).map(drop))
-    });
-}
-
-#[test]
-fn many_sweeps_with_no_commit() {
-    assert_is_always_right(|member, _| {
-        (0..SWEEPS).try_for_each(|sweep| member.sweep("q", sweep)?.forget("q").map(drop))
-    });
-}
-
-#[test]
 fn a_queue_that_every_call_of_the_work_begins_with() {
     assert_is_always_right(|member, first| {
         member.sweep("setup", 0)?;
@@ -225,42 +210,6 @@ fn forget_behind_the_commit() {
     let single =
         Vec::from_iter(refusals.iter().filter(|it| it.len() == 1).map(|it| (it[0].call, it[0].is_fatal)));
     assert_eq!(single, [(SWEEP_CALLS + 2, true)]);
-}
-
-/// Until its first `forget`, this is any queue, whose finished tasks a member's own count misses after a change.
-#[test]
-fn sweeps_until_the_members_count_no_change() {
-    let refusals = refusals(SWEEP_CALLS + 3, |member, _| {
-        loop {
-            let mut changes = 0;
-            while let Some(task) = member.claim("q")? {
-                let sweep = member.next_sweep(task);
-                member.finish("q", task, sweep)?;
-                changes += u64::from(sweep.is_some());
-            }
-            if member
-                .forget("q")?
-                .call(|group, client| group.all_reduce(client, &[changes], Operation::Sum))?
-                == [0]
-            {
-                return Ok(());
-            }
-        }
-    });
-    assert!(refusals.is_empty(), "{refusals:?}");
-}
-
-#[test]
-fn a_stage_that_is_done_again_with_fewer_sweeps_is_refused() {
-    let cluster = common::cluster(Disorder::Mild);
-    let work: Work = |member, _| {
-        let first = member.next_sweep(0).unwrap();
-        (first..SWEEPS).try_for_each(|sweep| member.sweep("q", sweep)?.forget("q").map(drop))
-    };
-    assert_eq!(
-        run(cluster.name(), work, &[vec![Change { call: 3 * SWEEP_CALLS + 4, is_fatal: false }]]),
-        None
-    );
 }
 
 #[test]
@@ -310,55 +259,6 @@ fn a_stage_that_forgets_first_and_clears_its_results() {
             member.sweep("q", stage)?.commit(stage + 1).map(drop)
         })
     });
-}
-
-#[test]
-fn a_stage_that_forgets_first_and_counts_its_tasks_in_memory() {
-    assert_is_always_right(|member, first| {
-        (first..SWEEPS).try_for_each(|stage| {
-            let mut own = 0;
-            member.forget("q")?;
-            while let Some(task) = member.claim("q")? {
-                member.finish("q", task, Some(stage))?;
-                own += 1;
-            }
-            assert_eq!(
-                member.call(|group, client| group.all_reduce(client, &[own], Operation::Sum))?,
-                [TASKS]
-            );
-            member.commit(stage + 1).map(drop)
-        })
-    });
-}
-
-fn sweep_until_a_flag_stays_clear(member: &mut Member) -> Result<()> {
-    const FLAG: u64 = SWEEPS * TASKS;
-    loop {
-        clear(member, FLAG)?;
-        while let Some(task) = member.claim("q")? {
-            let mut update = Update::new();
-            if let Some(sweep) = member.next_sweep(task) {
-                update.add(sweep * TASKS + task, member.count, 1).set(FLAG, member.count, 1);
-            }
-            member.call(|group, client| group.finish(client, "q", task, &update))?;
-        }
-        member.forget("q")?;
-        let own = member.client.read(&member.table, &[FLAG])?.get(0, member.count);
-        if member.call(|group, client| group.all_reduce(client, &[own], Operation::Max))? == [0] {
-            return Ok(());
-        }
-    }
-}
-
-#[test]
-fn a_loop_on_a_shared_flag_ends_right_or_is_refused() {
-    refusals(1, |member, _| sweep_until_a_flag_stays_clear(member.forget("q")?));
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn so_does_a_loop_on_a_flag_that_does_not_forget_first() {
-    refusals(1, |member, _| sweep_until_a_flag_stays_clear(member));
 }
 
 #[test]

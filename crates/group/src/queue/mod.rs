@@ -3,8 +3,6 @@
 //! Each member works through a stretch of its own, and then goes once round the others', a bounded read at a time.
 //! So members seldom want the same task. After that, it reads only the count of tasks that are done.
 
-mod evidence;
-pub mod following;
 mod naming;
 pub mod resuming;
 mod stored;
@@ -15,11 +13,11 @@ use std::time::Duration;
 use farline::Comparison::Unequal;
 use farline::{Client, Error, Outcome, Result, Update};
 
-use crate::ledger::{Applied, Entry, Key, OWN_STEPS_MAX, Once};
+use crate::forgetting::Usage;
+use crate::ledger::{Applied, Entry, Key, Once};
 use crate::patience::{self, Patience};
 use crate::tables::{check_name, insist};
 use crate::{Group, pages};
-use following::Past;
 use stored::{ALWAYS_LATE, Use};
 
 const TASKS_PER_READ: u64 = 256;
@@ -30,8 +28,6 @@ type Claim = ControlFlow<Option<u64>, Duration>;
 /// What a member knows of a queue in one generation.
 pub struct Queue {
     stored: Use,
-    /// Whether the tasks that earlier generations have finished are handed out too.
-    is_repeated: bool,
     count: u64,
     /// Its own stretch.
     first: u64,
@@ -49,14 +45,13 @@ pub struct Queue {
 }
 
 impl Queue {
-    fn new(stored: Use, is_repeated: bool, rank: usize, size: usize) -> Queue {
+    fn new(stored: Use, rank: usize, size: usize) -> Queue {
         let count = stored.count();
         let start = |rank: usize| (u128::from(count) * rank as u128 / size as u128) as u64;
         let (first, own_count) = (start(rank), start(rank + 1) - start(rank));
         let (passed, candidates, held, has_failed, is_drained) = Default::default();
         Queue {
             stored,
-            is_repeated,
             count,
             first,
             own_count,
@@ -78,14 +73,9 @@ impl Queue {
     ) -> Result<Claim> {
         let (patience, ledger) = (self.patience.take().unwrap_or(Patience::among(size)), &self.stored.ledger);
         loop {
-            if let Some(mut entry) = self.candidates.pop() {
+            if let Some(entry) = self.candidates.pop() {
                 let (id, mut update) = (entry.id, Update::new());
                 update.require(id, ledger.claimed, Unequal, generation).set(id, ledger.claimed, generation);
-                if entry.is_done() {
-                    update.set(id, ledger.pieces, 0).add(id, ledger.finished, 1);
-                    update.add(self.count, ledger.finished, 1_u64.wrapping_neg());
-                    (entry.pieces, entry.has_happened) = (0, true);
-                }
                 if insist(client, &update)? == Outcome::Committed {
                     self.held = Some(entry);
                     return Ok(Break(Some(entry.id)));
@@ -97,23 +87,21 @@ impl Queue {
             let ids = Vec::from_iter((self.passed..end).map(|step| (self.first + step) % self.count));
             let entries = ids.iter().chain([&self.count]).map(|&id| ledger.table.record(id));
             let records = client.read_set(std::iter::once(guard).chain(entries))?;
-            let is_finished = records.get(1 + ids.len(), ledger.finished) == self.count;
-            if is_finished && (!self.is_repeated || self.passed == self.count) {
+            if records.get(1 + ids.len(), ledger.finished) == self.count {
                 self.stored.drained = pages::decode(records.get(1 + ids.len(), ledger.key))?;
                 self.is_drained = true;
                 return Ok(Break(None));
             }
             let entries = ids.iter().zip(1..).map(|(&id, index)| ledger.entry(&records, index, id));
-            self.candidates = entries
-                .filter(|entry| (self.is_repeated || !entry.is_done()) && entry.claimed != generation)
-                .collect();
+            self.candidates =
+                entries.filter(|entry| !entry.is_done() && entry.claimed != generation).collect();
             match is_own {
                 true => self.candidates.reverse(),
                 false => fastrand::shuffle(&mut self.candidates),
             }
             if self.candidates.is_empty() {
                 self.passed = end;
-                if !is_own && !is_finished {
+                if !is_own {
                     return Ok(Continue(self.patience.insert(patience).pause()));
                 }
             }
@@ -123,7 +111,6 @@ impl Queue {
 
 impl Group {
     /// Takes one of the tasks from 0 to below `count` of this queue, which no other member has and none has finished.
-    /// A stage that is done again also gets the finished tasks of the queues that it had forgotten.
     ///
     /// If all are taken it waits, since a member may be lost. It returns `None` once all are finished. A member holds one task of a queue at a time.
     /// After an error of [`finish`](Self::finish), it is given that task again, unless that has been finished after all.
@@ -143,8 +130,13 @@ impl Group {
         if let Some(commits) = self.commits_right_before(queue) {
             self.late_forgets.claimed = Some((queue.into(), commits));
         }
+        if let Some(session) = &self.session
+            && session.forgetting.has_had_turn(queue)
+        {
+            self.late_forgets.reused = Some((queue.into(), session.commits));
+        }
         // A claim in doubt would be nobody's task until the next generation.
-        self.untraced(client, |group, client| group.try_claim(client, queue, count))
+        self.try_claim(client, queue, count)
             .map_err(|error| if error.may_have_happened() { self.give_up(error) } else { error })
     }
 
@@ -153,10 +145,12 @@ impl Group {
         let session = self.session(client)?;
         let usage = session.forgetting.usage(queue);
         usage.has_claimed = true;
+        let Usage { is_doubtful, has_reopened, turn, .. } = *usage;
         // A queue that is kept on purpose is not forgotten for another of its name.
-        if usage.is_doubtful && usage.turn > 0 || session.forgetting.suspects.contains(queue) {
-            let refusal = resuming::refuse(client, &tables, &resuming::skipped_forget(queue));
-            return refusal.map_err(|error| self.give_up(error));
+        let has_skipped_forget = is_doubtful && turn > 0 || session.forgetting.suspects.contains(queue);
+        if has_skipped_forget || has_reopened && turn > 0 {
+            let reason = if has_skipped_forget { resuming::skipped_forget } else { resuming::skipped_round };
+            return resuming::refuse(client, &tables, &reason(queue)).map_err(|error| self.give_up(error));
         }
         if !session.queues.contains_key(queue) {
             let known = session.open_queue(client, &tables, queue, count)?;
@@ -196,18 +190,8 @@ impl Group {
 
     /// Marks this member's task as done, together with its result. `update` may be of any size, as in [`apply`](Self::apply).
     ///
-    /// If one of its conditions is refused, the member still holds the task. If the task was finished before, `update` is left out.
+    /// If one of its conditions is refused, the member still holds the task.
     pub fn finish(
-        &mut self,
-        client: &mut Client,
-        queue: &str,
-        task: u64,
-        update: &Update,
-    ) -> Result<Applied> {
-        self.untraced(client, |group, client| group.finish_once(client, queue, task, update))
-    }
-
-    fn finish_once(
         &mut self,
         client: &mut Client,
         queue: &str,
@@ -216,7 +200,7 @@ impl Group {
     ) -> Result<Applied> {
         update.blank_receipts();
         let client = &mut *client.begin_call();
-        let (work, tables, session) = (client.take_on(), self.tables.clone(), self.session(client)?);
+        let (work, session) = (client.take_on(), self.session(client)?);
         let guard = session.generation.record_of(session.rank);
         let known = session.queues.get_mut(queue);
         let Some(Queue { stored, count, held, has_failed, .. }) =
@@ -224,25 +208,8 @@ impl Group {
         else {
             return Err(Error::Invalid(format!("this member does not hold task {task} of queue {queue:?}")));
         };
-        let (entry, nothing, mut finally) =
-            (held.as_mut().expect("it is held"), Update::new(), Update::new());
-        *has_failed = true;
-        let (digest, former) = (client.digest(update)?, entry.has_happened.then_some(entry.fingerprint));
-        let table = &session.generation.guard;
-        let has_happened = (entry.has_happened || stored.is_stand_in)
-            && !(update.fits_with(OWN_STEPS_MAX)
-                && session.following.is_due_again(queue, (update, digest), former, table));
-        let past = if has_happened { Past::Finished(former) } else { Past::Unfinished };
-        if session.following.note_finish(client, queue, (update, digest), past, table)? {
-            resuming::note_left_out(client, &tables, session.commits).map_err(Error::harmless)?;
-            session.following.has_noted_left_out = true;
-        }
-        if session.following.counts_its_results(queue) {
-            return resuming::refuse(client, &tables, &resuming::other_turns(queue));
-        }
-        finally.set(task, stored.ledger.fingerprint, former.filter(|_| has_happened).unwrap_or(digest));
+        let (entry, mut finally) = (held.as_mut().expect("it is held"), Update::new());
         finally.add(*count, stored.ledger.finished, 1);
-        let update = if has_happened { &nothing } else { update };
         let once = Once { handover: work.handover(), guard, key: Key::default(), update, finally: &finally };
         let applied = stored.ledger.carry_out(client, entry, &once);
         *has_failed = applied.is_err();
@@ -250,6 +217,6 @@ impl Group {
         if !matches!(applied, Applied::Refused { .. }) {
             *held = None;
         }
-        Ok(if has_happened { Applied::Before } else { applied })
+        Ok(applied)
     }
 }

@@ -1,24 +1,20 @@
-//! Keeping the turns of the queues right across a change, and refusing to go on where a program has left them.
+//! Keeping the queues right across a change, and refusing to go on where a name may have meant the wrong one.
 //!
 //! Members that resume from a stage never come to a `forget` that stood behind its commit. So a join makes up for those
 //! that it knows of. If one shows only later, a stage may have found its queue finished, and the group must not succeed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use farline::{Client, Error, Result, Update};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, REPEATED, Use};
+use super::stored::{ALWAYS_LATE, Drained, FORGOTTEN, Finding, OVERDUE, Use};
 use crate::meeting::{Session, call};
 use crate::pages;
 use crate::stages::Committed;
-use crate::tables::{Tables, insist};
+use crate::tables::{Tables, insist, unless_dropped};
 
 /// The table that says why the group cannot go on.
 const REFUSAL: &str = "queue-refusal";
-/// The table that says after how many commits `finish` has last left out a change.
-const LEFT_OUT: &str = "queue-left-out";
 /// A program may take a new name for every stage.
 const NAMES_MAX: usize = 256;
 
@@ -41,6 +37,8 @@ pub struct LateForgets {
     pub failed: Option<(String, u64)>,
     /// The last name from which it has tried to claim right behind a commit, so that no `forget` stood between.
     pub claimed: Option<(String, u64)>,
+    /// The last name that it has tried to use a second time in one stage.
+    pub reused: Option<(String, u64)>,
 }
 
 impl LateForgets {
@@ -62,23 +60,11 @@ pub fn skipped_forget(name: &str) -> String {
     )
 }
 
-pub fn other_turns(name: &str) -> String {
+pub fn skipped_round(name: &str) -> String {
     format!(
-        "a stage that was done again has had updates of queue {name:?} left out, which may have been new work or needed \
-         again; give each round's queue its own name, or commit after each `forget` and go on from the view's stage, and \
-         put the generation in the name if the stage clears its tasks' results"
+        "a stage that was done again has found the queue {name:?} that it had forgotten, and has then used that name again, so \
+         it may have skipped a round; commit after each `forget`, or give each round's queue its own name"
     )
-}
-
-/// It must come before the first such task is finished, so that it counts even if this try is never judged.
-pub fn note_left_out(client: &mut Client, tables: &Tables, commits: u64) -> Result<()> {
-    write_note(client, tables, LEFT_OUT, &commits)
-}
-
-fn write_note(client: &mut Client, tables: &Tables, purpose: &str, note: &impl Serialize) -> Result<()> {
-    let (table, mut update) = (tables.provide(client, purpose, &pages::schema(), 2)?, Update::new());
-    pages::set_value(&mut update, &table, 0, note)?;
-    insist(client, &update).map(|_unconditional| ())
 }
 
 impl Use {
@@ -92,18 +78,23 @@ impl Session {
     /// Before the members first meet, it tells the others what this one remembers. The first member says whether there
     /// is any need to [`resume_queues`](Self::resume_queues).
     pub fn recall_queues(&self, client: &mut Client, tables: &Tables, late: &LateForgets) -> Result<bool> {
-        if late.failed.is_some() || late.claimed.is_some() || !late.names.is_empty() {
+        let calls = [&late.failed, &late.claimed, &late.reused];
+        if calls.iter().any(|it| it.is_some()) || !late.names.is_empty() {
             let commits = Committed::read(client, &tables.board)?.commits;
-            let [failed, claimed] = [&late.failed, &late.claimed]
-                .map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
+            let [failed, claimed, reused] =
+                calls.map(|call| call.as_ref().filter(|it| it.1 == commits).map(|it| &it.0));
             for found in self.uses(client, tables, None)?.iter().filter(|it| it.lasts(commits)) {
                 let Drained { finding, commits: then, .. } = found.drained;
-                if failed == Some(&found.name) && finding != Finding::Never && then < commits {
-                    found.raise_lateness(client, OVERDUE)?;
+                if reused == Some(&found.name) && found.state == FORGOTTEN {
+                    found.discard(client)?;
+                } else if failed == Some(&found.name) && finding != Finding::Never && then < commits {
+                    unless_dropped(found.raise_lateness(client, OVERDUE))?;
                 } else if claimed == Some(&found.name) && finding == Finding::First && then < commits {
-                    found.set_drained(client, Drained { finding: Finding::Kept, ..found.drained })?;
+                    unless_dropped(
+                        found.set_drained(client, Drained { finding: Finding::Kept, ..found.drained }),
+                    )?;
                 } else if late.has(&found.name) {
-                    found.raise_lateness(client, ALWAYS_LATE)?;
+                    unless_dropped(found.raise_lateness(client, ALWAYS_LATE))?;
                 }
             }
         }
@@ -125,15 +116,18 @@ impl Session {
         tables: &Tables,
         late: &mut LateForgets,
     ) -> Result<()> {
-        if let Some(refusal) = self.read_note(client, tables, REFUSAL)? {
+        if let Some((_, table)) = tables.list(client, &self.generation.guard, REFUSAL)?.first()
+            && let Some(refusal) = pages::read_value(client, table, 0)?
+        {
             return Err(Error::Invalid(refusal));
         }
-        let (commits, uses) = (self.commits, self.uses(client, tables, None)?);
-        self.following.has_noted_left_out = self.read_note(client, tables, LEFT_OUT)? == Some(commits);
-        self.find_retries(&uses);
+        let (commits, mut uses) = (self.commits, self.uses(client, tables, None)?);
+        uses.retain(|it| it.lasts(commits));
+        self.forgetting
+            .unreached
+            .extend(uses.iter().filter(|it| it.version.0 == commits).map(|it| it.name.clone()));
         self.barrier(client, call("resume", ()))?;
         for found in uses {
-            let Some(turn) = found.turn(commits) else { continue };
             let is_habitual =
                 matches!(found.lateness, ALWAYS_LATE | OVERDUE) && found.was_just(Finding::First, commits);
             if is_habitual || found.lateness == ALWAYS_LATE {
@@ -144,33 +138,11 @@ impl Session {
             }
             if is_habitual || found.lateness == OVERDUE {
                 self.judge_late(client, tables, &found).and_then(|_| found.discard(client))?;
-            } else if found.is_stand_in && found.version.0 == commits {
-                found.discard(client)?;
-            } else if found.version.0 == commits && (turn > 0 || found.state == REPEATED) {
+            } else if found.is_reopened(commits) {
                 found.set_state(client, FORGOTTEN, commits)?;
             }
         }
         self.barrier(client, call("resumed", ()))
-    }
-
-    fn read_note<T: DeserializeOwned>(
-        &self,
-        client: &mut Client,
-        tables: &Tables,
-        purpose: &str,
-    ) -> Result<Option<T>> {
-        let found = tables.list(client, &self.generation.guard, purpose)?;
-        found.first().map_or(Ok(None), |(_, table)| pages::read_value(client, table, 0))
-    }
-
-    /// Learns how far the earlier tries at this stage have come with each name.
-    fn find_retries(&mut self, uses: &[Use]) {
-        let commits = self.commits;
-        let own = uses.iter().filter(|it| it.version.0 == commits && it.lasts(commits) && !it.is_stand_in);
-        for (name, last) in BTreeMap::from_iter(own.map(|it| (&it.name, it))) {
-            self.following.unreached.insert(name.clone());
-            self.following.add_retry(last);
-        }
     }
 
     /// For the `forget` of a use that an earlier stage has left, and that this one has not claimed from.
@@ -192,6 +164,8 @@ pub fn refuse<T>(client: &mut Client, tables: &Tables, reason: &str) -> Result<T
         "group {:?} cannot go on: {reason}; then remove the group, and begin its work afresh",
         tables.name
     );
-    write_note(client, tables, REFUSAL, &refusal)?;
+    let (table, mut update) = (tables.provide(client, REFUSAL, &pages::schema(), 2)?, Update::new());
+    pages::set_value(&mut update, &table, 0, &refusal)?;
+    let _unconditional = insist(client, &update)?;
     Err(Error::Invalid(refusal))
 }

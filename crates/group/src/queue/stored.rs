@@ -22,10 +22,8 @@ pub const OPEN: u32 = 1;
 /// It ends with its stage, unless a later try at that comes to it again.
 pub const FORGOTTEN: u32 = 2;
 /// A later try has come to it again.
-pub const REPEATED: u32 = 3;
+pub const REOPENED: u32 = 3;
 const DISCARDED: u32 = 4;
-/// A later try has forgotten the name before it came to this use. That ends with its stage, unless the try still does.
-pub const PASSED: u32 = 5;
 
 /// The program is known to forget this name right behind a commit.
 pub const ALWAYS_LATE: u32 = 1;
@@ -33,9 +31,6 @@ pub const ALWAYS_LATE: u32 = 1;
 pub const SPANNING: u32 = 2;
 /// The program has tried to forget this very use.
 pub const OVERDUE: u32 = 3;
-
-/// Ends the name of a table that stands in for a finished use whose own table has gone.
-pub const STAND_IN: &str = ".again";
 
 /// The first two numbers in the name of a use's table.
 pub type Version = (u64, u32);
@@ -66,7 +61,6 @@ pub enum Finding {
 pub struct Use {
     pub name: String,
     pub version: Version,
-    pub is_stand_in: bool,
     pub ledger: Ledger,
     pub state: u32,
     /// The commits before the stage that has forgotten it.
@@ -89,13 +83,13 @@ impl Use {
 
     /// Whether the stage that follows so many `commits` may still come to it.
     pub fn lasts(&self, commits: u64) -> bool {
-        matches!(self.state, OPEN | REPEATED)
-            || matches!(self.state, FORGOTTEN | PASSED) && self.commits >= commits
+        self.version.0 <= commits
+            && (matches!(self.state, OPEN | REOPENED) || self.state == FORGOTTEN && self.commits >= commits)
     }
 
-    /// Whether a try that had used it has.
-    pub fn has_been_forgotten(&self) -> bool {
-        matches!(self.state, FORGOTTEN | REPEATED)
+    /// Whether one try at that stage has forgotten it, and a later one has come to it again.
+    pub fn is_reopened(&self, commits: u64) -> bool {
+        self.state == REOPENED && self.commits == commits
     }
 
     pub fn set_state(&self, client: &mut Client, state: u32, commits: u64) -> Result<()> {
@@ -113,10 +107,10 @@ impl Use {
         insist(client, Update::new().max(self.count(), self.ledger.pieces, lateness)).map(drop)
     }
 
-    /// Has the blank ledger `next`, which has another count of tasks, take over those of this finished use.
+    /// Has the blank ledger `next`, which has more tasks, take over those of this finished use.
     pub fn pass_on(&self, client: &mut Client, next: &Ledger) -> Result<()> {
         let last = next.table.record_count() - 1;
-        let shared = self.count().min(last);
+        let shared = self.count();
         let while_blank = || Update::new().require(last, next.claimed, Equal, BLANK).clone();
         for first in (0..shared).step_by(TASKS_PER_READ as usize) {
             let ids = first..shared.min(first + TASKS_PER_READ);
@@ -126,8 +120,9 @@ impl Use {
             let _first_or_not = insist(client, &update)?;
             client.renew_time();
         }
-        insist(client, while_blank().add(last, next.finished, shared).set(last, next.claimed, REPEATED))
-            .map(drop)
+        let mut opening = while_blank();
+        opening.add(last, next.finished, shared).set(last, next.fingerprint, self.commits);
+        insist(client, opening.set(last, next.claimed, REOPENED)).map(drop)
     }
 
     /// No guard stops a drop, so a guarded update first makes sure that no later generation takes the table up.
@@ -180,7 +175,6 @@ impl Session {
             all.push(Use {
                 name: name.into(),
                 version: version(numbers).unwrap_or((records.get(1, ledger.fingerprint), 0)),
-                is_stand_in: numbers.ends_with(STAND_IN),
                 state: records.get(1, ledger.claimed).max(if numbers.is_empty() { OPEN } else { BLANK }),
                 commits: records.get(1, ledger.fingerprint),
                 is_finished: records.get(1, ledger.finished) == ledger.table.record_count() - 1,
