@@ -261,36 +261,35 @@ fn a_stage_that_is_done_again_finds_what_it_had_forgotten() {
     let mut group = join_alone(client);
     group.exchange(client, [(0, [7])], Some("x"), |_, _| Ok(())).unwrap();
     group.commit(client, 1, &[]).unwrap();
-    for expected in [[3, 4], [0, 0]] {
+    for expected in [3, 0] {
         group.join(client).unwrap();
         assert!(group.kept(client, "x", 0).unwrap().read(client).unwrap().is_some());
-        let done =
-            [3, 4].map(|count| (drain(&mut group, client, "x", count), group.forget(client, "x").unwrap()).0);
-        assert_eq!(done, expected);
+        assert_eq!(drain(&mut group, client, "x", 3), expected);
+        group.forget(client, "x").unwrap();
         assert!(matches!(group.kept(client, "x", 0), Err(Error::Invalid(_))));
     }
-    assert_eq!(drain(&mut group, client, "x", 5), 5);
+    assert_eq!(drain(&mut group, client, "y", 5), 5);
     group.commit(client, 2, &[]).unwrap();
     assert_eq!(["group/kept/", "group/queue/"].map(|it| super::table_names(client, it).len()), [0, 1]);
     group.join(client).unwrap();
-    assert_eq!(drain(&mut group, client, "x", 5), 0);
-    group.forget(client, "x").unwrap();
+    assert_eq!(drain(&mut group, client, "y", 5), 0);
+    group.forget(client, "y").unwrap();
     group.commit_with_next_call(3, &[]).unwrap();
-    assert_eq!(drain(&mut group, client, "x", 5), 5);
+    assert_eq!(drain(&mut group, client, "y", 5), 5);
 }
 
 #[test]
-fn a_stage_that_begins_with_its_commit_and_has_many_sweeps_does_each_once_in_few_tables() {
+fn a_stage_that_uses_a_name_again_gets_a_fresh_queue_each_time_and_keeps_only_its_first() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let mut group = join_alone(client);
-    for (done_before, sweeps) in [(0, 6), (6, 9)] {
+    for sweeps in [6, 9] {
         group.join(client).unwrap();
         group.commit(client, 1, &[]).unwrap();
         for sweep in 0..sweeps {
-            assert_eq!(drain(&mut group, client, "x", 3), if sweep < done_before { 0 } else { 3 });
+            assert_eq!(drain(&mut group, client, "x", 3), 3);
             group.forget(client, "x").unwrap();
-            assert_eq!(super::table_names(client, "group/queue/").len(), 1);
+            assert_eq!(super::table_names(client, "group/queue/").len(), usize::from(sweep == 0));
         }
     }
 }

@@ -146,16 +146,16 @@ pub fn run_for_counts(
     end
 }
 
-/// Puts each kind of change before each call from `first` on, and returns those that were refused. Then it draws several
+/// Puts each kind of change before each call, and returns those that were refused. Then it draws several
 /// changes for each of two members.
-fn refusals(first: u32, work: Work) -> Vec<Vec<Change>> {
+fn refusals(work: Work) -> Vec<Vec<Change>> {
     let cluster = common::cluster(Disorder::Mild);
     let calls = run(cluster.name(), work, &[Vec::new()]).unwrap();
     let single =
-        (first..=calls).flat_map(|call| [false, true].map(|is_fatal| vec![vec![Change { call, is_fatal }]]));
+        (1..=calls).flat_map(|call| [false, true].map(|is_fatal| vec![vec![Change { call, is_fatal }]]));
     let mut random = fastrand::Rng::with_seed(calls.into());
     let mut draw =
-        || [(); 2].map(|()| Change { call: random.u32(first..=calls), is_fatal: random.bool() }).to_vec();
+        || [(); 2].map(|()| Change { call: random.u32(1..=calls), is_fatal: random.bool() }).to_vec();
     let drawn = [1, 1, 1, 1, 2, 2, 2].map(|members| Vec::from_iter((0..members).map(|_| draw())));
     single
         .chain(drawn)
@@ -165,7 +165,7 @@ fn refusals(first: u32, work: Work) -> Vec<Vec<Change>> {
 }
 
 fn assert_is_always_right(work: Work) {
-    let refusals = refusals(1, work);
+    let refusals = refusals(work);
     assert!(refusals.is_empty(), "{refusals:?}");
 }
 
@@ -193,7 +193,7 @@ fn the_commit_at_the_top() {
         if first == 0 {
             member.commit(0)?.sweep("q", 1)?.forget("q")?;
         }
-        member.commit(1)?.sweep("q", 2)?.forget("q")?.sweep("q", 3)?.forget("q").map(drop)
+        member.commit(1)?.sweep("q", 2)?.forget("q")?.sweep("r", 3)?.forget("r").map(drop)
     });
 }
 
@@ -203,7 +203,7 @@ const SWEEP_CALLS: u32 = 2 * TASKS as u32 + 1;
 /// Only if all die between the first commit and its `forget` does nobody know that there is one.
 #[test]
 fn forget_behind_the_commit() {
-    let refusals = refusals(1, |member, first| {
+    let refusals = refusals(|member, first| {
         (first..SWEEPS)
             .try_for_each(|stage| member.sweep("q", stage)?.commit(stage + 1)?.forget("q").map(drop))
     });
@@ -280,6 +280,7 @@ fn forget_of_the_last_stages_queue_behind_another_queue() {
     assert_is_always_right(|member, first| {
         (first..SWEEPS / 2).try_for_each(|stage| {
             member.sweep("a", 2 * stage)?.forget("a")?.forget("q")?;
+            (0..TASKS).try_for_each(|task| clear(member, (2 * stage + 1) * TASKS + task))?;
             member.sweep("q", 2 * stage + 1)?.commit(stage + 1).map(drop)
         })
     });
@@ -288,7 +289,7 @@ fn forget_of_the_last_stages_queue_behind_another_queue() {
 #[test]
 #[ignore = "a known issue"]
 fn a_queue_that_every_call_begins_with_until_a_stage_with_no_other_forgets_it() {
-    refusals(1, |member, first| {
+    refusals(|member, first| {
         if first < 2 {
             member.sweep("setup", 0)?;
             if first == 0 {
@@ -298,4 +299,55 @@ fn a_queue_that_every_call_begins_with_until_a_stage_with_no_other_forgets_it() 
         }
         member.sweep("a", 1)?.sweep("b", 2)?.sweep("c", 3).map(drop)
     });
+}
+
+/// Gives each task the first sweep that it has not had, and returns how many had one left.
+fn advance(member: &mut Member) -> Result<u64> {
+    let mut changes = 0;
+    while let Some(task) = member.claim("q")? {
+        let sweep = member.next_sweep(task);
+        member.finish("q", task, sweep)?;
+        changes += u64::from(sweep.is_some());
+    }
+    Ok(changes)
+}
+
+fn sum(member: &mut Member, own: u64) -> Result<u64> {
+    Ok(member.call(|group, client| group.all_reduce(client, &[own], Operation::Sum))?[0])
+}
+
+#[test]
+fn sweeps_that_forget_first_until_the_members_count_no_change() {
+    assert_is_always_right(|member, _| {
+        while advance(member.forget("q")?).and_then(|own| sum(member, own))? > 0 {}
+        Ok(())
+    });
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn so_do_those_that_forget_last_after_a_change_behind_the_first() {
+    let cluster = common::cluster(Disorder::Mild);
+    let work: Work = |member, _| {
+        while advance(member).and_then(|own| sum(member.forget("q")?, own))? > 0 {}
+        Ok(())
+    };
+    run(cluster.name(), work, &[vec![Change { call: SWEEP_CALLS + 2, is_fatal: false }]]);
+}
+
+/// Only if all die between the first `forget` and the next `claim` does nobody know that the name is used again.
+#[test]
+fn sweeps_with_no_commit_until_the_records_show_their_end() {
+    let refusals = refusals(|member, _| {
+        loop {
+            let own = (0..TASKS).filter_map(|task| member.next_sweep(task)).count() as u64;
+            if member.group.all_reduce(&mut member.client, &[own], Operation::Sum)? == [0] {
+                return Ok(());
+            }
+            advance(member).and_then(|_| member.forget("q"))?;
+        }
+    });
+    let single =
+        Vec::from_iter(refusals.iter().filter(|it| it.len() == 1).map(|it| (it[0].call, it[0].is_fatal)));
+    assert_eq!(single, [(SWEEP_CALLS + 2, true)]);
 }

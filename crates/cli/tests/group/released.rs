@@ -46,7 +46,7 @@ fn its_group_keeps_its_stage_keys_tasks_and_parcels() {
 }
 
 #[test]
-fn its_loop_that_forgets_first_does_each_task_once() {
+fn its_loop_that_forgets_first_and_clears_its_sum_counts_each_task_once() {
     let (_sandbox, _cluster, ref mut client) = restored("loops");
     for name in ["between", "within"] {
         let table = client.open_table(name).unwrap();
@@ -54,6 +54,7 @@ fn its_loop_that_forgets_first_does_each_task_once() {
         let ended = Group::open(client, name, Some(0)).unwrap().run(client, |group, client, view| {
             (view.stage..3).try_for_each(|stage| {
                 group.forget(client, "tasks")?;
+                let _unconditional = client.update(Update::new().set(stage, count, 0).clone())?;
                 while let Some(task) = group.claim(client, "tasks", 4)? {
                     group.finish(client, "tasks", task, &addition(stage, count))?;
                 }

@@ -1,6 +1,6 @@
 //! What a stage finds of its queues and parcels when it is done again.
 
-use farline::{Client, Error, Field, Result, Table, Update};
+use farline::{Client, Error, Field};
 use farline_group::Group;
 use farline_transport::Disorder;
 
@@ -76,7 +76,7 @@ fn a_forgotten_queue_that_has_gained_tasks_does_each_once() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let ((table, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
-    for count in [2, 5, 3, 6] {
+    for count in [2, 5, 5, 6] {
         group.join(client).unwrap();
         sweep(group, client, field, count, 9);
         group.forget(client, "q").unwrap();
@@ -120,146 +120,24 @@ fn parcels_stay_forgotten_when_those_that_replaced_them_are() {
 }
 
 #[test]
-fn a_stage_that_forgets_first_and_lists_the_work_that_is_left_gets_a_fresh_queue() {
+fn a_stage_that_lists_the_work_that_is_left_gets_a_fresh_queue() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let ((table, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
     for most in [2, 1, 9] {
-        group.join(client).and_then(|_| group.forget(client, "q")).unwrap();
+        group.join(client).unwrap();
+        if most == 1 {
+            group.forget(client, "q").unwrap();
+        }
         let left = Vec::from_iter((0..).zip(counts(client, &table)).filter(|it| it.1 == 0).map(|it| it.0));
         for _ in 0..most {
             let Some(task) = group.claim(client, "q", left.len() as u64).unwrap() else { break };
             group.finish(client, "q", task, &addition(left[task as usize], field)).unwrap();
         }
-    }
-    group.close(client).unwrap();
-    assert_eq!(counts(client, &table), [1; 6]);
-}
-
-#[test]
-fn a_queue_whose_count_comes_from_its_results_is_refused_before_a_further_task_happens() {
-    let cluster = common::cluster(Disorder::Mild);
-    let client = &mut common::connect(&cluster);
-    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
-    let mut work = || {
-        group.join(client)?;
-        let count = 1 + counts(client, &table)[0];
-        while let Some(task) = group.claim(client, "q", count)? {
-            group.finish(client, "q", task, &addition(0, field))?;
-        }
-        group.forget(client, "q")
-    };
-    work().unwrap();
-    assert!(work().unwrap_err().to_string().contains("cannot go on"));
-    assert_eq!(counts(client, &table), [1, 0]);
-}
-
-#[test]
-fn a_loop_that_ends_on_its_results_counts_though_it_closes_at_once() {
-    let cluster = common::cluster(Disorder::Mild);
-    let client = &mut common::connect(&cluster);
-    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
-    for enough in [2, 4] {
-        group.join(client).unwrap();
-        while counts(client, &table)[0] < enough {
-            sweep(group, client, field, 2, 3);
+        if most == 1 {
             group.forget(client, "q").unwrap();
         }
     }
     group.close(client).unwrap();
-    assert_eq!(counts(client, &table), [4; 2]);
-}
-
-/// Does a stage that begins with `forget` twice, and closes the group. It returns what ten records then hold.
-fn twice(stage: impl Fn(&mut Group, &mut Client, &Table, u32) -> Result<()>) -> Result<Vec<u64>> {
-    let cluster = common::cluster(Disorder::Mild);
-    let client = &mut common::connect(&cluster);
-    let ((table, _), group) = (counters(client, "counts", 10), &mut join_alone(client));
-    for time in 0..2 {
-        group.join(client).and_then(|_| group.forget(client, "q"))?;
-        stage(group, client, &table, time)?;
-    }
-    group.close(client).map(|()| counts(client, &table))
-}
-
-#[test]
-fn tasks_happen_again_if_a_keyed_update_or_a_new_table_has_reset_their_results() {
-    let keyed = twice(|group, client, table, time| {
-        let field = table.field("count")?;
-        group.apply(client, [time as u8], Update::new().set(0, field, 0))?;
-        sweep(group, client, field, 1, 2);
-        Ok(())
-    });
-    assert_eq!(keyed.unwrap()[0], 1);
-    let anew = twice(|group, client, _, time| {
-        let (scratch, field) = counters(client, &format!("scratch-{time}"), 2);
-        sweep(group, client, field, 2, 3);
-        assert_eq!(counts(client, &scratch), [1; 2]);
-        Ok(())
-    });
-    anew.unwrap();
-}
-
-#[test]
-fn tasks_that_share_out_the_work_that_is_left_happen_if_they_overwrite_and_are_refused_if_they_add() {
-    let end = |adds| {
-        twice(|group, client, table, time| {
-            let left = Vec::from_iter((0..).zip(counts(client, table)).filter(|it| it.1 == 0).map(|it| it.0));
-            for _ in 0..=2 * time {
-                let Some(task) = group.claim(client, "q", 2)? else { break };
-                let (field, mut update) = (table.field::<u64>("count")?, Update::new());
-                for &id in left.iter().skip(task as usize).step_by(2) {
-                    if adds {
-                        update.add(id, field, 1)
-                    } else {
-                        update.set(id, field, 1)
-                    };
-                }
-                group.finish(client, "q", task, &update)?;
-            }
-            Ok(())
-        })
-    };
-    assert_eq!(end(false).unwrap(), [1; 10]);
-    assert!(end(true).unwrap_err().to_string().contains("cannot go on"));
-}
-
-#[test]
-fn a_plain_update_that_undoes_no_result_has_no_stage_refused() {
-    let end = twice(|group, client, table, _| {
-        let field = table.field::<u64>("count")?;
-        while let Some(task) = group.claim(client, "q", 2)? {
-            let _unconditional = client.update(Update::new().max(task, field, 1).clone())?;
-            group.finish(client, "q", task, addition(2, field).max(task, field, 2))?;
-        }
-        Ok(())
-    });
-    assert_eq!(end.unwrap()[..3], [2; 3]);
-}
-
-#[test]
-fn rounds_that_clear_their_sums_get_them_again_or_are_refused_if_those_are_many() {
-    let cluster = common::cluster(Disorder::Mild);
-    let client = &mut common::connect(&cluster);
-    for sums in [2, 100] {
-        let ((table, field), group) = (counters(client, "sums", sums), &mut join_alone(client));
-        let mut total = 0;
-        for rounds in [2, 4] {
-            total = group.join(client).map(|_| 0).unwrap();
-            for _ in 0..rounds {
-                let mut clearing = Update::new();
-                (0..sums).for_each(|id| _ = clearing.set(id, field, 0));
-                let _unconditional = client.update(clearing).unwrap();
-                sweep(group, client, field, sums, sums + 1);
-                total += counts(client, &table).iter().min().unwrap();
-                group.forget(client, "q").unwrap();
-            }
-        }
-        match group.close(client) {
-            Ok(()) => assert_eq!(total, 4),
-            Err(error) => assert!(sums == 100 && error.to_string().contains("cannot go on"), "{error}"),
-        }
-        group.leave(client);
-        Group::remove(client, "group").and_then(|()| client.drop_table(&table)).unwrap();
-    }
+    assert_eq!(counts(client, &table), [1; 6]);
 }

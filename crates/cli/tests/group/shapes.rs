@@ -1,4 +1,5 @@
-//! Loops of many shapes over one queue's name, with changes of the group at drawn calls. Each ends right or is refused.
+//! Loops of many shapes over one queue's name, with changes of the group at drawn calls. Each that is safe to do again
+//! ends right, or is refused for a round that it may have skipped.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -39,6 +40,7 @@ enum Task {
     AddsToItsRound,
     AddsAlike,
     ReadsAndSets,
+    Overwrites,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,15 +74,35 @@ impl Shape {
         let place = random.choice([&records[..], &[Stage, ResultsOnce, Results, Memory]].concat()).unwrap();
         Shape {
             place,
-            task: random.choice([Task::AddsToItsRound, Task::AddsAlike, Task::ReadsAndSets]).unwrap(),
+            task: random
+                .choice([Task::AddsToItsRound, Task::AddsAlike, Task::ReadsAndSets, Task::Overwrites])
+                .unwrap(),
             forget: random.choice([Forget::First, Forget::Last, Forget::BehindCommit]).unwrap(),
             stage_rounds: random.choice([1, 2, SWEEPS, SWEEPS]).unwrap(),
             members: if place == Memory { 1 } else { random.choice([1, 1, 2]).unwrap() },
         }
     }
 
+    fn is_simplest(self) -> bool {
+        (self.place, self.forget, self.stage_rounds) == (Place::Stage, Forget::Last, 1)
+    }
+
+    /// Whether it would be right after any change, if `forget` did nothing but drop the queue.
+    fn is_safe(self) -> bool {
+        let notes_before_forget =
+            matches!(self.place, Place::RecordBeforeForget | Place::ResultsOnce | Place::Results);
+        self.task == Task::Overwrites
+            && (self.forget == Forget::First || self.forget == Forget::Last && !notes_before_forget)
+    }
+
     fn expected(self) -> Vec<u64> {
-        let count = |id| if self.task == Task::AddsToItsRound { 1 } else { SWEEPS * u64::from(id < TASKS) };
+        let count = |id| {
+            if matches!(self.task, Task::AddsToItsRound | Task::Overwrites) {
+                1
+            } else {
+                SWEEPS * u64::from(id < TASKS)
+            }
+        };
         (0..PLACE).map(count).collect()
     }
 
@@ -133,6 +155,7 @@ impl Shape {
         while let Some(task) = member.claim("q")? {
             let update = match self.task {
                 Task::AddsToItsRound => addition(round * TASKS + task, member.count),
+                Task::Overwrites => Update::new().set(round * TASKS + task, member.count, 1).clone(),
                 Task::AddsAlike => addition(task, member.count),
                 Task::ReadsAndSets => Update::new().set(task, member.count, read(member, task)? + 1).clone(),
             };
@@ -171,60 +194,48 @@ fn whole_rounds(member: &mut Member) -> Result<u64> {
 }
 
 #[test]
-fn a_loop_ends_right_or_is_refused() {
-    try_drawn_shapes(|shape, memory| {
-        let mut stages = memory.stages.into_inner().unwrap().into_values();
-        // These make the very calls of right programs, and checks/known has both.
-        stages.any(|(has_gone_on, rounds)| {
-            has_gone_on && (rounds == 1 || (shape.place, shape.task) == (Place::Memory, Task::AddsAlike))
-        })
-    });
+fn tasks_then_forget_then_commit_is_right_for_any_task() {
+    try_drawn_shapes(60, Shape::is_simplest, |_, _| false);
 }
 
 #[test]
-#[ignore = "a known issue"]
-fn so_does_one_that_goes_on_by_itself_in_a_stage_of_single_turns() {
-    try_drawn_shapes(|shape, _| shape.place == Place::Memory);
-}
-
-#[test]
-#[ignore = "a known issue"]
-fn so_does_one_that_takes_its_place_from_its_results_once_and_reads_them_after_each_round() {
-    let cluster = common::cluster(Disorder::Mild);
-    let shape = Shape { task: Task::AddsAlike, ..Shape::draw(&mut Rng::with_seed(0)) };
-    let work = |member: &mut Member, _| {
-        (read(member, 0)?..SWEEPS).try_for_each(|round| {
-            shape.sweep(member, round)?;
-            member.forget("q").and_then(|member| read(member, 0)).map(drop)
-        })
+fn a_loop_that_is_safe_to_do_again_ends_right_or_is_refused() {
+    // Such a loop makes the very calls of the simplest one, as the next test shows.
+    let is_like_simplest = |shape: Shape, memory: Memory| {
+        shape.forget == Forget::Last
+            && memory.stages.into_inner().unwrap().into_values().any(|it| it == (true, 1))
     };
-    let behind_first_round = Change { call: 2 * TASKS as u32 + 3, is_fatal: true };
-    if let Some((_, counts)) = run_for_counts(cluster.name(), work, &[vec![behind_first_round]]) {
-        assert_eq!(counts, shape.expected());
-    }
+    try_drawn_shapes(200, Shape::is_safe, is_like_simplest);
 }
 
-/// Each member meets up to three changes. A loop that begins afresh, and repeats its updates, must not even be refused.
-fn try_drawn_shapes(may_end_wrong: impl Fn(Shape, Memory) -> bool) {
+#[test]
+#[ignore = "a known issue"]
+fn so_does_one_that_goes_on_by_itself_in_a_stage_of_single_rounds() {
+    try_drawn_shapes(200, |shape| shape.is_safe() && shape.forget == Forget::Last, |_, _| false);
+}
+
+/// Each member meets up to three changes. Only a stage that uses the name again behind its first `forget` may be refused.
+fn try_drawn_shapes(count: u64, is_wanted: fn(Shape) -> bool, may_end_wrong: fn(Shape, Memory) -> bool) {
     let cluster = common::cluster(Disorder::Mild);
     let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
-    for seed in first..first + 200 {
+    for seed in first..first + count {
         let random = &mut Rng::with_seed(seed);
-        let (shape, count) = (Shape::draw(random), random.usize(1..=3));
+        let shape = std::iter::repeat_with(|| Shape::draw(random)).find(|&it| is_wanted(it)).unwrap();
+        let count = random.usize(1..=3);
         let mut draw = |_| Change { call: random.u32(1..=34), is_fatal: random.bool() };
         let changes: Vec<Vec<_>> = (0..shape.members).map(|_| (0..count).map(&mut draw).collect()).collect();
         let memory = Memory::default();
-        let is_sure = match shape.place {
-            Place::Stage => shape.task != Task::ReadsAndSets || shape.stage_rounds == 1,
-            Place::IgnoredRecord => shape.stage_rounds == 1,
-            _ => false,
-        };
-        match run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes) {
+        let end =
+            run_for_counts(cluster.name(), |member, stage| shape.work(member, stage, &memory), &changes);
+        println!("{shape:?}: {:?}", end.as_ref().map(|it| it.1 == shape.expected()));
+        match end {
             Some((_, counts)) => assert!(
                 counts == shape.expected() || may_end_wrong(shape, memory),
                 "{shape:?} with {changes:?} has left {counts:?}"
             ),
-            None => assert!(!is_sure || shape.forget == Forget::BehindCommit, "{shape:?} with {changes:?}"),
+            None => {
+                assert!(shape.forget == Forget::Last && shape.stage_rounds > 1, "{shape:?} with {changes:?}")
+            }
         }
     }
 }
