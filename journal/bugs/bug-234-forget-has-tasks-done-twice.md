@@ -24,3 +24,5 @@ The same tester had a stage read parcels, forget them, and keep others under the
 output. Such parcels now count for later generations only from the commit on.
 
 **Cost.** Hidden tables take their memory until the commit.
+
+**Later.** Only a stage's first queue of a name is hidden now, and every other `forget` drops its queue, as in 1839ed06. Bug 296 says why.

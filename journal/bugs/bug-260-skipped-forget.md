@@ -37,3 +37,5 @@ its calls are those of the second program to the very end. `checks/known/skipped
 
 **Cost.** The second program is refused if it forgets its queue right behind its second commit, and the change came just
 before that. Each member makes up to one more update when it finds a queue finished.
+
+**Later.** A `forget` that follows a `claim` from any queue no longer counts as behind the commit (bug 352).

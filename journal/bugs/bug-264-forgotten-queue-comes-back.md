@@ -32,3 +32,6 @@ which 1839ed06 did not. The untried way is to store which fields each task has c
 **Cost.** A change has the stage's forgotten sweeps computed again, with a read for each task until one would have changed
 a record. A loop that ends on a threshold, and so changes records in its last sweep, is refused if the change comes about
 then. A join takes one more listing of the tables, and two more barriers if the group has queues. A `forget` takes one more update.
+
+**Later.** That fix was taken out with bug 296's, and the tasks of later sweeps are fresh again, as in 1839ed06. A loop that counts in memory or
+clears a flag can still end early after a change just before or behind its first `forget`. It cannot if each sweep begins with `forget`.

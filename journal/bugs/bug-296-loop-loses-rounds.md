@@ -25,38 +25,32 @@ loop makes the same calls as this bug's.
 it had changed, and a later try was refused if one of them counted on. That missed a change before the second round, a place in
 memory or in the results, a second change, and a loop that clears a flag for its tasks to raise.
 
-**Fix.** The burden of proof is turned round. A stage that has left out a change is refused unless it is of a kind in which that is
-known to be harmless (`group/queue/evidence.rs`, and the table in docs/groups.md). The notes are gone, and a first try is no longer traced.
-A try writes down that it has left out a change, so that a second change cannot hide it. An update whose fields the try has reset happens again.
-
-To go back to the meaning of 1839ed06 was weighed. Every loop that begins afresh and adds would then be wrong with no error, and bug 234's
-cure would still have to decide the first pair below. To carry out an update that only overwrites was weighed too. It wipes the later
-turns of a stage whose first turn draws random starting values.
-
-**Test.** `crates/cli/tests/group/shapes.rs` draws ten ways to keep the place, three kinds of task, three places for the `forget`, three
-lengths of a stage, one or two members, and up to three changes for each. The seeds from 0 to 1,499 ended thus:
-
-| | Right | Refused | Wrong with no error |
-| --- | --- | --- | --- |
-| The second fix | 833 | 467 | 200 |
-| This one | 609 | 817 | 74 |
-
-All that still end wrong belong to the first two pairs below. The test lets just those pass, and `checks/known` has a row for each pair.
+**The third fix, which was taken out too.** The burden of proof was turned round. A stage that had left out a change was refused unless
+its reads and digests showed a repeat, or a loop that ends on its results. An update happened again if the try had reset its fields. Of 1,500
+drawn loops with ten ways to keep the place and up to three changes for each member, the second fix ran 833 rightly, refused 467, and ended 200
+wrong. The third ran 609 rightly, refused 817, and ended 74 wrong. A tester (a model) then broke it in six ways within minutes. Even the
+recommended loops were refused for a plain update or a timestamp, and results that were cleared in other ways went unnoticed. Mending those took
+four more special cases.
 
 **What no library can tell apart.** In each pair, both programs make the same calls, with the same reads and updates. The first needs the
-updates left out, and the second needs them carried out. A refusal would stop the first, which the documents recommend.
+updates of its forgotten rounds left out, and the second needs them carried out.
 
-1. A stage of one round, done again. And a loop that takes one round before the change, and its next one after it. That can also be a loop
-   which commits every round, but notes its place before the commit. It is refused only if its updates differ for no reason in the records.
-2. A loop of N like rounds that begins afresh, with a change after k. And a loop of N + k like rounds that keeps its place in memory or in a file.
-3. A loop that reads its results after each round, and ends on them. And one that only logs them, and has taken its count of rounds from them
-   or from memory. 1839ed06 ran the first rightly after any change.
+1. A stage of one round, done again. And a loop that takes one round before the change, and its next one after it.
+2. A loop of N like rounds that begins afresh, with a change after k. And a loop of N + k like rounds that keeps its place in memory.
+3. A loop that begins afresh, and reads a record that it changes. And one that finds its place in that record.
+4. A stage that begins with `forget`, and adds. And one that has also cleared the sums in a way that the library cannot see.
 
-In three more pairs the group refuses both: a loop that begins afresh but reads what it changes, and one that finds its place there; a loop
-whose updates differ by chance or by what it has read, and one that has its place in memory; a count of tasks that has grown by their own
-results, and one that has grown otherwise.
+**Fix.** `forget` means again what it meant in 1839ed06, whose documents require each stage to be safe to do again. That decides the last three
+pairs for the second program. The first is decided for the first, since that is bug 234: a stage's first queue of a name is only hidden, until the
+commit or until the name is used or forgotten again (`group/queue/naming.rs`). A member that has tried to use it again tells the next generation so.
+If a try finds the hidden queue and then uses the name again, the group is refused. Nothing is inferred from reads or updates, and the trace, the
+digests and the handing out of finished tasks are gone.
 
-**Cost.** Loops of several turns with no commit are refused more often. Those that begin afresh and have a heartbeat in a record that they
-read, or whose tasks read and set a record for a fixed number of rounds, were right with the second fix, though wrong in 1839ed06. This bug's
-loop, the loop on a flag, and a converging loop that notes its round beside its setting are refused, where that release mostly ran them rightly.
-A `finish` hashes its changes. A stage that is done again is traced, and takes one reduction for each name that it had used.
+**Tests.** `crates/cli/tests/group/shapes.rs` draws the ten places, four kinds of task, and up to three changes for each of one or two members.
+Tasks, `forget` and commit must end right for any task. A loop that is safe under the released meaning must end right, or meet that one refusal.
+`sweeps_with_no_commit_until_the_records_show_their_end` in `loops.rs` requires that just one of all its single changes is refused.
+
+**What is left.** The second program of the first pair loses a round, where 1839ed06 did not. `checks/known` has two rows for that.
+
+**Cost.** A loop that begins afresh and adds, over several rounds or behind a `forget`, does its tasks twice after a change, as in 1839ed06. The
+earlier fixes ran most such loops rightly. A loop whose rounds end with `forget` can be refused after a change right behind its first.

@@ -11,3 +11,5 @@ had found none, and a tester saw them vanish in a program with no commit.
 **Test.** `parcels_that_a_stage_forgets_unread_stay_until_its_commit` in `crates/cli/tests/group/resumed.rs`.
 
 **Cost.** Parcels that are forgotten right behind a commit take their memory for one more stage.
+
+**Later.** The rule for parcels has stayed as it is, though queues have gone back to the released meaning (bug 296).

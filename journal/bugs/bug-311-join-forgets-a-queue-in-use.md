@@ -12,3 +12,5 @@ and no join then forgets it. A member whose `claim` came right behind the commit
 
 **What is left.** If no member that lives on has come to that `claim`, such a program can still be refused. If all had also seen the
 queue's end, and an earlier pass has shown the habit, the queue is still done again. That is bug 260's program, call for call.
+
+**Later.** A `forget` that follows a `claim` from any queue is neither made up for nor taken for a habit (bug 352).

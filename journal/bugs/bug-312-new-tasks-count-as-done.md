@@ -11,3 +11,6 @@ A member that has read it refuses before any further task happens. Only a stage'
 
 **Test.** `a_forgotten_queue_that_has_gained_tasks_does_each_once` and
 `a_queue_whose_count_comes_from_its_results_is_refused_before_a_further_task_happens` in `crates/cli/tests/group/resumed.rs`.
+
+**Later.** The refusal went with all other inference (bug 296), and so did its test. A count that has grown by the tasks' own results now has the
+further tasks happen. Such a stage is not safe to do again, and 1839ed06 did all its tasks twice. A smaller count gets a fresh queue.

@@ -13,3 +13,6 @@ not forgotten the queue, the second one's `forget` left it to the next stage. It
 `a_commit_at_the_top_ends_no_stage_when_it_is_made_again` in `crates/cli/tests/group/resumed.rs`.
 
 **Cost.** In a stage that is done again, each collective call before its first `claim` takes one more barrier.
+
+**Later.** A commit with the same stage number now ends the stage once the try has claimed from or forgotten any queue of the earlier tries. That
+takes no meeting of its own.

@@ -6,21 +6,12 @@ that was left failed on the count of its tasks. 1839ed06 ran all three rightly.
 
 **Cause.** Such a `forget` left the earlier try's queue as it was, for the sake of a stage whose tasks add to what nothing resets.
 
-**Fix.** That queue now counts as a forgotten turn, so all its tasks are handed out again, and the rule of bug 296 judges the stage.
-An update happens again if the try has set all its fields, with no condition and without reading them. Then nothing is left of the
-first time, whatever the loop means. The members tell each other of such sets in every collective call. With fewer tasks than before,
-the queue is dropped.
+**What did not work.** Such a queue was handed out again, and an update happened again only if the try had reset its fields. A second tester
+(a model) found resets that this missed, and plain updates that it mistook for resets.
 
-A second tester (a model) broke that in fifteen minutes, and four things changed. A keyed update and a new table now reset too, and so does a zero
-in a record that has been read. A stage that shares out the work that is left among a fixed number of tasks had them left out, so the digest
-now tells whether a task names other records. Rounds that cleared many sums read zeros, and passed as a loop that ends on its results. And
-only a left-out change that would alter its record counts as wiped, since the simplest loop was refused for a plain `max`.
+**Fix.** A `forget` that comes first drops the queue, as in 1839ed06. Bug 296 has the whole story.
 
-**Tests.** The two tests `a_stage_that_forgets_first_and_...` in `crates/cli/tests/group/loops.rs`, and the last tests in `resumed.rs`.
+**Tests.** `a_stage_that_forgets_first_and_clears_its_results` in `crates/cli/tests/group/loops.rs`, and
+`a_stage_that_lists_the_work_that_is_left_gets_a_fresh_queue` in `resumed.rs`.
 
-**What is left.** A stage is refused if it resets over 64 records of a field, or only a part of what an update changes. To take such a
-field for reset in all its records would double the tasks of a stage that only sets its boundary values. A task that is handed out again can spoil a plain
-update of its own, if its `finish` has taken its input away, as in 1839ed06. The same calls serve a stage that counts its tasks in memory.
-
-**Cost.** If the earlier try has used a queue, the repeated stage is traced, and each of its collective calls takes one more reduction.
-Each task that is left out takes a read.
+**Cost.** A stage that begins with `forget`, and adds without clearing, does its finished tasks twice after a change, as in that release.

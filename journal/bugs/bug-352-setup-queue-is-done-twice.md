@@ -7,7 +7,7 @@ and committed. After a change just before or after those calls, `load` was done 
 up for it, and it dropped the queue at once.
 
 **Fix.** Once a stage has claimed from any queue, its `forget` only hides an earlier stage's queue until the commit. No join makes up
-for a `forget` that follows a `claim` or an `apply`.
+for a `forget` that follows a `claim`.
 
 **Tests.** `a_queue_that_every_call_begins_with_until_a_later_stage_forgets_it` and `forget_of_the_last_stages_queue_behind_another_queue`
 in `crates/cli/tests/group/loops.rs`.
