@@ -5,16 +5,20 @@ job had been new, took it and committed it.
 
 **Cause.** An item that was put back carried no work, so that a borrowed buffer would renew nobody (bug 172).
 
-**Fix.** Such an item now carries the work that has put it back, and can only make its taker older. It counts only for a taker
-whose first item came from that queue. So a server that takes a job and then borrows a buffer keeps its job's generation.
+**The first fix, which was replaced.** Such an item carried the work that had put it back, for any taker whose first item had come from
+that queue. A second tester (a model) had a server borrow a buffer as it started. Old buffers then fenced it for good, and the old job passed.
 
-**Thought through, and not built.** To keep the item's first label has one old buffer fence a server for good. To go by the putter's first queue has
-threads that only borrow buffers fence the servers that share those.
+**Fix.** An item that some work had put in the queue stays old if it is put back by work that is over. It can only make its taker older.
+Any other item that is put back carries nothing, as before.
 
-**Tests.** `an_old_job_that_is_put_back_stays_old` fails without the fix. `a_buffer_that_is_put_back_renews_nobody_and_fences_no_server`
-guards the other side.
+**Tests.** `an_old_job_that_is_put_back_stays_old` fails without the fix, and `a_server_that_has_first_borrowed_a_buffer_follows_its_jobs`
+with the first one. `a_buffer_that_is_put_back_renews_nobody_and_fences_no_server` guards the other side.
+
+**Cost.** Suppose that one generation's work has filled a pool of buffers, and that a buffer is first borrowed across a change or after it,
+by a thread that serves every generation. That buffer now fences such threads for good, where it did so once. `run` then fails, and names `work_for`.
 
 **What is left.** The tester also had each call of `work` start its own thread, which took a job that the last generation had left in
 the queue. That job passes, since no item makes a thread older than the work that has started it. A new thread that takes a buffer from a
 pool of the last generation makes the same calls. With the item deciding, `a_buffer_that_is_borrowed_from_a_queue_passes_no_work_on`
-failed, and such a program would be refused once for each buffer. `checks/known/new-thread-takes-an-old-job.py` shows what is left.
+failed, and such a program would be refused once for each buffer. `checks/known/new-thread-takes-an-old-job.py` shows that. A job that is put back
+in its own generation has no label either, and passes if a thread with new work takes it after the change.

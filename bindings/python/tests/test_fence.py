@@ -428,3 +428,36 @@ finally:
 def test_the_thread_that_has_forked_a_member_is_fenced_in_it(cluster, graph, name):
     command = [sys.executable, "-c", FORKED_MEMBER, cluster, graph.name, f"{name}-forked"]
     assert subprocess.run(command, stdout=subprocess.PIPE, timeout=120, check=True).stdout == b"fenced\n"
+
+
+def test_a_server_that_has_first_borrowed_a_buffer_follows_its_jobs(client, graph, group):
+    def serve():
+        job, buffer = jobs.get(), buffers.get()
+        fenced = is_fenced(changes(client, graph)[0])
+        buffers.put(buffer)
+        if fenced:
+            jobs.put(job)
+        return fenced
+
+    jobs, buffers, server = queue.Queue(), queue.Queue(), contextvars.Context()
+    contextvars.Context().run(buffers.put, bytearray(8))
+    server.run(lambda: buffers.put(buffers.get()))
+    for _ in range(3):
+        group.join()
+        jobs.put(object())
+        assert not server.run(serve)
+    jobs.put("old")
+    group.join()
+    jobs.put("new")
+    assert [server.run(serve) for _ in range(3)] == [True, False, True]
+
+
+def test_a_job_may_make_one_that_its_thread_has_had_in_an_earlier_generation(client, graph, group):
+    jobs, first, second = queue.Queue(), contextvars.Context(), contextvars.Context()
+    group.join()
+    for server in [first, second]:
+        jobs.put(2), server.run(jobs.get)
+    group.join()
+    jobs.put(1)
+    first.run(lambda: jobs.put(2 * jobs.get()))
+    assert second.run(jobs.get) == 2 and not second.run(is_fenced, changes(client, graph)[0])

@@ -18,6 +18,14 @@ class Label(NamedTuple):
     """Whether that work had just taken the item from the same queue."""
 
 
+class Taken(NamedTuple):
+    """The ids of a queue and of an item that has been taken from it."""
+
+    queue: int
+    item: int
+    had_label: bool
+
+
 class Labels:
     """Those of one queue, by the id of the item. An item that is in the queue several times has several."""
 

@@ -20,7 +20,7 @@ from multiprocessing.pool import ThreadPool
 from typing import Any, TypeVar
 
 from . import _native
-from ._labels import Beginnings, Label, Labels
+from ._labels import Beginnings, Label, Labels, Taken
 
 T = TypeVar("T")
 
@@ -32,11 +32,11 @@ IS_STATED = ContextVar("farline_is_stated", default=False)
 """Whether the program has said which work this is, so that no wait and no queue changes it."""
 GIVEN_TO_TASK = ContextVar[Beginnings | None]("farline_given_to_task", default=None)
 """The work that has started the present task of asyncio, which no wait renews."""
-TAKEN = ContextVar[tuple[tuple[int, int], ...]]("farline_taken", default=())
-"""The ids of the last items that it has taken, each behind that of its queue."""
+TAKEN = ContextVar[tuple[Taken, ...]]("farline_taken", default=())
+"""The last items that it has taken."""
 TAKEN_MAX = 8
-SOURCE = ContextVar("farline_source", default=0)
-"""The id of the first queue from which it has taken anything."""
+LATEST: Beginnings = {}
+"""For each client, when its latest work began."""
 JOB = threading.local()
 """Its `begun` collects the work that the thread's present job has begun, for whoever waits for that.
 
@@ -50,6 +50,7 @@ POOL_CALLS = ["apply_async", "imap", "imap_unordered", "map", "map_async", "star
 def begin(client: _native.Client) -> Beginnings:
     """What the caller does from now on is new work."""
     number, beginning = client.begin_work(BEGINNINGS)
+    LATEST[number] = beginning
     _hand_back({number: beginning})
     return {number: beginning}
 
@@ -227,26 +228,27 @@ def _follow_into_calls(kind: Any, method: str, **functions: int) -> None:
 def _follow_through_queues(kind: Any, store: str) -> None:
     """Whoever takes an item goes on with the work that has put it there, unless it was given later work.
 
-    An item that is put back may be a borrowed buffer or a job to try again. So it renews nobody, and it
-    counts only for those who have that queue as their source.
+    An item that is put back renews nobody, since it may be a borrowed buffer. But it may also be a job that
+    has been refused, so it stays old if the work that puts it back is over.
     """
     plain_put, plain_get = kind._put, kind._get
 
     def put(self: Any, item: object) -> None:
-        labels = Labels.of(self, getattr(self, store))
+        labels, work = Labels.of(self, getattr(self, store)), BEGINNINGS.get() or {}
         plain_put(self, item)
-        work = BEGINNINGS.get()
-        labels.add(item, Label(work, (id(self), id(item)) in TAKEN.get()) if work else None)
+        taken = next((it for it in TAKEN.get() if (it.queue, it.item) == (id(self), id(item))), None)
+        if taken:
+            work = {number: it for number, it in work.items() if taken.had_label and it < LATEST[number]}
+        labels.add(item, Label(work, taken is not None) if work else None)
 
     def get(self: Any) -> object:
-        labels = Labels.of(self, getattr(self, store))
+        labels, before = Labels.of(self, getattr(self, store)), BEGINNINGS.get()
         item = plain_get(self)
-        if not TAKEN.get():
-            SOURCE.set(id(self))
-        TAKEN.set(((id(self), id(item)), *TAKEN.get())[:TAKEN_MAX])
-        label = labels.take(item)
-        if label and not IS_STATED.get() and (not label.is_put_back or SOURCE.get() == id(self)):
+        if (label := labels.take(item)) and not IS_STATED.get():
             _go_on_with(label)
+        # What other work has taken from this queue is done with, though a new item may have its id.
+        held = [it for it in TAKEN.get() if it.queue != id(self) or BEGINNINGS.get() == before]
+        TAKEN.set((Taken(id(self), id(item), label is not None), *held)[:TAKEN_MAX])
         return item
 
     kind._put, kind._get = put, get

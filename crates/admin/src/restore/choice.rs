@@ -63,7 +63,10 @@ impl<'a> Found<'a> {
     /// to an earlier state, or begun empty.
     pub fn has_successor(self, state: StateId) -> bool {
         let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
-        self.0.iter().any(|(_, it)| it.state == state && it.sequel.is_some())
+        // Its own cluster may have taken further checkpoints while it was being stopped.
+        let is_anothers = |it| !matches!(it, Saved::Checkpoint(next) if next.is_of_cluster(state.history));
+        let mut since = self.0.iter().filter(|(_, it)| it.state == state || state.precedes(it.state, None));
+        since.any(|(_, it)| it.sequel.is_some_and(is_anothers))
             || others.any(|other| {
                 self.has_come_of(other, state) || (state < other && self.share_a_disk(other, state))
             })
@@ -202,28 +205,42 @@ mod tests {
         assert!(!Found(&[]).has_come_of(abandoned, kept));
     }
 
-    #[test]
-    fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {
-        let [first, second]: [StateId; 2] =
-            ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
+    fn folder(state: StateId, restored_from: Option<StateId>, sequel: Option<Saved>) -> (SocketAddr, Folder) {
         let folder = Folder {
-            path: "second".into(),
+            path: state.to_string().into(),
             is_in_others: false,
-            state: second,
+            state,
             bytes: 0,
             confirmed: true,
             is_scheduled: false,
             copies: 3,
             uncounted: Vec::new(),
-            restored_from: Some(first),
+            restored_from,
             earlier_origins: Vec::new(),
-            sequel: None,
+            sequel,
             unix_milliseconds: 0,
             contents: Err(String::new()),
         };
-        assert_eq!(
-            Found(&[(([127, 0, 0, 1], 1).into(), folder)]).newest(&[first, second].into()),
-            Some(second)
-        );
+        (([127, 0, 0, 1], 1).into(), folder)
+    }
+
+    #[test]
+    fn a_checkpoint_that_an_earlier_build_named_by_a_fast_clock_yields_to_its_descendant() {
+        let [first, second]: [StateId; 2] =
+            ["9000-000000000000000a-1-70", "5000-000000000000000b-1-3"].map(|name| name.parse().unwrap());
+        assert_eq!(Found(&[folder(second, Some(first), None)]).newest(&[first, second].into()), Some(second));
+    }
+
+    #[test]
+    fn a_checkpoint_during_a_stop_is_no_successor_of_the_stops_but_what_follows_it_is() {
+        let [stop, during, next]: [StateId; 3] =
+            ["5000-000000000000000a-1-28", "5100-000000000000000a-1-33", "9000-000000000000000b-2-3"]
+                .map(|name| name.parse().unwrap());
+        let has_successor = |sequel| {
+            let first = folder(stop, None, Some(Saved::Checkpoint(during)));
+            Found(&[first, folder(during, None, sequel)]).has_successor(stop)
+        };
+        let sequels = [None, Some(Saved::NoTables), Some(Saved::Checkpoint(next))];
+        assert_eq!(sequels.map(has_successor), [false, true, true]);
     }
 }
