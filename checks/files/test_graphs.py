@@ -180,7 +180,8 @@ def numpy_with_an_index(chance, frame, path):
 def numpy_with_titles(chance, frame, path):
     """`savetxt` writes its header as it is given, whatever separates the rows."""
     order = chance.sample(list(frame), frame.shape[1])
-    titles = chance.choice([{}, {}, {"source": "user", "target": "friend"}, {"weight": "cost"}])
+    ends, weight = {"source": "user", "target": "friend"}, {"weight": "cost"}
+    titles = chance.choice([{}, {}, ends, weight, ends | weight, ends | weight])
     header = chance.choice([" ", ",", ", ", "\t"]).join(titles.get(it, it) for it in order)
     header = chance.choice(["{}", "columns: {}", "{}\nby hand"]).format(header)
     separator = chance.choice(" ,")
@@ -271,12 +272,9 @@ def assert_exact(frame, summary, folder):
     assert summary["modularity"] == pytest.approx(expected, abs=1e-9)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
-def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(farline, tmp_path, seed):
-    chance, folder = random.Random(seed), tmp_path / "graph"
+def assert_exact_or_advised(farline, tmp_path, chance, writer, frame):
+    folder = tmp_path / "graph"
     folder.mkdir()
-    writer = chance.choice(WRITERS)
-    frame = draw_graph(chance, writer not in WRITERS_OF_NUMBERS)
     written, paths = write_parts(chance, writer, frame, folder)
     shares, options = chance.choice([[folder], paths]), ["--workers", chance.randint(1, 2)]
     while True:
@@ -294,6 +292,53 @@ def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(f
         options += [advised[0], *written.settling[advised[0]]]
     assert not written.flaw
     assert_exact(frame, json.loads(ends[0].stdout), tmp_path)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(farline, tmp_path, seed):
+    chance = random.Random(seed)
+    writer = chance.choice(WRITERS)
+    frame = draw_graph(chance, writer not in WRITERS_OF_NUMBERS)
+    assert_exact_or_advised(farline, tmp_path, chance, writer, frame)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::6])
+def test_so_is_one_whose_index_holds_vertices_with_one_neighbour_each(farline, tmp_path, seed):
+    chance = random.Random(seed)
+    count, name = chance.choice([40, 200, 4000]), chance.choice([int, lambda it: 1000 + 7 * it])
+    reach, repeats = chance.choice([3, count]), chance.choice([1, 1, 2])
+    pairs = [(name(it), name((it + chance.randrange(1, reach)) % count)) for it in range(count)]
+    rows = [(*pair, chance.randint(1, 4)) for pair in pairs for _ in range(repeats)]
+    frame = pd.DataFrame(rows, columns=["source", "target", "weight"])
+    assert_exact_or_advised(farline, tmp_path, chance, pandas_with_an_end_for_index, frame)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::8])
+def test_so_is_one_with_any_titles_in_a_comment(farline, tmp_path, seed):
+    chance = random.Random(seed)
+    frame = draw_graph(chance, False).assign(weight=lambda it: 1 + it.index % chance.choice([5, 50]))
+    assert_exact_or_advised(farline, tmp_path, chance, numpy_with_titles, frame)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::6])
+def test_an_index_that_names_rows_needs_no_option_under_any_titles(farline, tmp_path, seed):
+    chance = random.Random(seed)
+    count, is_bipartite = chance.choice([60, 3000]), chance.random() < 0.4
+    pairs = [
+        (chance.randrange(count), count + chance.randrange(9) if is_bipartite else chance.randrange(count))
+        for _ in range(5 * count)
+    ]
+    frame = pd.DataFrame(pairs, columns=["source", "target"])
+    if is_bipartite:
+        frame.target -= chance.choice([0, count])
+    else:
+        changes = [frame, frame.sort_values("source"), frame.sample(frac=0.8, random_state=seed)]
+        frame = chance.choice([*changes, frame[frame.source != frame.target]])
+    titled = frame.set_axis(["user", "item"], axis=1)
+    chance.choice([titled.to_csv, titled.to_parquet])(tmp_path / "graph")
+    (end,) = cluster_shares(farline, ["graph"], ["--workers", 1])
+    assert end.returncode == 0, end.stderr
+    assert_exact(frame, json.loads(end.stdout), tmp_path)
 
 
 def test_a_range_that_is_no_column_is_not_left_out_beside_one_end_and_a_weight(farline, tmp_path):

@@ -136,10 +136,12 @@ def write(draw, table, folder):
     else:
         cuts = [0, *sorted(draw.chance.choices(range(len(frame)), k=draw.one_of(1, 2, 11))), len(frame)]
         counted = ["part-{0}", "part.{0:05}", "{0:08x}", "2024-{0}-28"]
-        pattern = draw.one_of(*counted, "joined-{1}", "{2:032x}-0")
+        # A year of twelve parts, which begins in July.
+        months = ["{3:02}", "sales_{3}"] * 2 * (len(cuts) == 13)
+        pattern = draw.one_of(*counted, "joined-{1}", "{2:032x}-0", *months)
         draw.causes |= set() if pattern in counted else {UNCOUNTED, OUT_OF_ORDER}
         for number in range(len(cuts) - 1):
-            name = pattern.format(number, MONTHS[number], draw.chance.getrandbits(128))
+            name = pattern.format(number, MONTHS[number], draw.chance.getrandbits(128), (number + 6) % 12 + 1)
             write_part(frame.iloc[cuts[number] : cuts[number + 1]], folder / f"{name}.{ending}")
     return folder
 

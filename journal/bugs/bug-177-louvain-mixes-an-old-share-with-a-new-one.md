@@ -28,3 +28,7 @@ one of its parts takes 10 s. A part that is refused only after the others have f
 
 **A second look at the late part.** Until it comes, nothing tells it from a lost machine, without which a run must resume. A longer wait only moves the limit, and to refuse would
 strand every run that has lost a machine for good. So this stays open. The run now names each stored share whose part has not come, which is no fix.
+
+**A third look.** Where the others can see the late part's path, they can tell after all: if it has other contents, they now fail before the output
+(`a_run_is_not_finished_without_a_part_whose_share_the_others_see_replaced`). That costs one more reading of an absent share. A path that a present part has for its own share
+says nothing, since each machine may have its own file there. A share under a new name, or on a disk that the others cannot see, is left, and has a test that is expected to fail.

@@ -16,3 +16,7 @@ seven that 1839ed06 reads were at first refused. Three were paths that lead down
 
 **What is left.** A plain list that was cut between lines or within its last field, gzip files that were cut at a joint, and pandas' header `0,1` above rows that it fits. Each is, byte for byte, an ordinary whole
 list of another graph: a list of the karate club begins with `0,1`. To refuse one is to refuse the other, so the second and the last still draw only a warning.
+
+**Another look at `0,1`.** Of 14 of NetworkX's generators, 11 give a list that begins with that edge. To refuse the line would refuse all of those as CSV, which 1839ed06
+reads rightly and as its manual says. The header comes only from a frame with no titles that is saved with `index=False`. It passes only if the graph lacks that edge and the next row
+has 0, 1 or 2, and then adds one edge, with a warning. So it was left, and stays a known issue.

@@ -14,3 +14,12 @@ left out only if it names rows, and the other two can be the ends.
 **Cost.** Under unusual titles, a file needs `--columns` if its index repeats with no pattern, or if only one end has
 fractions. An index with another integer in each row, beside two columns of integers, is still left out, because an
 ordinary frame looks the same.
+
+**The rest.** That admitted case misread any list of nearest neighbours with whole weights. Vertices that all differ had been taken as proof of an index.
+Now one rule serves here and for [comments](bug-288-header-in-a-comment.md): the columns that are read as the ends must be of a kind. A plain count beside
+columns that are not is judged once the graph's size is known. Refusing it from the first rows would have refused every large `,user,item` that pandas writes by default.
+`test_so_is_one_whose_index_holds_vertices_with_one_neighbour_each` in checks/files failed for 36 of 37 seeds before, and
+`test_an_index_that_names_rows_needs_no_option_under_any_titles` holds the other side.
+
+It costs `--columns` for a filtered or shuffled frame of two unlike kinds of vertex under unusual titles, and for a sparse one with a plain count. What is left
+has the values of an ordinary frame: weights as large as the ids, or a count beside a few hubs. So has any file under titles such as `a,b`, whose values are not looked at.

@@ -14,3 +14,7 @@ in checks/files.
 
 **Cost.** A sentence such as `# weights are counts` needs `--columns`. `# cost user friend` cannot be told from any
 other three words, and is still passed over. NetworkX's `Weight` is now the weight, as a column with that title is.
+
+**The rest.** Three unknown words are now refused if the values allow the last column to be an end (`may_end_in_a_vertex`). `# Zachary karate club` is still read, since its
+weights are far smaller than its ids. `test_so_is_one_with_any_titles_in_a_comment` in checks/files failed for 5 of 28 seeds before. A small graph whose whole weights
+are as large as its ids now needs `--columns` under such a comment.

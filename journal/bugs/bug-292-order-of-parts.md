@@ -10,3 +10,7 @@ Both were known issues of 49c0676d. 1839ed06 had loaded the first folder rightly
 
 **Cost.** The parts `1`, `2`, `12` are refused. All twelve months are still taken from `01` on, because twelve counted
 parts have the same names.
+
+**The rest.** Those names have two readings, so a whole round of months, weeks or days now proves no order, unless the names have a year or call themselves parts.
+`a_whole_round_of_the_calendar_may_have_begun_anywhere` shows it, and checks/files draws a year that begins in July, which the old command loaded wrongly. It costs a
+renaming for `1.csv` to `12.csv` with no index. Programs that count their parts begin at 0.

@@ -22,3 +22,5 @@ thread that sleeps for ever would be woken only by stops, and so tell them exact
 A tester then had eight forks of 3 GiB in a row end all of 13 calls as `Paused`, and single forks 3 of 6, on cores that other work
 kept full. That has not been traced. The likely causes are that the gaps add up to a standstill before the last fork has ended, and
 that a fork's wait for a core is allowed only 250 ms. `checks/known/fork-counts-as-a-pause.py` shows it.
+
+The brief stop has the test `a_brief_stop_just_after_a_long_fork_is_a_stop`, which is expected to fail. It stands a second block in for the stop, as its neighbours do.

@@ -12,3 +12,6 @@ names the parts that are missing.
 So an early part still has status 0, which speaks of its own lines.
 
 **Test.** `a_run_is_kept_until_every_pipe_has_its_lines` in `crates/cli/tests/louvain`.
+
+**Another look.** To close the stream before the wait would spare `cat`, but not a caller that waits for each part's end in turn, as that test does. The second part cannot
+deliver until the first has ended, and may be killed after that. So no status of the first can speak for it, and this is a limit, which the manual states.

@@ -14,3 +14,5 @@ A longer turn was not taken: a writer that cannot commit would then hold up the 
 
 **What is left.** A scope has at most 14 tables. A session is not spared while its update is with the combiner or the arbiter, so that
 part must still take under 1.5 s.
+
+`so_is_a_writer_with_updates_of_15_tables_in_hand` is expected to fail. Each of 30 drops evicts that writer, and none evicts one of 14 tables.

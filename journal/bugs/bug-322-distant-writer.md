@@ -17,3 +17,5 @@ story `a_writer_that_outlives_another_learns_that_its_locks_are_stale` showed.
 **What is left.** The first session after a rest is still spent in vain. Beyond 1.4 s, every line is too old. Beyond 2 s no store could do
 better without clocks that agree: it cannot tell how a round trip is divided, so an update that has just arrived may be from a writer
 that died 2 s ago.
+
+Two stories are expected to fail. At 1 s the first update takes 6.1 s, and at 1.5 s none has committed after 60 s.

@@ -114,17 +114,35 @@ mod tests {
         Forks::so_far().unwrap().since(before).1
     }
 
-    #[test]
-    fn only_a_long_fork_excuses_one_block_and_its_own_length() {
-        assert!((0..10).any(|_| is_a_stop_after(|| Time::from_millis(40) + fork(), 2)));
+    /// Returns the memory that makes them so.
+    fn make_forks_long() -> Vec<Vec<u8>> {
         // Huge pages would take all the memory before a fork was slow.
         rustix::thread::disable_transparent_huge_pages(true).unwrap();
         let mut heap = Vec::new();
         while fork().min(fork()) < 2 * BLOCKING_FORK_MIN {
             heap.extend((0..2048).map(|_| vec![1u8; 64 << 10]));
         }
+        heap
+    }
+
+    #[test]
+    fn only_a_long_fork_excuses_one_block_and_its_own_length() {
+        assert!((0..10).any(|_| is_a_stop_after(|| Time::from_millis(40) + fork(), 2)));
+        let _heap = make_forks_long();
         assert!((0..10).any(|_| !is_a_stop_after(|| CORE_WAIT_MAX + fork(), 2)));
         assert!(is_a_stop_after(|| CORE_WAIT_MAX + fork(), 3));
         assert!(is_a_stop_after(|| CORE_WAIT_MAX + fork() + Time::from_nanos(1), 2));
+    }
+
+    #[test]
+    #[ignore = "a known issue: a fork that has not blocked the watcher still excuses one block"]
+    fn a_brief_stop_just_after_a_long_fork_is_a_stop() {
+        let _heap = make_forks_long();
+        let fork_and_stop = || {
+            fork();
+            Time::from_millis(100)
+        };
+        // One block is the sleep, and the other is the stop.
+        assert!((0..10).all(|_| is_a_stop_after(fork_and_stop, 2)));
     }
 }

@@ -19,6 +19,14 @@ pub fn begins_with_year(number: u128) -> bool {
     YEARS.contains(&number) || is_month(number) || is_month(number / 100)
 }
 
+/// Whether the `numbers` are all the months of a year, all its weeks, or all the days of a month. Those may have begun
+/// anywhere.
+pub fn fill_a_round(numbers: impl Iterator<Item = u128>) -> bool {
+    let numbers = BTreeSet::from_iter(numbers);
+    let count = numbers.len() as u128;
+    numbers.into_iter().eq(1..=count) && UNITS[1..].iter().any(|(_, ends)| ends.contains(&count))
+}
+
 /// Each of the sorted `names` is its runs of digits, from the first in which they differ. Against a count that
 /// `is_unbroken`, it takes a year or the end of a month to speak for dates.
 pub fn has_other_order(names: &[Vec<&[u8]>], is_unbroken: bool) -> bool {

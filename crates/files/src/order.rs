@@ -7,6 +7,9 @@ use crate::calendar::{self, YEARS};
 
 /// How Spark marks its parts. It writes none for a partition that has no rows.
 const SPARK_MARK: &str = "-c000";
+/// A number behind one of these words is no date.
+const WORDS_FOR_A_PART: [&str; 8] =
+    ["part", "partition", "chunk", "shard", "batch", "piece", "block", "split"];
 
 /// What the names of some parts prove.
 #[derive(Clone, Debug, PartialEq)]
@@ -45,7 +48,7 @@ impl Order {
             true => by_numbers(&bytes).or_else(|| by_counter(&bytes, true)),
             false => by_counter(&bytes, false),
         };
-        let Some(keys) = keys else {
+        let Some(keys) = keys.filter(|keys| !may_begin_anywhere(keys, bytes[0])) else {
             return Order::Unknown;
         };
         let mut sorted = Vec::from_iter(keys.into_iter().zip(names.drain(..)));
@@ -54,6 +57,16 @@ impl Order {
         (keys, *names) = sorted.into_iter().unzip();
         Order::Counted { gap: shortfall(names).or_else(|| gap(&keys, names)) }
     }
+}
+
+/// Whether what counts the parts may be a whole round of the calendar. `name` is that of one of them.
+fn may_begin_anywhere(keys: &[Key], name: &[u8]) -> bool {
+    let name = String::from_utf8_lossy(name).to_lowercase();
+    let is_count = name.split(|it: char| !it.is_alphabetic()).any(|word| WORDS_FOR_A_PART.contains(&word))
+        || name.contains("-of-");
+    let has_year = numbers(name.as_bytes()).filter_map(crate::parse_word).any(calendar::begins_with_year);
+    let varying = (0..keys[0].len()).find(|&place| keys.iter().any(|key| key[place] != keys[0][place]));
+    !is_count && !has_year && varying.is_some_and(|at| calendar::fill_a_round(keys.iter().map(|key| key[at])))
 }
 
 fn runs(name: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -224,6 +237,26 @@ mod tests {
             "part-i part-ii part-iii part-iv",
         ] {
             assert_eq!(order(names), Order::Unknown, "{names}");
+        }
+    }
+
+    #[test]
+    fn a_whole_round_of_the_calendar_may_have_begun_anywhere() {
+        let names = |pattern: &str, numbers: std::ops::RangeInclusive<u32>| {
+            Vec::from_iter(numbers.map(|it| pattern.replace('#', &format!("{it:02}")))).join(" ")
+        };
+        for (pattern, last) in [("#.csv", 12), ("sales_#", 12), ("#-15", 12), ("day-#", 31), ("week#", 52)] {
+            assert_eq!(order(&names(pattern, 1..=last)), Order::Unknown, "{pattern}");
+        }
+        for (pattern, numbers) in [
+            ("part-#", 1..=12),
+            ("#-of-12", 1..=12),
+            ("2024-#", 1..=12),
+            ("#-2024", 1..=12),
+            ("#", 0..=11),
+            ("#", 1..=13),
+        ] {
+            assert_eq!(order(&names(pattern, numbers)), Order::Counted { gap: None }, "{pattern}");
         }
     }
 

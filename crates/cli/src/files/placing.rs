@@ -105,8 +105,8 @@ impl Placing {
                 .any(|it| it.marker.claim != Claim::Perhaps && it.continued_into == Some(section));
         match &self.earlier_part {
             Some(earlier) if rows > 0 && !is_placed => bail!(
-                "nothing shows that its rows follow those of {}, because the names of the parts do not count them; number \
-                 the parts in the order of their rows, or give --id-column if a column has the records' ids",
+                "nothing shows that its rows follow those of {}, because the names of the parts do not count them, \
+                 or may be dates in another order; call them part-0, part-1 and so on in the order of their rows, or give --id-column if a column has the records' ids",
                 earlier.display()
             ),
             _ => Ok(()),

@@ -125,6 +125,32 @@ fn the_last_witness_reaches_the_last_replica_of_a_shard_over_another_node() {
     wait_until_whole(cluster.name(), 3);
 }
 
+/// Each survivor reaches only its neighbours in a row, and no client is there to be a ferry.
+#[test]
+#[ignore = "a known issue: a link is carried by one other machine, and never by two"]
+fn the_last_replica_of_a_shard_is_copied_though_the_survivors_form_a_chain() {
+    let cuts = Cuts::default();
+    let cluster = start(6, &cuts);
+    connect(&cluster).create_table("t", &Schema::new().counter("count", Type::I64), 1000).unwrap();
+    let map = wait_until_whole(cluster.name(), 6);
+    let is_witness = |member: &MemberIndex| map.witnesses().contains(member);
+    let mut holders = map.shards.iter().map(|placement| &placement.holders);
+    let holders = holders.find(|holders| holders.iter().filter(|it| is_witness(it)).count() == 2).unwrap();
+    let mut chain = Vec::from_iter(map.indexes().filter(|it| !(holders.contains(it) && is_witness(it))));
+    chain.sort_by_key(|member| (is_witness(member), !holders.contains(member)));
+    let machine = |place: usize| map.members[chain[place].index()].address.ip();
+    let apart = [(0, 2), (0, 3), (1, 3)].map(|(one, other)| (machine(one), machine(other)));
+    *cuts.lock().unwrap() = apart.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+    let dead =
+        Vec::from_iter(holders.iter().filter(|it| is_witness(it)).map(|it| map.members[it.index()].pid));
+    kill(&dead);
+    crate::common::wait_until("every shard has three copies again", || {
+        let now = crate::common::map(cluster.name());
+        let is_alive = |member: MemberIndex| !dead.contains(&now.members[member.index()].pid);
+        now.short_shards() == 0 && now.shard_ids().all(|shard| now.complete_replicas(shard).all(is_alive))
+    });
+}
+
 #[track_caller]
 fn within_5_s<T>(call: impl FnOnce() -> T) -> T {
     let began = Instant::now();

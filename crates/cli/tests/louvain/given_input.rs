@@ -89,6 +89,29 @@ fn a_run_that_is_resumed_without_a_part_names_the_share_that_it_has_stored() {
 }
 
 #[test]
+fn a_run_is_not_finished_without_a_part_whose_share_the_others_see_replaced() {
+    let scene = prepare();
+    scene.interrupt_parts(["first", "old"]);
+    fs::rename(scene.sandbox.path("new"), scene.sandbox.path("old")).unwrap();
+    fail(scene.start_part("first --out out", 0, 2), "old has changed since the run test was begun");
+    assert!(!scene.sandbox.path("out").exists());
+    fs::remove_file(scene.sandbox.path("old")).unwrap();
+    succeed(scene.start_part("first --out out", 0, 2));
+    assert_eq!(communities(&scene.read_by_manifest("out")).len(), 12);
+}
+
+#[test]
+#[ignore = "a known issue: until it comes, nothing tells such a part from a lost machine"]
+fn a_run_is_not_finished_without_a_part_that_comes_late_with_a_share_under_a_new_name() {
+    let scene = prepare();
+    scene.interrupt_parts(["first", "old"]);
+    let early = scene.start_part("first", 0, 2).wait_with_output().unwrap();
+    let mut late = scene.start_part("new", 1, 2);
+    late.kill().and_then(|()| late.wait()).unwrap();
+    assert!(!early.status.success(), "it has finished the old graph");
+}
+
+#[test]
 fn the_share_of_a_part_that_had_ended_before_the_others_came_is_read_by_none_of_them() {
     let scene = prepare();
     start_alone_and_end(&scene, Signal::TERM);

@@ -49,6 +49,8 @@ fn a_comment_that_could_be_an_edge_is_refused() {
         ("", format!("%_rust gus 2\n{NAMED}"), 1),
         ("", format!("{BOWTIE}#rust 3\n"), 8),
         ("", "#rust,ann\n#go,bob\n".into(), 1),
+        ("", "source,target\nann,bob\n# tag,ann\nbob,eve\n".into(), 3),
+        ("", "from\tto\tweight\n% of all\tann\t2\nann\tbob\t1\n".into(), 2),
         (" --columns 2,3", "a,1,2\n#b,2,3\n".into(), 2),
     ] {
         scene.write("graph", &file);
@@ -63,6 +65,10 @@ fn a_comment_that_could_be_an_edge_is_refused() {
         ("#1 5", BOWTIE),
     ] {
         assert_read_as(&scene, "", &format!("{comment}\n{graph}"), graph, 0, "the first edge");
+    }
+    for (comment, graph) in [("# more friends", NAMED), ("#", NAMED), ("# 1,5", BOWTIE)] {
+        let file = format!("# one,two\nsource,target\n{comment}\n{}", graph.replace(' ', ","));
+        assert_read_as(&scene, "", &file, graph, 0, "header");
     }
 }
 

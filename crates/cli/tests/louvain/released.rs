@@ -66,3 +66,17 @@ fn a_run_that_took_its_names_literally_is_resumed_only_so() {
     fail(scene.start("louvain graph --workers 1"), "was begun with --literal-names");
     assert!(succeed(scene.start("louvain graph --workers 1 --literal-names")).contains("8 edges"));
 }
+
+#[test]
+fn a_run_that_took_its_names_for_numbers_is_resumed_only_so() {
+    let scene = Scene::new();
+    scene.write("graph", &format!("{}6.0 1.0\n", super::BOWTIE));
+    let mut run = scene.start_stepped("louvain graph --workers 1");
+    let held = run.lead_to(MOVING);
+    let part = run.set_free();
+    send(part.id(), Signal::TERM);
+    fail(part, "is kept");
+    drop(held);
+    fail(scene.start("louvain graph --workers 1 --literal-names"), "was begun without --literal-names");
+    assert!(succeed(scene.start("louvain graph --workers 1")).contains("6 vertices"));
+}

@@ -89,6 +89,12 @@ fn one_number_is_one_vertex_however_it_is_written_or_else_is_refused() {
 }
 
 #[test]
+fn literal_names_stay_apart_though_they_are_one_number() {
+    let graph = "1 2\n2 3\n3 1\n1.0 2.0\n2.0 3e+00\n3e+00 1.0\n";
+    assert_read_as(&Scene::new(), "--literal-names", graph, graph, 0, "");
+}
+
+#[test]
 fn a_row_that_lacks_a_field_is_no_edge() {
     let scene = Scene::new();
     refuse(&scene, "", "from\tto\nPier 1\tPier 2\nPier 7\nPier 2\tPier 3\n", "line 3: expected two vertices");

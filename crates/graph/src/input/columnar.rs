@@ -8,7 +8,7 @@ use farline_files::{Inexact, Number, exact_integer, quote};
 
 use super::outline::{Outline, Titles};
 use super::rows::Rows;
-use super::values::Values;
+use super::values::{Count, Values};
 use super::{Columns, Layout, header, vertices};
 
 /// One value of a row.
@@ -21,19 +21,22 @@ pub enum Cell<'a> {
     Text(&'a [u8]),
 }
 
+/// The columns to read, and any index that is left out on trust.
+pub type Choice = (Columns, Option<Count>);
+
 /// Picks among columns with these titles. Those that `hold_numbers` may be weights.
 pub fn choose(
     titles: &[String],
     hold_numbers: impl Fn(usize) -> bool,
     values: impl Fn(usize) -> Result<Values>,
     layout: Layout,
-) -> Result<Columns> {
-    match layout.columns {
-        Some(columns) => Ok(columns),
-        None => {
-            header::columns_among(&Vec::from_iter(titles.iter().map(String::as_bytes)), hold_numbers, values)
-        }
+) -> Result<Choice> {
+    if let Some(columns) = layout.columns {
+        return Ok((columns, None));
     }
+    let titles = Vec::from_iter(titles.iter().map(String::as_bytes));
+    let columns = header::columns_among(&titles, hold_numbers, &values)?;
+    Ok((columns, header::doubtful_count(&titles, columns, values)?))
 }
 
 /// A column's first cells, as text would have them.
@@ -65,7 +68,7 @@ impl<'a> Intake<'a> {
         name: &'a Path,
         format: &str,
         titles: &[String],
-        columns: Columns,
+        (columns, doubtful_count): Choice,
         width: usize,
     ) -> Result<(Self, Vec<usize>)> {
         ensure!(columns.width() <= width, "it has only {width} columns");
@@ -80,6 +83,7 @@ impl<'a> Intake<'a> {
             place: name.display().to_string(),
             titles: (!titles.is_empty()).then(|| Titles::of(&titles, columns)),
             columns,
+            doubtful_count,
             has_weights: Some(columns.weight.is_some()),
         });
         Ok((

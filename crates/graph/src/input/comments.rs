@@ -13,6 +13,9 @@ use super::survey::Findings;
 pub struct Comments {
     /// With no blank after its mark.
     pub first_without_blank: Option<u64>,
+    /// Whether they come among the rows of a table with a header. Programs write those with no comments, and do not
+    /// quote a name such as `# 1 fan`, so there a blank after the mark proves nothing.
+    pub are_in_a_table: bool,
     /// With the shape of a row, too.
     like_a_row: Option<u64>,
     /// Which would join a word to a number, and so is neither prose nor a row of numbers that was taken out.
@@ -23,16 +26,17 @@ impl Comments {
     pub fn note(&mut self, Line { number, text, .. }: Line, parser: &mut Parser) {
         let text = text.trim_ascii();
         let is_separator = |byte: u8| byte.is_ascii_whitespace() || byte == parser.dialect.separator.byte();
-        if text.iter().take_while(|byte| !byte.is_ascii_whitespace()).all(|&byte| is_comment_mark(byte)) {
+        if !text.iter().take_while(|byte| !byte.is_ascii_whitespace()).all(|&byte| is_comment_mark(byte)) {
+            self.first_without_blank.get_or_insert(number);
+        } else if !self.are_in_a_table {
             return;
         }
-        self.first_without_blank.get_or_insert(number);
 
         // In a row of hashtags, any later one may be a name or the start of a comment, so each reading is tried.
         let starts_hashtag = |&at: &usize| {
             (at == 0 || is_separator(text[at - 1]))
                 && is_comment_mark(text[at])
-                && !text[at + 1].is_ascii_whitespace()
+                && (at == 0 || !text[at + 1].is_ascii_whitespace())
         };
         let hashtags =
             Vec::from_iter((0..text.len() - 1).filter(starts_hashtag).take(parser.dialect.columns.width()));
@@ -42,7 +46,7 @@ impl Comments {
             let Ok(Some(edge)) = parser.parse(&reading) else { continue };
             if !edge.ends.into_iter().all(is_title_of_an_end) {
                 self.like_a_row.get_or_insert(number);
-                if edge.ends.into_iter().any(is_number) && !is_number(&edge.row.get(0)[1..]) {
+                if edge.ends.into_iter().any(is_number) && !is_number(edge.row.get(0)[1..].trim_ascii()) {
                     self.like_a_row_among_numbers.get_or_insert(number);
                 }
             }

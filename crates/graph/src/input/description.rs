@@ -62,6 +62,10 @@ impl Description {
         describe().map_err(|error| sample.explain(error))
     }
 
+    pub fn has_header(&self) -> bool {
+        self.header_text.is_some()
+    }
+
     /// What settles a doubt about a list's first row.
     pub fn advice(&self) -> String {
         match &self.header {
@@ -127,6 +131,7 @@ impl Description {
             place: sample.place(),
             titles,
             columns: dialect.columns,
+            doubtful_count: dialect.doubtful_count,
             has_weights: Outline::shows_weights(&body, dialect.columns).filter(|_| !reading.has_attributes()),
         });
         Ok(Fit { dialect, opening, outline })

@@ -6,7 +6,7 @@ use farline_files::{DecimalMark, Row, Separator, is_title_of_row_names};
 
 use super::outline::Titles;
 use super::separator::Reading;
-use super::values::Values;
+use super::values::{Count, Values};
 use super::{Columns, Layout, header, row_names, vertices};
 
 const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
@@ -24,6 +24,7 @@ pub struct Dialect {
     pub may_have_attributes: bool,
     /// Whether the first column counts the rows, though nothing says so.
     pub seems_numbered: bool,
+    pub doubtful_count: Option<Count>,
     /// Whether a row may have a third field, if there is no `width`.
     pub may_have_weights: bool,
     /// Whether most rows have a weight.
@@ -75,6 +76,7 @@ impl Dialect {
             decimal_mark: DecimalMark::Point,
             may_have_attributes: true,
             seems_numbered: false,
+            doubtful_count: None,
             may_have_weights: true,
             expects_weights: false,
             expects_points: false,
@@ -160,6 +162,9 @@ impl Dialect {
             self.may_have_attributes = columns.weight.is_none();
             self.may_have_weights = columns.weight.is_some() || !most_have(2);
             return Ok(chosen);
+        }
+        if layout.columns.is_none() {
+            self.doubtful_count = header::doubtful_count(&titles, columns, |at| Ok(Values::of(body, at)))?;
         }
         (self.columns, self.width, self.may_have_attributes) = (columns, Some(titles.len()), false);
         Ok(chosen)

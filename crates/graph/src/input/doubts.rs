@@ -140,8 +140,8 @@ impl Doubts {
         for (file, comments) in &files.comments {
             if let Some(line) = comments.like_a_row_of(&all) {
                 bail!(
-                    "{file}, line {line}: this may be a comment or an edge; put a blank after a comment's mark, or double \
-                     quotes around a name that begins with # or %"
+                    "{file}, line {line}: this may be a comment or an edge; put double quotes around a name that \
+                     begins with # or %. Put a blank after a comment's mark, and move it above any header"
                 );
             }
         }

@@ -5,7 +5,7 @@ use farline_files::{Row, Separator, Splitter, is_number, is_title_of_row_names, 
 
 use super::Columns;
 use super::separator::Reading;
-use super::values::{self, Values};
+use super::values::{self, Count, Values};
 
 // Titles in lower case and without punctuation. `node1` is as likely a vertex.
 pub const SOURCES: &str = "source src from u sourceid srcid fromid fromnode fromnodeid sourcenode nodea";
@@ -86,7 +86,9 @@ pub fn find(reading: &Reading) -> Option<usize> {
 
 /// Whether these are surely the titles of the two ends: usual ones, or a pair such as `gene1 gene2` or `user_id item_id`.
 fn name_both_ends(one: &[u8], other: &[u8]) -> bool {
-    let is_of_ids = |title: &[u8]| is_title_of_an_end(title) || title.to_ascii_lowercase().ends_with(b"_id");
+    let is_of_ids = |title: &[u8]| {
+        is_title_of_an_end(title) || title.to_ascii_lowercase().ends_with(b"_id") || title.ends_with(b"Id")
+    };
     let stems = one.split_last().zip(other.split_last());
     (is_of_ids(one) && is_of_ids(other))
         || stems.is_some_and(|(one, other)| one.1 == other.1 && one.0.abs_diff(*other.0) == 1)
@@ -127,15 +129,21 @@ pub fn in_comment(comments: &[u8], reading: &Reading) -> Option<Row> {
 /// Those that make a sentence of a comment, since no column has such a title.
 const LINKING_WORDS: &str = "of is are per the and";
 
-/// For rows that are to be read as two vertices and a weight. Words that say otherwise may be titles, or a sentence.
+/// For rows that are to be read as two vertices and a weight. Three words above them may be titles or a sentence, so
+/// neither they nor the values may speak for another order.
 pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
+    let may_end_in_a_vertex = || {
+        let body = reading.body(None);
+        values::may_end_in_a_vertex([0, 1, 2].map(|column| Values::of(&body, column)).each_ref())
+    };
     let may_be_titles =
         |row: &Row| row.width() == 3 && !row.filled().any(|word| is_among(word, LINKING_WORDS));
     for row in commented(comments, reading).filter(may_be_titles) {
         let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
         let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
         ensure!(
-            name_both_ends(first, second) || !(is_misplaced(first) || is_misplaced(second)),
+            name_both_ends(first, second)
+                || !(is_misplaced(first) || is_misplaced(second) || may_end_in_a_vertex()),
             "a comment above this row may give the titles of its columns: {}; give the numbers of the two vertices' \
              columns, and of a weight's, with --columns",
             list(row.filled())
@@ -199,6 +207,20 @@ pub fn may_have_vertices_for_row_names(titles: &[&[u8]], body: &[&Row], chosen: 
         || places.try_into().is_ok_and(is_in_doubt)
 }
 
+/// An untitled column that was left out of the `chosen` ones, and may yet turn out to hold vertices.
+pub fn doubtful_count(
+    titles: &[&[u8]],
+    chosen: Columns,
+    values: impl Fn(usize) -> Result<Values>,
+) -> Result<Option<Count>> {
+    let [from, to] = chosen.ends;
+    let index = (0..titles.len()).find(|&at| is_untitled(titles[at]) && !chosen.ends.contains(&at));
+    Ok(match index.filter(|_| chosen.weight.is_none() && !name_both_ends(titles[from], titles[to])) {
+        Some(index) => Count::of(&values(index)?, [&values(from)?, &values(to)?]),
+        None => None,
+    })
+}
+
 /// Whether the first title is the target's, and none is the source's.
 fn lacks_source(titles: &[&[u8]]) -> bool {
     titles[0].len() > 1
@@ -216,9 +238,11 @@ pub fn columns_among(
         (0..titles.len()).partition(|&column| is_untitled(titles[column]));
     let has_two_levels = untitled.len() > 1 && titles.iter().any(|title| is_second_level(title));
     let unclear = || {
+        let index =
+            if untitled.is_empty() { "" } else { " (one with no title may be an index, or hold vertices)" };
         format!(
-            "the titles do not show which columns hold the two vertices and the weight: {}; give their numbers with \
-             --columns. A matrix is read only in Matrix Market's format",
+            "the titles do not show which columns hold the two vertices and the weight{index}: {}; give their numbers \
+             with --columns. A matrix is read only in Matrix Market's format",
             list(titles.iter().copied())
         )
     };

@@ -87,16 +87,18 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
         .collect::<Result<Vec<_>>>()?;
     let outlines =
         readings.iter().map(|it| it.doubts.files.outlines.clone()).fold(Outlines::default(), Outlines::merge);
-    crew.reduce(outlines, Outlines::merge)?.refuse_misfits().map_err(Refusal::of)?;
+    let outlines = crew.reduce(outlines, Outlines::merge)?;
+    outlines.refuse_misfits().map_err(Refusal::of)?;
     let elsewhere = (parts > 1).then(|| find_witnesses(crew, &readings)).transpose()?;
     let own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
-    let numerals = crew.reduce(Numerals::of(own_names), Numerals::merge)?;
+    let are_literal = rounds.iter().flatten().any(|task| task.listing.files.layout.has_literal_names);
+    let numerals = Numerals::of(own_names, are_literal);
+    let numerals = crew.reduce(numerals, Numerals::merge)?;
     let are_whole_numbers = numerals.are_whole();
     let mut home = Home::new(parts, are_whole_numbers);
     let batches = register(crew, &mut home, &mut readings)?;
     if let Some(Task { listing: Listing { files, .. }, .. }) = rounds.iter().flatten().next()
         && numerals.are_in_doubt()
-        && !files.layout.has_literal_names
     {
         home.refuse_twins(crew, numerals, files.name())?;
     }
@@ -126,6 +128,7 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
         is_weighted: one.is_weighted || other.is_weighted,
         ..one
     })?;
+    outlines.refuse_counts_of_vertices(graph.vertices.into(), graph.edges).map_err(Refusal::of)?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
     ensure!(graph.degree > 0, Refusal(format!("the graph has no {lack}")));
     Ok(Taken { graph, are_scaled: scale(1.0) != 1, edges, first_named, names, notes })

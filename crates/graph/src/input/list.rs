@@ -65,6 +65,7 @@ fn read_rows(
         description.fit(sample, layout).map_err(|it| sample.explain(it))?;
     list.parser = Parser::for_rows_like(sample, dialect);
     let (repeated, mut held) = list.open(lines, &opening, description, layout)?;
+    list.comments.are_in_a_table = description.has_header() && dialect.separator != Separator::Space;
 
     let mut row_numbers = 0..;
     while lines.advance()? {

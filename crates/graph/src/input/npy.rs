@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 
-use super::columnar::{self, Cell, Intake};
+use super::columnar::{self, Cell, Choice, Intake};
 use super::rows::{Rows, TURN_ROWS};
 use super::values::{self, Values};
 use super::{Columns, Layout, sample};
@@ -57,8 +57,8 @@ pub fn read(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: Che
         let (rows, mut piece) = (0..count.min(sample::LINES_MAX as u64), Vec::new());
         Ok(columnar::values(&column.cells((&file, start), rows, &mut piece)?.unwrap_or_default()))
     };
-    let (count, all, titles, columns) = lay_out(&header, item_bytes, values, layout)?;
-    let (mut intake, chosen) = Intake::new(rows, name, "a NumPy array", &titles, columns, all.len())?;
+    let (count, all, titles, choice) = lay_out(&header, item_bytes, values, layout)?;
+    let (mut intake, chosen) = Intake::new(rows, name, "a NumPy array", &titles, choice, all.len())?;
     if !layout.has_literal_names {
         // An array of strings can hold a gap only as a word.
         intake.refuse_gaps([values(&all[chosen[0]], count)?, values(&all[chosen[1]], count)?], |_| true);
@@ -92,7 +92,7 @@ fn lay_out(
     item_bytes: usize,
     values: impl Fn(&Column, u64) -> Result<Values>,
     layout: Layout,
-) -> Result<(u64, Vec<Column>, Vec<String>, Columns)> {
+) -> Result<(u64, Vec<Column>, Vec<String>, Choice)> {
     let is_told = layout.columns.is_some();
     let (count, width, is_transposed) = match (header.dtype(), header.shape()) {
         (DType::Record(fields), &[count]) => {
@@ -109,8 +109,8 @@ fn lay_out(
             let is_number = |it: TypeChar| matches!(it, TypeChar::Int | TypeChar::Uint | TypeChar::Float);
             let holds_numbers =
                 |at: usize| matches!(&all[at].kind, DType::Plain(it) if is_number(it.type_char()));
-            let columns = columnar::choose(&titles, holds_numbers, |at| values(&all[at], count), layout)?;
-            return Ok((count, all, titles, columns));
+            let choice = columnar::choose(&titles, holds_numbers, |at| values(&all[at], count), layout)?;
+            return Ok((count, all, titles, choice));
         }
         (_, &[count @ 2, width @ (2 | 3)] | &[count @ 3, width @ 3]) if !is_told => bail!(
             "an array of {count} by {width} may have a row for each edge, or a column, or be a matrix; if it has a row for \
@@ -138,7 +138,7 @@ fn lay_out(
         values::refuse_index([&first?, &second?, &third?])?;
     }
     let usual = Columns { ends: [0, 1], weight: (width == 3).then_some(2) };
-    Ok((count, (0..width).map(column).collect(), Vec::new(), layout.columns.unwrap_or(usual)))
+    Ok((count, (0..width).map(column).collect(), Vec::new(), (layout.columns.unwrap_or(usual), None)))
 }
 
 /// Text is turned into UTF-8 where it lies.

@@ -21,8 +21,9 @@ pub struct Numerals {
 }
 
 impl Numerals {
-    pub fn of<'a>(names: impl Iterator<Item = &'a [u8]>) -> Self {
-        let mut this = Self::default();
+    /// Names that `are_literal` are no numbers, whatever they look like.
+    pub fn of<'a>(names: impl Iterator<Item = &'a [u8]>, are_literal: bool) -> Self {
+        let mut this = Self { has_others: are_literal, ..Self::default() };
         for name in names.filter(|name| !is_integer(name)) {
             match (MARKS.iter().position(|mark| name.contains(mark)), readings(name)) {
                 (_, [None, None]) => return Self { has_others: true, ..this },

@@ -77,11 +77,11 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
         }
     }
     let values = |at: usize| Ok(if at < all.len() { first_values(&reader, at) } else { range.clone() });
-    let columns = columnar::choose(&with_range, holds_numbers, values, layout)?;
-    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, columns, all.len())?;
+    let choice = columnar::choose(&with_range, holds_numbers, values, layout)?;
+    let (mut intake, chosen) = Intake::new(rows, name, "Parquet", &titles, choice, all.len())?;
     if !layout.has_literal_names {
         // Parquet has nulls, so a gap is a word only where Python has made strings of a whole column.
-        let ends = columns.ends.map(|at| first_values(&reader, at));
+        let ends = [chosen[0], chosen[1]].map(|at| first_values(&reader, at));
         intake.refuse_gaps(ends, |name| matches!(name, b"nan" | b"None" | b"<NA>"));
     }
     let kind_of = |&at: &usize| {

@@ -45,7 +45,7 @@ fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(Edg
         is_share.then(survey::NameSet::new).as_ref(),
     )?;
     counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
-    if !numerals::Numerals::of(names.iter().map(|(name, _)| name)).are_whole() {
+    if !numerals::Numerals::of(names.iter().map(|(name, _)| name), layout.has_literal_names).are_whole() {
         notes.extend(oddities::OddNames::of(&names).warnings());
     }
     edges.sort();
@@ -201,6 +201,10 @@ fn layouts_that_leave_no_doubt_are_read() {
         ("", "# weights are counts\na b 2\nb c 0.5\nc a 1\n", WEIGHTED),
         ("", ",user,friend\nmon,7,8\ntue,5,6\n", "5-6:1 7-8:1"),
         ("1,2,3", ",friend,similarity\na,b,2\nb,c,0.5\nc,a,1\n", WEIGHTED),
+        ("", ",user,friend\n9,1,70\n4,1,80\n6,2,50\n", "1-70:1 1-80:1 2-50:1"),
+        ("", ",userId,movieId\n9,80,1\n4,70,2\n", "70-2:1 80-1:1"),
+        ("", "# Zachary karate club\n20 31 2\n20 33 1\n", "20-31:2 20-33:1"),
+        ("", "# user friend cost\n1 2 2.5\n1 3 2\n", "1-2:2.5 1-3:2"),
         ("", "0,1\n0,2\n", "0-1:1 0-2:1"),
         ("", "1\t2 5\n2\t3 7\n", "1-2:5 2-3:7"),
         ("", "1 2 5\n2 3 7\n3 4 2\n4 1 3\n", "1-2:5 2-3:7 3-4:2 4-1:3"),
@@ -250,6 +254,13 @@ fn a_real_doubt_is_named() {
         ("", "# weight user friend\n2 1 3\n2 3 4\n", "a comment above this row"),
         ("", "# cost source target\n2 1 3\n2 3 4\n", "a comment above this row"),
         ("", "# r,gene1,gene2\n2 1 3\n2 3 4\n", "a comment above this row"),
+        ("", "# cost user friend\n2 21 30\n1 30 24\n", "a comment above this row"),
+        ("", "# user cost friend\n21 0.5 30\n30 2 24\n", "a comment above this row"),
+        ("", "# cost user friend\n25 21 30\n28 30 24\n", "a comment above this row"),
+        ("", ",nearest,calls\n50,61,2\n61,77,1\n90,50,2\n", "may be an index, or hold vertices"),
+        ("", ",nearest,calls\n50,61,70\n61,90,52\n90,50,81\n", "may be an index, or hold vertices"),
+        ("", ",nearest,calls\n50,61,2\n50,61,3\n90,50,2\n90,50,1\n", "may be an index, or hold vertices"),
+        ("", ",item,calls\nann,61,2\nbob,77,1\n", "may be an index, or hold vertices"),
         ("", "1,2\n2,NA\n3,NA\n", "ids that are missing"),
         ("", "1,2\n2,1.23457E+11\n", "rounded"),
         ("", "0\t1\n5\t6\n6\t7\n", "pandas"),

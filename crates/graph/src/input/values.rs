@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use farline_files::value_of;
+use serde::{Deserialize, Serialize};
 
 pub const WAYS_OUT: &str =
     "say which: --columns 2,3 if it is, and --columns 1,2,3 if the rows are two vertices and a weight";
@@ -34,7 +35,7 @@ impl Values {
     }
 
     fn have_fractions(&self) -> bool {
-        self.are_numbers() && self.0.iter().filter_map(|word| value_of(word)).any(|it| it.fract() != 0.0)
+        self.are_numbers() && self.numbers().any(|it| it.fract() != 0.0)
     }
 
     /// They may be written as floats.
@@ -49,6 +50,28 @@ impl Values {
         let mut steps = numbers.windows(2).filter(|pair| pair[1] != numbers[0]);
         2 * steps.clone().count() >= numbers.len()
             && steps.all(|pair| pair[1].checked_sub(pair[0]) == Some(1))
+    }
+
+    fn numbers(&self) -> impl Iterator<Item = f64> {
+        self.0.iter().filter_map(|word| value_of(word))
+    }
+
+    fn top(&self) -> f64 {
+        self.numbers().map(f64::abs).fold(0.0, f64::max)
+    }
+
+    /// Whether both hold words, or both hold whole numbers of about one size, as the two ends of a graph do.
+    fn are_of_a_kind(&self, other: &Self) -> bool {
+        let are_ids = |column: &Self| column.are_numbers() && !column.have_fractions();
+        let (own, theirs) = (self.top(), other.top());
+        (!self.are_numbers() && !other.are_numbers())
+            || (are_ids(self) && are_ids(other) && 2.0 * own.min(theirs) >= own.max(theirs))
+    }
+
+    /// The same, but the first rows of a list that is sorted by this column have only its lowest ids.
+    fn may_lead_to(&self, other: &Self) -> bool {
+        let are_ids = self.integers().is_some() && other.integers().is_some();
+        self.are_of_a_kind(other) || (are_ids && self.numbers().is_sorted() && self.top() < other.top())
     }
 
     /// The share of the values in either column that both have.
@@ -76,7 +99,15 @@ impl Values {
 pub fn may_be_an_end(index: &Values, titled: [&Values; 2]) -> bool {
     let [one, other] = titled;
     let are_alike = titled.iter().all(|end| one.overlap(other) > index.overlap(end).max(0.5));
-    let names_rows = index.are_distinct() || index.count_rows() || index.stand_for(one);
+    // Vertices may all differ too, or have one neighbour each. Then an end and a weight would stand beside them.
+    let holds_vertices = |end: &Values| index.overlap(end) > one.overlap(other).max(0.5);
+    let names_rows = index.count_rows()
+        || (one.may_lead_to(other)
+            && if index.are_distinct() {
+                !titled.into_iter().any(holds_vertices)
+            } else {
+                index.stand_for(one)
+            });
     let fits = |end: &Values, weight: &Values| {
         let is_matrix = index.cross(end) && !weight.are_distinct();
         (weight.have_fractions() && !end.have_fractions())
@@ -85,6 +116,37 @@ pub fn may_be_an_end(index: &Values, titled: [&Values; 2]) -> bool {
     };
     let is_blank = index.0.iter().all(Vec::is_empty);
     !is_blank && !are_alike && !titled.contains(&index) && (fits(one, other) || fits(other, one))
+}
+
+/// An untitled count of the rows, beside two columns of integers that are not of a kind. It may number vertices that
+/// have one neighbour each, which only the size of the whole graph can rule out.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Count {
+    /// From the lowest to the highest number in each of those columns.
+    spans: [u64; 2],
+}
+
+impl Count {
+    pub fn of(index: &Values, [one, other]: [&Values; 2]) -> Option<Self> {
+        let span =
+            |column: &Values| column.integers().and_then(|it| Some(it.iter().max()? - it.iter().min()?));
+        let is_in_doubt = index.count_rows() && !one.may_lead_to(other) && index != one && index != other;
+        Some(Self { spans: [span(one)?, span(other)?] }).filter(|_| is_in_doubt)
+    }
+
+    /// Whether one column has about as many vertices as there are rows, in a graph of this size.
+    pub fn may_be_of_vertices(self, vertices: u64, edges: u64) -> bool {
+        self.spans.iter().any(|span| (edges / 2..edges).contains(span))
+            || (self.spans.iter().all(|&span| span < edges) && 3 * vertices > edges)
+    }
+}
+
+/// For three columns whose titles are not known: whether the ends may be others than the first two.
+pub fn may_end_in_a_vertex([first, second, third]: [&Values; 3]) -> bool {
+    let larger = if first.top() > second.top() { first } else { second };
+    (first.are_numbers() || second.are_numbers())
+        && !third.have_fractions()
+        && (!first.may_lead_to(second) || third.are_of_a_kind(larger))
 }
 
 /// For three columns whose titles say nothing. An index that was read as vertices would turn the targets into weights.

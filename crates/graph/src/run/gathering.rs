@@ -59,7 +59,11 @@ pub fn call_the_roll(
             std::thread::sleep(TICK);
             continue;
         }
-        let Some((part, share)) = disputed else { return Ok(absentees) };
+        let Some((part, share)) = disputed else {
+            let mut unheard = absentees.iter().filter(|it| is_last_call && !it.is_contemporary);
+            unheard.try_for_each(|absentee| refuse_replaced_share(crew, order, absentee))?;
+            return Ok(absentees);
+        };
         bail!(Refusal(format!(
             "the run {} was begun with {} as part {part}, and that part has since been started with another graph; \
              start all the parts with another --run, or that one with its first files",
@@ -67,6 +71,26 @@ pub fn call_the_roll(
             share.files.name().display()
         )));
     }
+}
+
+/// A part that is late may have a new share. The others can tell if they find that under the old one's path.
+fn refuse_replaced_share(crew: &mut Crew, order: &Order, absentee: &Absentee) -> Result<()> {
+    let Some(Share { files, .. }) = &absentee.share else { return Ok(()) };
+    // Each machine may keep its own share under the same path.
+    let is_path_shared = order.files().is_some_and(|own| own.path() == files.path());
+    let is_to_look = !crew.reduce(is_path_shared, |one, other| one || other)? && order.is_first(crew);
+    let are_same = is_to_look.then(|| files.are_same_here(&|| Ok(crew.group.check()?))).flatten();
+    ensure!(
+        crew.reduce(are_same, Option::max)? != Some(false),
+        Refusal(format!(
+            "part {} has not come, and {} has changed since the run {} was begun with it; start all the parts with \
+             another --run, or move that file away to go on with the edges that the run has stored",
+            absentee.part,
+            files.name().display(),
+            order.run
+        ))
+    );
+    Ok(())
 }
 
 fn find_absentees(crew: &mut Crew, order: &Order, run: &Run) -> Result<Vec<Absentee>> {

@@ -22,6 +22,8 @@ pub fn confirm(crew: &mut Crew, order: &Order, run: &Run, state: &mut State) -> 
         ensure!(have_all, refusal("was begun with --literal-names"));
     }
     if state.rules == RULES {
+        let has_any = crew.reduce(order.has_literal_names, |one, other| one || other)?;
+        ensure!(state.has_literal_names || !has_any, refusal("was begun without --literal-names"));
         return Ok(None);
     }
     let Some(rounds) = gathering::share_out_again(crew, order, run)? else {

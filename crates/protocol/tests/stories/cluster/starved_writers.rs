@@ -28,11 +28,17 @@ struct Story {
 impl Story {
     /// The update has had its turn, in vain.
     fn new() -> Story {
+        Story::beside(0)
+    }
+
+    /// The writer also has updates of so many other tables in hand.
+    fn beside(others: usize) -> Story {
         let mut rig = Rig::new(3);
         let table = rig.create(1);
-        let scratch = Vec::from_iter((0..100).map(|_| rig.create(1)));
+        let mut scratch = Vec::from_iter((0..100).map(|_| rig.create(1)));
         rig.hold(|message| verbs(message).any(|verb| verb.region == INBOXES));
         rig.begin_adding(table, [0]);
+        scratch.drain(..others).for_each(|other| rig.begin_adding(other, [0]));
         let mut story = Story { rig, table, scratch };
         (0..2).for_each(|_| _ = story.drop_one());
         story
@@ -91,4 +97,49 @@ fn a_spared_writers_update_of_a_dropped_table_fails_and_one_of_a_third_table_com
     assert_eq!(story.await_failure(), Failure::NoSuchTable(dropped.table));
     story.rig.await_commit();
     story.rig.assert_reads(third, 1);
+}
+
+/// Its posts are held up while 30 tables are dropped. Returns how often it is evicted meanwhile.
+fn evictions_of_a_writer_of(tables: usize) -> u64 {
+    let mut story = Story::beside(tables - 1);
+    story.drop_one();
+    let evictions = |story: &mut Story| story.rig.activity(1).totals.evictions.iter().sum::<u64>();
+    let before = evictions(&mut story);
+    (0..30).for_each(|_| _ = story.drop_one());
+    evictions(&mut story) - before
+}
+
+#[test]
+fn a_writer_with_updates_of_14_tables_in_hand_is_spared() {
+    assert_eq!(evictions_of_a_writer_of(14), 0);
+}
+
+#[test]
+#[ignore = "a known issue: a session's scope has room for 14 tables"]
+fn so_is_a_writer_with_updates_of_15_tables_in_hand() {
+    assert_eq!(evictions_of_a_writer_of(15), 0);
+}
+
+/// How long its first update takes, in milliseconds.
+fn first_wait_of_a_writer_at(trip_ms: u64) -> u64 {
+    let mut rig = Rig::new(3);
+    let table = rig.create(1);
+    rig.client_lag_ms = trip_ms;
+    rig.begin_adding(table, [0]);
+    let wait_ms = rig.run_until(60_000, |rig| rig.client.has_done());
+    rig.await_commit();
+    wait_ms
+}
+
+#[test]
+#[ignore = "a known issue: its first session is spent in vain"]
+fn the_first_update_of_a_writer_one_second_away_takes_under_5_s() {
+    let wait_ms = first_wait_of_a_writer_at(1000);
+    assert!(wait_ms <= 5000, "it took {wait_ms} ms");
+}
+
+#[test]
+#[ignore = "a known issue: each of its ready lines is too old to be taken"]
+fn a_writer_commits_from_one_and_a_half_seconds_away() {
+    first_wait_of_a_writer_at(1500);
 }
