@@ -10,6 +10,7 @@ use super::resuming::Lateness;
 use super::stored::{
     BLANK, Drained, FORGOTTEN, Finding, OPEN, PASSED, REPEATED, SPANNING, STAND_IN, Use, change_state,
 };
+use crate::forgetting::Usage;
 use crate::ledger::Ledger;
 use crate::meeting::Session;
 use crate::tables::Tables;
@@ -31,18 +32,18 @@ impl Session {
         name: &str,
         count: u64,
     ) -> Result<Queue> {
-        let (commits, turn) = (self.commits, self.forgetting.usage(name).turn);
+        let (commits, Usage { turn, has_passed, .. }) = (self.commits, *self.forgetting.usage(name));
         loop {
-            let uses = self.uses(client, tables, Some(name))?;
+            let mut uses = self.uses(client, tables, Some(name))?;
+            uses.retain(|it| !has_passed || it.version.0 >= commits);
             // The count may come from records that the finished tasks have changed.
             let fits = |it: &Use| it.count() == count || !(it.is_finished && it.state == FORGOTTEN);
             let Some(found) = uses.iter().find(|it| it.turn(commits) == Some(turn) && fits(it)) else {
                 let other =
                     uses.iter().filter(|it| it.turn(commits) == Some(turn)).max_by_key(|it| it.count());
-                if other.is_some_and(|it| it.count() < count) {
-                    self.following.note_more_tasks(name);
-                }
-                let is_spent = uses.iter().any(|it| it.turn(commits) > Some(turn));
+                // Only a stage's first turn takes on more tasks. The count of a later one has come from the turns before it.
+                let is_spent =
+                    other.is_some() && turn > 0 || uses.iter().any(|it| it.turn(commits) > Some(turn));
                 let ending = if is_spent { STAND_IN } else { "" };
                 let purpose =
                     format!("queue/{name}/{commits}.{turn}.{}{ending}", self.generation.layout.generation);
@@ -55,11 +56,21 @@ impl Session {
             };
             match found.state {
                 FORGOTTEN => change_state(client, &found.ledger, FORGOTTEN, REPEATED)?,
+                // The program lists the work that is left, so the old numbers of its tasks mean nothing.
+                PASSED if count < found.count() => {
+                    found.discard(client)?;
+                    continue;
+                }
                 PASSED => change_state(client, &found.ledger, PASSED, OPEN)?,
                 _ => {}
             }
-            self.begin_turn(client, tables, name, turn)?;
-            let is_repeated = found.has_been_forgotten() && found.version.0 == commits;
+            self.following.begin_turn(name, turn);
+            let own = uses.iter().filter(|it| it.turn(commits) == Some(turn) && it.count() != count);
+            if let Some(least) = own.map(Use::count).min() {
+                self.following.note_other_count(name, least < count && !found.is_stand_in);
+            }
+            let is_repeated = found.version.0 == commits
+                && (found.has_been_forgotten() || turn == 0 && has_passed && self.following.is_retry(name));
             return Ok(Queue::new(found.clone(), is_repeated, self.rank, self.generation.size()));
         }
     }
@@ -74,6 +85,8 @@ impl Session {
             Finding::Never | Finding::Kept => Finding::Kept,
             same if before.commits >= commits => same,
             _ if before.generation == generation => Finding::Kept,
+            // It was adopted, so it may just as well be this stage's own.
+            _ if before.generation == 0 => Finding::Stale,
             // A call that comes behind a commit is no part of what every call of the work begins with.
             _ if self.forgetting.has_committed => Finding::Doubtful,
             Finding::First | Finding::Doubtful if before.commits + 1 == commits => Finding::Doubtful,
@@ -95,17 +108,20 @@ impl Session {
         }
     }
 
-    /// `is_used` says whether any member has claimed from it in this turn. Only the first member learns the result.
+    /// `is_used` says whether any member has claimed from it in this turn, and `is_amid_stage` whether from any
+    /// queue in this stage. Only the first member learns the result.
     pub fn forget_queue(
         &mut self,
         client: &mut Client,
         tables: &Tables,
         name: &str,
         is_used: bool,
+        is_amid_stage: bool,
     ) -> Result<Lateness> {
         self.queues.remove(name);
-        self.following.has_passed |= self.following.unreached.contains(name);
         let usage = self.forgetting.usage(name);
+        self.following.note_forget(name, usage.turn, is_used);
+        usage.has_passed |= !is_used && usage.turn == 0;
         usage.turn += u32::from(is_used);
         let (commits, next, mut lateness) = (self.commits, usage.turn, Lateness::Harmless);
         if self.rank > 0 {
@@ -117,17 +133,14 @@ impl Session {
             match found.turn(commits) {
                 None if found.lasts(commits) => {}
                 Some(_) if next == 0 && found.version.0 < commits => {
-                    lateness = self.forget_late(client, tables, &found)?;
+                    lateness = self.judge_late(client, tables, &found)?;
+                    // A later try at the stage may begin with it.
+                    if is_amid_stage { self.hide_use(client, found)? } else { found.discard(client)? }
                 }
                 // It comes from an earlier try at this stage.
                 Some(0) if next == 0 && found.state == OPEN => found.set_state(client, PASSED, commits)?,
                 Some(turn) if turn >= next => {}
-                Some(turn) if !found.is_stand_in && !is_spent(turn) => {
-                    if !self.forgetting.is_hidden(&found.ledger.table) {
-                        found.set_state(client, FORGOTTEN, commits)?;
-                        self.forgetting.hide(found.ledger.table, Update::new());
-                    }
-                }
+                Some(turn) if !found.is_stand_in && !is_spent(turn) => self.hide_use(client, found)?,
                 _ => {
                     self.forgetting.unhide(&found.ledger.table);
                     found.discard(client)?;
@@ -135,5 +148,13 @@ impl Session {
             }
         }
         Ok(lateness)
+    }
+
+    fn hide_use(&mut self, client: &mut Client, found: Use) -> Result<()> {
+        if !self.forgetting.is_hidden(&found.ledger.table) {
+            found.set_state(client, FORGOTTEN, self.commits)?;
+            self.forgetting.hide(found.ledger.table, Update::new());
+        }
+        Ok(())
     }
 }

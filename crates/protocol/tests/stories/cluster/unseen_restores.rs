@@ -280,6 +280,41 @@ fn after_a_break_and_a_crash_they_say_that_they_wait_for_a_restart_or_an_operato
     }
 }
 
+/// Node 3 goes on with two new nodes, and `meanwhile` is done there. Those three are lost, and an operator says so.
+fn abandoned_after<T>(meanwhile: impl FnOnce(&mut Rig, Shape) -> T) -> (Rig, Shape, T) {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    go_on_with(&mut rig, table, &[3, 4, 5]);
+    let held = meanwhile(&mut rig, table);
+    [3, 4, 5].into_iter().for_each(|node| rig.crash(node));
+    restore(&mut rig, backup);
+    stay_with(&mut rig, &[1, 2, 6]);
+    give_the_store_to(&mut rig, &[1, 2, 6]);
+    rig.run_until(2 * FAILOVER_MS, |rig| rig.configuration.is_in_doubt);
+    rig.configuration = rig.configuration.trusted(0);
+    rig.run(FAILOVER_MS);
+    rig.start(6);
+    rig.run_until(FAILOVER_MS, |rig| rig.is_active(6));
+    rig.run_until_calm();
+    rig.describe();
+    (rig, table, held)
+}
+
+#[test]
+fn no_table_is_given_the_id_of_one_in_a_history_that_a_repair_has_abandoned() {
+    let (mut rig, _, abandoned) = abandoned_after(|rig, _| rig.create(4));
+    let made = rig.create(4);
+    rig.add(made);
+    assert!(rig.read_at(abandoned, [0], None).is_err());
+}
+
+#[test]
+#[ignore = "it is a known issue: the cuts do not leap in a repair"]
+fn no_snapshot_of_a_history_that_a_repair_has_abandoned_is_read_in_the_other() {
+    let (mut rig, table, snapshot) = abandoned_after(|rig, _| rig.pin(Pin::ALL.lasting()));
+    let read = rig.read_at(table, [0], Some(snapshot));
+    assert!(read.is_err() || read == Ok(vec![2]), "{read:?}");
+}
+
 #[test]
 fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no_operator() {
     for crashed in pairs(3) {
@@ -314,6 +349,24 @@ fn nor_does_one_that_has_booted_from_an_old_image_of_its_disk() {
         rig.last_words.insert(3, old_word);
         rig.start_as(3, |it| it.network = 2);
     });
+}
+
+/// They take most of the store back with them, and its member on the third machine runs on.
+#[test]
+#[ignore = "it is a known issue: this looks just like their loss of power"]
+fn nor_do_two_that_have_booted_from_old_images_beside_a_member_of_the_store_that_has_run_on() {
+    let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
+    let old_words = [2, 3].map(|node| (node, Predecessor::under(rig.map(), rig.hosts[&node].id).unwrap()));
+    go_on_with(&mut rig, table, &[2, 3, 4]);
+    [2, 3].into_iter().for_each(|node| rig.crash(node));
+    restore(&mut rig, backup);
+    rig.store_break = StoreCheck::PartlyBroken;
+    stay_with(&mut rig, &[1, 2, 3]);
+    give_the_store_to(&mut rig, &[1, 2, 3]);
+    rig.last_words.extend(old_words);
+    [2, 3].into_iter().for_each(|node| rig.start_as(node, |it| it.network = 2));
+    rig.run(FAILOVER_MS);
+    assert_no_read_ends(&mut rig, table);
 }
 
 #[test]
@@ -389,4 +442,27 @@ fn two_of_five_may_crash_during_a_break_though_one_machine_has_no_shards() {
     rig.store_restarts += 1;
     [1, 2].into_iter().for_each(|node| rig.crash(node));
     rig.add(table);
+}
+
+/// Every read of the store outlasts a round of probes, and those keep asking the members to vouch.
+#[test]
+fn a_sealed_member_opens_the_map_that_a_slow_store_holds_in_doubt_and_so_ends_the_doubt() {
+    let (mut rig, table, backup) = backed_up(Rig::new(3));
+    rig.cut_off_from_store = [3].into();
+    rig.hold(|message| message.to == 3 && matches!(message.request(), Some(Request::Open(_))));
+    rig.start(4);
+    rig.run_until(FAILOVER_MS, |rig| rig.configuration.map() != backup.map());
+    let proposed = rig.configuration.proposed.next();
+    rig.configuration = Configuration { proposed, is_in_doubt: true, ..rig.configuration.clone() };
+    rig.store_lag_ms = 120;
+    for _ in 0..10 {
+        (1..=4).for_each(|node| rig.host(node).node.read_config_store());
+        rig.run(200);
+    }
+    assert!(rig.configuration.is_in_doubt);
+    rig.release();
+    rig.cut_off_from_store.clear();
+    rig.run_until(FAILOVER_MS, |rig| !rig.configuration.is_in_doubt);
+    rig.add(table);
+    rig.assert_reads(table, 2);
 }
