@@ -141,10 +141,13 @@ fn the_last_replica_of_a_shard_is_copied_though_the_survivors_form_a_chain() {
     let machine = |place: usize| map.members[chain[place].index()].address.ip();
     let apart = [(0, 2), (0, 3), (1, 3)].map(|(one, other)| (machine(one), machine(other)));
     *cuts.lock().unwrap() = apart.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]).collect();
-    kill(&Vec::from_iter(holders.iter().filter(|it| is_witness(it)).map(|it| map.members[it.index()].pid)));
+    let dead =
+        Vec::from_iter(holders.iter().filter(|it| is_witness(it)).map(|it| map.members[it.index()].pid));
+    kill(&dead);
     crate::common::wait_until("every shard has three copies again", || {
         let now = crate::common::map(cluster.name());
-        now.epoch > map.epoch && now.short_shards() == 0
+        let is_alive = |member: MemberIndex| !dead.contains(&now.members[member.index()].pid);
+        now.short_shards() == 0 && now.shard_ids().all(|shard| now.complete_replicas(shard).all(is_alive))
     });
 }
 

@@ -45,7 +45,7 @@ fn read(bytes: &[u8], name: &str, layout: Layout, is_share: bool) -> Result<(Edg
         is_share.then(survey::NameSet::new).as_ref(),
     )?;
     counts::refuse_shortfall(&doubts.files.promises, edges.len() as u64)?;
-    if !numerals::Numerals::of(names.iter().map(|(name, _)| name)).are_whole() {
+    if !numerals::Numerals::of(names.iter().map(|(name, _)| name), layout.has_literal_names).are_whole() {
         notes.extend(oddities::OddNames::of(&names).warnings());
     }
     edges.sort();
