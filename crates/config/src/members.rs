@@ -5,6 +5,9 @@
 //! since one that passed a request to a dead leader never answers it, but answers a copy sent after the election.
 //! A swap is costly to repeat, so `scouting` decides when it is. Even a copy that has been given up costs etcd some time,
 //! so only the few on which a failover waits keep up that pace. The others are *patient*.
+//!
+//! A copy that is given up also costs its connection, and the next a handshake. Those alone can keep an etcd that is short of
+//! cores from ever answering. So when it has been silent for longer than an election takes, all slow down until it is prompt.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -49,6 +52,8 @@ pub(crate) struct Members {
     /// The leader's term in the last response.
     term: u64,
     is_patient: bool,
+    /// Whether the last request has been so slow. A member that refuses shows that etcd is not merely busy.
+    is_swamped: bool,
     /// The limit for the next request of each kind. A slow disk makes swaps slow, and leaves reads fast.
     timeouts: BTreeMap<&'static str, Duration>,
 }
@@ -193,6 +198,7 @@ impl Members {
             next: 0,
             term: 0,
             is_patient: false,
+            is_swamped: false,
             timeouts: BTreeMap::new(),
         }
     }
@@ -220,6 +226,9 @@ impl Members {
         let (mut scouting, mut next_turn) = (None::<Scouting>, began);
         // A patient one that has lately waited long expects to do so again.
         let least_pause = if self.is_patient && timeout > TIMEOUT { timeout / 4 } else { stagger };
+        let (was_swamped, mut was_refused) = (self.is_swamped, false);
+        let seems_swamped =
+            |was_refused: bool| timeout > TIMEOUT && began.elapsed() > TIMEOUT && !was_refused;
         let send = |this: &Self, member: usize, path: &'static str, body: &Arc<Value>, scouted_at| {
             this.send(member, path, Arc::clone(body), scouted_at, timeout, reply_to.clone())
         };
@@ -237,6 +246,8 @@ impl Members {
                     send(self, self.next, call, &request, None)?;
                     (scouting, in_doubt) = (Some(Scouting::of_copy(self.next, now, self.term)), in_doubt + 1);
                 }
+                let is_slowed = seems_swamped(was_refused) || (was_swamped && !was_refused);
+                let least_pause = if is_slowed { least_pause.max(ROUND) } else { least_pause };
                 let pause = least_pause + if self.is_patient { now - began } else { Duration::ZERO };
                 (self.next, next_turn) =
                     ((self.next + 1) % self.endpoints.len(), (now + pause).min(began + timeout));
@@ -254,18 +265,20 @@ impl Members {
                         scouting.on_return(member, sent, self.term);
                         continue;
                     }
-                    self.next = member;
+                    (self.next, self.is_swamped) = (member, seems_swamped(was_refused));
                     self.timeouts.insert(call, (2 * began.elapsed()).clamp(TIMEOUT, TIMEOUT_MAX));
                     let other_copies = OtherCopies { replies, in_doubt: in_doubt - 1, patience: stagger };
                     return Ok(Answer { body, endpoint: self.endpoints[member].clone(), other_copies });
                 }
                 Err(failure) => {
+                    was_refused |= failure.was_never_sent;
                     in_doubt -= usize::from(failure.was_never_sent && scouted_at.is_none());
                     scouting.iter_mut().for_each(|scouting| scouting.on_failure(member));
                     (failures[member], next_turn) = (Some(failure.reason), now);
                 }
             }
         }
+        self.is_swamped = seems_swamped(was_refused);
         self.timeouts.insert(call, (2 * began.elapsed()).clamp(timeout, TIMEOUT_MAX));
         let describe = |(endpoint, failure): (&String, Option<String>)| {
             format!("{endpoint}: {}", failure.unwrap_or_else(|| format!("silent for {timeout:?}")))

@@ -1,0 +1,39 @@
+"""Eight machines of `farline start` lose power, and come back with one core between them. Their requests keep etcd
+too busy to answer, so the restore does not end. With --control, they keep all their cores.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from start_lab import CONTROL, at_once, cluster, main, wait_until
+
+
+def calls(machines):
+    """How many connections they have opened."""
+    rows = [Path(f"/proc/{it.init}/net/snmp").read_text().split("Tcp: ")[2] for it in machines]
+    return sum(int(row.split()[4]) for row in rows)
+
+
+def scene():
+    machines = cluster(range(1, 9))
+    machines[0].must(f"FARLINE_CLUSTER={machines[0].cluster} farline checkpoint", quiet=True)
+    at_once(lambda it: it.power_off(), machines)
+    for machine in machines:
+        machine.boot()
+    if not CONTROL:
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    began = time.monotonic()
+    starts = [it.spawn(it.command) for it in machines]
+    wait_until(lambda: all(it.poll() is not None for it in starts), 60)
+    started = time.monotonic() - began
+    restore = lambda: machines[0].farline("restore --force --confirm-ended", seconds=60)[0] == 0
+    is_restored = wait_until(restore, 60 - started)
+    outcome = "had been restored" if is_restored else "had not been restored"
+    return not is_restored, (
+        f"The starts took {started:.0f} s. After {time.monotonic() - began:.0f} s and {calls(machines)} connections, "
+        f"the cluster {outcome}."
+    )
+
+
+main(scene)
