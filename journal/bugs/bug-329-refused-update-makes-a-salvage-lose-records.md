@@ -6,13 +6,17 @@
 
 **Cause.** A refusal goes in a batch, and every batch moved `Metadata::last_change`.
 
-**Fix.** A ready line says how many of its last batches have no edits but guarded ones. The sequencer knows the same of the combiner's batches, and whether the arbiter has let a guarded update commit. If none of a cut's batches changes a record, the cut has the event `UnchangedSince`, which puts `last_change` back.
+**Fix.** A ready line says how many of its last batches have no edits but guarded ones. The sequencer knows the same of the combiner's batches, and whether the arbiter has let a guarded update commit. If none of a cut's batches changes a record, the cut has the event `UnchangedSince`, which puts `last_change` back. It is made only while the map has followers, since every other replica applies the cut.
 
 **Not taken.** A first draft gave each writer's entry in a cut one more field. That would have changed the cuts that the configuration store holds, and it missed the arbiter's refusals.
 
 **Test.** `crates/protocol/tests/stories/cluster/refusals_and_salvage.rs` has a refusal by the writer, one by the arbiter, and each beside an update that commits. The tester's script now finds no record lost that a survivor held.
 
-**Cost.** The wire has changed. A cut with only refusals is a few bytes longer.
+**Cost.** The wire has changed. A cut with only refusals is a few bytes longer while some replica follows.
+
+**What the simulator showed.** A first version made the event in every such cut. With an assertion that no such cut edits a record, it passed 1,500 new seeds. But its bytes shifted the timing of the fixed seeds. Seed 9000000074 then met a livelock like that of bug 347. Seed 977 kept reads waiting for 5.10 s, where it had been 3.73 s. There one of three members takes 864 ms to answer, and the sequencer crashes. The healthy member proposes only a second after it has found the sequencer silent, and three trips to the slow one follow. Leaving the event out of calm clusters gave that seed another timing, and 3.30 s. That does not mend the wait, which is a known one beside a slow member.
+
+Among 700 new seeds in which the store goes back, 9003420507 founded a second cluster at that version. All its first members had crashed, the only node that still knew the map was paused, and the store had gone back again and again. No cut was made there after the first crash.
 
 ## "Nothing to salvage" just after the crashes
 

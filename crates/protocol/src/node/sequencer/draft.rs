@@ -1,6 +1,7 @@
 //! A cut while it is being put together, with the metadata and the combiner that change as it grows.
 
 use crate::model::bounded::Ruling;
+use crate::model::ids::CutNumber;
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::node::arbiter::Arbiter;
 use crate::node::combiner::Combiner;
@@ -36,6 +37,14 @@ impl<'a> Draft<'a> {
     pub fn advance(&mut self, advance: Advance) {
         self.metadata.advance(advance);
         self.cut.advances.push(advance);
+    }
+
+    /// Says so if its batches change no record. That matters only to a follower, since every other replica applies them.
+    pub fn note_if_unchanged(&mut self, role: &Role, since: CutNumber) {
+        let has_followers = || role.map.shards.iter().any(|placement| !placement.followers.is_empty());
+        if !self.has_edits && self.metadata.last_change > since && has_followers() {
+            self.record(Event::UnchangedSince(since));
+        }
     }
 
     pub fn rule(&mut self, ruling: Ruling) {

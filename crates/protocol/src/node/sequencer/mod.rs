@@ -213,7 +213,9 @@ impl Sequencer {
         if is_first && let Some(leap) = draft.metadata.leap_to(role.map.epoch.0 / LEAP) {
             draft.record(leap);
         }
+        let last_change = draft.metadata.last_change;
         self.sessions.take_batches(shared, &mut draft);
+        draft.note_if_unchanged(role, last_change);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
         let cut = draft.cut;

@@ -147,7 +147,6 @@ impl Sessions {
     pub fn take_batches(&mut self, shared: &mut Shared, draft: &mut Draft) {
         let (closed_batch, last_batch) = draft.combiner.progress();
         self.settling.begin_cut(closed_batch, last_batch);
-        let last_change = draft.metadata.last_change;
         if let Some((batch, decided, has_edits)) = draft.combiner.take_ready_batches() {
             draft.has_edits |= has_edits;
             draft.advance(Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
@@ -166,9 +165,6 @@ impl Sessions {
             draft.arbiter.note_progress(draft.cut.number);
         }
         let silent = self.take_ready_lines(shared, draft);
-        if !draft.has_edits && draft.metadata.last_change > last_change {
-            draft.record(Event::UnchangedSince(last_change));
-        }
         // B5: the combiner has a turn at the bounded counters when every writer has had one.
         if is_arbiter_free && self.room.rulings.has_gone_round() {
             draft.combiner.offer_turn(shared.now);
