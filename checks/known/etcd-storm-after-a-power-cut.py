@@ -1,4 +1,5 @@
-"""Eight machines of `farline start` lose power, and come back with one core between them. Their requests keep etcd
+"""Eight machines of `farline start` lose power, and come back with one core between them. Their requests
+keep etcd
 too busy to answer, so the restore does not end. With --control, they keep all their cores.
 """
 
@@ -27,12 +28,15 @@ def scene():
     starts = [it.spawn(it.command) for it in machines]
     wait_until(lambda: all(it.poll() is not None for it in starts), 60)
     started = time.monotonic() - began
-    restore = lambda: machines[0].farline("restore --force --confirm-ended", seconds=60)[0] == 0
+
+    def restore():
+        return machines[0].farline("restore --force --confirm-ended", seconds=60)[0] == 0
+
     is_restored = wait_until(restore, 60 - started)
     outcome = "had been restored" if is_restored else "had not been restored"
     return not is_restored, (
-        f"The starts took {started:.0f} s. After {time.monotonic() - began:.0f} s and {calls(machines)} connections, "
-        f"the cluster {outcome}."
+        f"The starts took {started:.0f} s. After {time.monotonic() - began:.0f} s and "
+        f"{calls(machines)} connections, the cluster {outcome}."
     )
 
 
