@@ -80,8 +80,9 @@ impl Forgetting {
         self.unreached.is_empty() || self.unreached.iter().any(is_reached)
     }
 
-    pub fn has_had_turn(&self, name: &str) -> bool {
-        self.usages.get(name).is_some_and(|it| it.turn > 0)
+    /// Whether the stage has forgotten a queue of this name that was this try's own.
+    pub fn has_forgotten_own(&self, name: &str) -> bool {
+        self.usages.get(name).is_some_and(|it| it.turn > 0 && !it.has_reopened)
     }
 
     fn is_behind_commit(&self, name: &str) -> bool {

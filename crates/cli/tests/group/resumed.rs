@@ -141,3 +141,20 @@ fn a_stage_that_lists_the_work_that_is_left_gets_a_fresh_queue() {
     group.close(client).unwrap();
     assert_eq!(counts(client, &table), [1; 6]);
 }
+
+#[test]
+fn a_change_at_the_second_claim_does_not_hide_that_a_round_may_have_been_skipped() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((_, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
+    for time in 0..3 {
+        group.join(client).unwrap();
+        sweep(group, client, field, 2, 3);
+        group.forget(client, "q").unwrap();
+        if time == 1 {
+            drop_guard(client);
+            assert!(matches!(group.claim(client, "q", 2), Err(Error::GroupChanged { .. })));
+        }
+    }
+    assert!(group.claim(client, "q", 2).unwrap_err().to_string().contains("may have skipped a round"));
+}

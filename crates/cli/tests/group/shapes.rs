@@ -1,10 +1,10 @@
 //! Loops of many shapes over one queue's name, with changes of the group at drawn calls. Each that is safe to do again
 //! ends right, or is refused for a round that it may have skipped.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use farline::{Result, Update};
 use farline_group::Operation;
@@ -63,8 +63,11 @@ struct Shape {
 struct Memory {
     /// The round that follows the last whole one.
     next: AtomicU64,
-    /// By stage, whether a try has gone on from a later round, and the most rounds that any has taken.
-    stages: Mutex<BTreeMap<u64, (bool, u64)>>,
+    /// The rounds with which a try or a stage has begun, and those of which a task has been finished.
+    firsts: Mutex<BTreeSet<u64>>,
+    begun: Mutex<BTreeSet<u64>>,
+    /// Whether a try had only a new round left in its stage, and the try before it had taken just the one before.
+    is_like_simplest: AtomicBool,
 }
 
 impl Shape {
@@ -106,7 +109,7 @@ impl Shape {
         (0..PLACE).map(count).collect()
     }
 
-    fn work(self, member: &mut Member, mut stage: u64, memory: &Memory) -> Result<()> {
+    fn work(self, member: &mut Member, stage: u64, memory: &Memory) -> Result<()> {
         let mut round = match self.place {
             Place::Stage => stage,
             Place::IgnoredRecord => read(member, PLACE).map(|_| stage)?,
@@ -116,19 +119,18 @@ impl Shape {
             _ => read(member, PLACE).and_then(|place| least(member, place))?,
         }
         .max(stage);
-        let (mut has_gone_on, mut rounds) = (round > stage, 0);
+        let is_last =
+            (round + 1).is_multiple_of(self.stage_rounds) && !memory.begun.lock().unwrap().contains(&round);
+        let is_second = round > stage && memory.firsts.lock().unwrap().contains(&(round - 1));
+        memory.is_like_simplest.fetch_or(self.forget == Forget::Last && is_last && is_second, SeqCst);
+        memory.firsts.lock().unwrap().insert(round);
         while round < SWEEPS {
             let (next, ends_stage) = (round + 1, (round + 1).is_multiple_of(self.stage_rounds));
             if self.forget == Forget::First {
                 member.forget("q")?;
             }
             self.note(member, &[Place::RecordAtTop], round)?;
-            self.sweep(member, round)?;
-            rounds += 1;
-            let mut stages = memory.stages.lock().unwrap();
-            let known = stages.entry(stage).or_default();
-            *known = (known.0 || has_gone_on, known.1.max(rounds));
-            drop(stages);
+            self.sweep(member, round, memory)?;
             self.note(member, &[Place::RecordBeforeForget], next)?;
             if self.forget == Forget::Last || self.forget == Forget::BehindCommit && !ends_stage {
                 member.forget("q")?;
@@ -141,7 +143,7 @@ impl Shape {
             memory.next.store(next, SeqCst);
             if ends_stage {
                 member.commit(next)?;
-                (stage, has_gone_on, rounds) = (next, false, 0);
+                memory.firsts.lock().unwrap().insert(next);
                 if self.forget == Forget::BehindCommit {
                     member.forget("q")?;
                 }
@@ -151,7 +153,7 @@ impl Shape {
         Ok(())
     }
 
-    fn sweep(self, member: &mut Member, round: u64) -> Result<()> {
+    fn sweep(self, member: &mut Member, round: u64, memory: &Memory) -> Result<()> {
         while let Some(task) = member.claim("q")? {
             let update = match self.task {
                 Task::AddsToItsRound => addition(round * TASKS + task, member.count),
@@ -160,6 +162,7 @@ impl Shape {
                 Task::ReadsAndSets => Update::new().set(task, member.count, read(member, task)? + 1).clone(),
             };
             member.call(|group, client| group.finish(client, "q", task, &update))?;
+            memory.begun.lock().unwrap().insert(round);
         }
         Ok(())
     }
@@ -195,27 +198,23 @@ fn whole_rounds(member: &mut Member) -> Result<u64> {
 
 #[test]
 fn tasks_then_forget_then_commit_is_right_for_any_task() {
-    try_drawn_shapes(60, Shape::is_simplest, |_, _| false);
+    try_drawn_shapes(60, Shape::is_simplest, |_| false);
 }
 
 #[test]
 fn a_loop_that_is_safe_to_do_again_ends_right_or_is_refused() {
-    // Such a loop makes the very calls of the simplest one, as the next test shows.
-    let is_like_simplest = |shape: Shape, memory: Memory| {
-        shape.forget == Forget::Last
-            && memory.stages.into_inner().unwrap().into_values().any(|it| it == (true, 1))
-    };
-    try_drawn_shapes(200, Shape::is_safe, is_like_simplest);
+    // The next test shows the case that this lets pass.
+    try_drawn_shapes(200, Shape::is_safe, |memory| memory.is_like_simplest.into_inner());
 }
 
 #[test]
 #[ignore = "a known issue"]
 fn so_does_one_that_goes_on_by_itself_in_a_stage_of_single_rounds() {
-    try_drawn_shapes(200, |shape| shape.is_safe() && shape.forget == Forget::Last, |_, _| false);
+    try_drawn_shapes(200, |shape| shape.is_safe() && shape.forget == Forget::Last, |_| false);
 }
 
 /// Each member meets up to three changes. Only a stage that uses the name again behind its first `forget` may be refused.
-fn try_drawn_shapes(count: u64, is_wanted: fn(Shape) -> bool, may_end_wrong: fn(Shape, Memory) -> bool) {
+fn try_drawn_shapes(count: u64, is_wanted: fn(Shape) -> bool, may_end_wrong: fn(Memory) -> bool) {
     let cluster = common::cluster(Disorder::Mild);
     let first = std::env::var("FARLINE_TEST_FIRST_SEED").map_or(0, |it| it.parse().unwrap());
     for seed in first..first + count {
@@ -230,7 +229,7 @@ fn try_drawn_shapes(count: u64, is_wanted: fn(Shape) -> bool, may_end_wrong: fn(
         println!("{shape:?}: {:?}", end.as_ref().map(|it| it.1 == shape.expected()));
         match end {
             Some((_, counts)) => assert!(
-                counts == shape.expected() || may_end_wrong(shape, memory),
+                counts == shape.expected() || may_end_wrong(memory),
                 "{shape:?} with {changes:?} has left {counts:?}"
             ),
             None => {

@@ -131,7 +131,7 @@ impl Group {
             self.late_forgets.claimed = Some((queue.into(), commits));
         }
         if let Some(session) = &self.session
-            && session.forgetting.has_had_turn(queue)
+            && session.forgetting.has_forgotten_own(queue)
         {
             self.late_forgets.reused = Some((queue.into(), session.commits));
         }
