@@ -12,3 +12,5 @@ And while two sets of nodes claimed an emptied etcd, a stop ended the empty set,
 **Test.** `a_stop_ends_no_node_while_those_that_were_passed_over_may_still_serve` in `crates/cli/tests/failover/survivors.rs`, and `a_stop_ends_no_node_while_another_set_of_nodes_claims_the_name` in `crates/cli/tests/checkpoints/awaiting.rs`. Both scripts now see the refusal.
 
 **Cost.** Such a stop needs one more command first. A stop takes up to 3 s longer while etcd is silent.
+
+**A tester found that a settled dispute blocked the stop.** Nothing takes the losers out of the store when they end. They no longer count once each is proven to have ended, or a member has taken its place. `but_it_does_once_members_have_taken_their_places` shows it.

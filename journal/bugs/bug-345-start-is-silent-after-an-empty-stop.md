@@ -9,3 +9,5 @@
 **Fix.** If the store has never heard of the cluster that took the disks' last checkpoint, `start` and `status` print a restore that names it. A plain restore is still refused, and now says only that the checkpoint may be from before that stop. To accept it was rejected, since a store that 1839ed06 has left knows no clusters, and its dropped tables would come back.
 
 **Test.** `a_restore_is_offered_though_the_store_has_gone_back_to_a_stop_with_no_tables` in `crates/cli/tests/checkpoints/awaiting.rs`. The tester's script now finds the command.
+
+**A tester found that dropped tables were offered after an upgrade and one more stop.** The store then knows some cluster, but not the checkpoint's. The checkpoint must now also have a later epoch than a cluster that the store knows. `tables_that_were_dropped_before_an_upgrade_are_not_offered_after_a_further_stop` shows it.

@@ -81,13 +81,17 @@ pub enum Restorable {
 /// Asks the configuration store about the checkpoint of this name.
 pub fn restorable(cluster: &ClusterName, checkpoint: &str) -> Restorable {
     let stored = read_configuration(&mut cluster.config_store()).map(|(_, it)| it).unwrap_or_default();
-    let is_known = |state: StateId| stored.given_up.iter().any(|it| state.is_of_cluster(it.cluster));
+    // The epochs rise from each cluster to the next, even through an upgrade, after which the store knows no earlier one.
+    let is_forgotten = |state: StateId| {
+        stored.given_up.iter().any(|it| it.through < state.epoch)
+            && !stored.given_up.iter().any(|it| state.is_of_cluster(it.cluster))
+    };
     if stored.saved != Some(Saved::NoTables) {
         Restorable::Plainly
-    } else if stored.given_up.is_empty() || checkpoint.parse().is_ok_and(is_known) {
-        Restorable::Dropped
-    } else {
+    } else if checkpoint.parse().is_ok_and(is_forgotten) {
         Restorable::IfNamed
+    } else {
+        Restorable::Dropped
     }
 }
 

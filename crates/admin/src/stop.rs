@@ -8,7 +8,7 @@ use crate::{resume, salvage, saved, schedule, uncounted};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_config::ClusterName;
-use farline_protocol::map::{Map, Member};
+use farline_protocol::map::{Configuration, Map, Member};
 use farline_protocol::model::ids::JobId;
 use farline_protocol::model::job::{ALREADY_SCANNING, Job, NO_DATA_DIRECTORY, Present};
 use farline_protocol::model::stop::{Bequest, Dismissal, StopStep};
@@ -168,14 +168,24 @@ fn save(
 /// Fails if other nodes may serve under the cluster's name. The stop would neither save nor end them, and the next cluster
 /// would know nothing of them.
 fn require_no_rivals(client: &mut Client, cluster: &ClusterName) -> Result<()> {
-    let map = &client.description().map;
+    let map = client.description().map.clone();
     // One witness that has ended is enough to stop the reads under its map.
     let has_ended = |&node: &_| {
         map.index_of(node).is_some_and(|it| endings::is_proven(cluster, &map.members[it.index()]))
     };
     let reason = if map.unsealed.iter().all(|witnesses| witnesses.iter().any(has_ended)) {
-        let stored = saved::stored_if_at_hand(client);
-        stored.filter(|it| it.displaced.is_some()).and_then(|it| it.trouble())
+        // Nothing takes the losers of a dispute out of the store when they end.
+        let is_gone = |rival: &Member| {
+            let is_succeeded = |it: &Member| {
+                it.address == rival.address
+                    && it.id != rival.id
+                    && endings::has_taken_the_place(it, rival, false)
+            };
+            map.members.iter().any(is_succeeded) || endings::is_proven(cluster, rival)
+        };
+        let has_rivals =
+            |stored: &Configuration| stored.displaced.iter().any(|it| !it.map.members.iter().all(is_gone));
+        saved::stored_if_at_hand(client).filter(has_rivals).and_then(|it| it.trouble())
     } else {
         Some(
             "nodes that were passed over may still serve reads: start them again, or use `farline salvage` with \
@@ -192,9 +202,10 @@ fn require_no_rivals(client: &mut Client, cluster: &ClusterName) -> Result<()> {
 fn bequest(description: &ClientMetadata, ended: &[Member], checkpoint: Option<&Checkpoint>) -> Bequest {
     let (map, nodes) = (&description.map, ended.len());
     let tables = Vec::from_iter(description.tables.iter().map(|it| it.spec.clone()));
-    let may_need_fewer = map.shards.len() < Map::usual_shards(nodes).into();
-    let planned = may_need_fewer.then(|| bootstrap::plan(map, map.epoch, ended, &tables).ok()).flatten();
-    let shards = planned.map(|it| it.shards).filter(|&it| it < Map::usual_shards(nodes));
+    // The machines that it has lost may be among the next founders.
+    let usual = Map::usual_shards(map.members.len().max(map.most_machines));
+    let lacks_room = || ended.is_empty() || bootstrap::plan_with(usual, map.epoch, ended, &tables).is_err();
+    let shards = Some(map.shards.len() as u16).filter(|&own| own < usual && lacks_room());
     Bequest { checkpoint: checkpoint.map(|it| it.name.clone()), nodes, shards }
 }
 

@@ -11,7 +11,7 @@ use farline_protocol::map::{Configuration, Founding, Map, Member};
 use farline_protocol::model::ids::Epoch;
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::node::would_take_restore;
-use farline_protocol::wire::message::Response;
+use farline_protocol::wire::message::{Rejection, Response};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -53,14 +53,22 @@ pub fn call_the_roll(config_store: &mut ConfigStore, map: &Map) -> Result<Vec<So
 /// The first map in which `founders` have room for `tables`. More founders get more shards, and a table takes a slot in
 /// each. So if they have no room that way, they keep as many as the `old` map had.
 pub fn plan(old: &Map, epoch: Epoch, founders: &[Member], tables: &[TableSpec]) -> Result<Founding> {
-    let with_shards = |shards| {
-        let addresses = founders.iter().map(|founder| founder.address).collect();
-        let founding = Founding { cluster: draw_random(), shards, addresses };
-        would_take_restore(&founding.draw(epoch, founders.to_vec()), tables.to_vec()).map(|()| founding)
-    };
+    let with_shards = |shards| plan_with(shards, epoch, founders, tables);
     with_shards(Map::usual_shards(founders.len()))
         .or_else(|_| with_shards(old.shards.len() as u16))
         .map_err(|rejection| Error::unexpected(Response::Rejected(rejection)))
+}
+
+/// The same with just so many shards.
+pub fn plan_with(
+    shards: u16,
+    epoch: Epoch,
+    founders: &[Member],
+    tables: &[TableSpec],
+) -> Result<Founding, Rejection> {
+    let addresses = founders.iter().map(|founder| founder.address).collect();
+    let founding = Founding { cluster: draw_random(), shards, addresses };
+    would_take_restore(&founding.draw(epoch, founders.to_vec()), tables.to_vec()).map(|()| founding)
 }
 
 /// Removes the map that was `surveyed` from the store, and lets `prepare` say how the next cluster is to begin, given what

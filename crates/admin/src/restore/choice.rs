@@ -3,7 +3,7 @@
 use crate::surveyed;
 use farline::{Error, Result};
 use farline_config::ConfigStore;
-use farline_protocol::model::job::{Folder, Saved, StateId};
+use farline_protocol::model::job::{Folder, Present, Saved, StateId};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -98,11 +98,12 @@ impl<'a> Found<'a> {
         eligible.iter().copied().max_by_key(|&state| (is_last(state), state))
     }
 
-    /// The newest of `eligible`.
+    /// The newest of `eligible`. `present` is the state of the cluster, if it has one.
     pub fn choose(
         self,
         eligible: &BTreeSet<StateId>,
         known: Known,
+        present: Option<Present>,
         is_for_one_table: bool,
     ) -> Result<StateId> {
         let newest = self
@@ -118,6 +119,11 @@ impl<'a> Found<'a> {
         let recorded = last.filter(is_news).map(Saved::Checkpoint).or(known.saved);
         // The store may be new or have gone back, but a folder may know that it is not the last.
         let notes = self.0.iter().filter(|(_, it)| Some(it.state) == last).filter_map(|(_, it)| it.sequel);
+        // An operator who has restored that folder into this very cluster has chosen to do without what came before.
+        let restored = present.filter(|it| it.restored_from == last).map(|it| it.state.history);
+        let notes = notes.filter(|note| {
+            restored.is_none_or(|history| matches!(note, Saved::Checkpoint(it) if it.history == history))
+        });
         let is_found = |state| confirmed.iter().any(|&it| it == state || self.has_come_of(it, state));
         let is_absent = |&it: &Saved| !matches!(it, Saved::Checkpoint(state) if is_found(state));
         // A table that was dropped is just what the restore of one table is for.

@@ -181,7 +181,7 @@ fn fill(
     client.await_touched_memory();
 
     load(client, std::mem::take(&mut sources.parts), &passing, observe)?;
-    // Until the next command no checkpoint can write a new note. One that stays only has a plain restore ask.
+    // The next checkpoint is to replace these notes, and none can be taken before the next command.
     let forgetting = sources.noted_on.iter().map(|&node| (node, Job::ForgetSequel(sources.state)));
     jobs::try_jobs(client, "tidying", forgetting, observe)?;
     client.command(Command::Restored(sources.state, names))?;

@@ -6,7 +6,7 @@ use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
 use farline_protocol::model::ids::ShardId;
-use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, StateId};
+use farline_protocol::model::job::{Contents, Folder, Job, JobResult, Part, Present, StateId};
 use farline_protocol::model::listing::listed;
 use farline_protocol::model::table::TableSpec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -59,7 +59,7 @@ pub fn find(
     // A list has the tables of one checkpoint, so it may take one list to choose, and another to learn those.
     let mut described = wanted.or(checked.as_ref().map(|checked| checked.state));
     let (mut folders, confirmed, state) = loop {
-        let Listed { folders, level_off } =
+        let Listed { folders, level_off, present } =
             list(client, nodes, from, described, wanted.is_some(), &mut damage, observe)?;
         let mut confirmed = Found(&folders).confirmed();
         // The only node with its mark may have gone since, which must not lead to an older one.
@@ -70,7 +70,8 @@ pub fn find(
         if let Some(table) = table.filter(|_| eligible.is_empty()) {
             return Err(Error::Failed(format!("no checkpoint has a table {table:?}")));
         }
-        let state = wanted.map_or_else(|| Found(&folders).choose(&eligible, known, table.is_some()), Ok)?;
+        let state =
+            wanted.map_or_else(|| Found(&folders).choose(&eligible, known, present, table.is_some()), Ok)?;
         if let Some(path) = level_off.filter(|_| wanted.is_none()) {
             return Err(wrong_path(&path));
         }
@@ -199,6 +200,8 @@ struct Listed {
     folders: Vec<(SocketAddr, Folder)>,
     /// A path that is a level above or below some checkpoints.
     level_off: Option<PathBuf>,
+    /// The latest state that a node has.
+    present: Option<Present>,
 }
 
 fn wrong_path(path: &Path) -> Error {
@@ -233,12 +236,14 @@ fn list(
     let is_needed = |address| results.failed.contains(&address) || is_active(address);
     let missed = results.absent.iter().find(|&&(address, _)| is_needed(address)).cloned();
     damage.extend(results.absent.into_iter().map(|(_, reason)| reason));
+    let mut presents = Vec::new();
     for (address, result) in results.finished {
-        let JobResult::Listed { folders, directories, level_off: wrong, .. } = result else {
+        let JobResult::Listed { folders, directories, level_off: wrong, present, .. } = result else {
             return Err(jobs::unexpected(result));
         };
         found.extend(folders.into_iter().map(|folder| (address, folder)));
         level_off = level_off.or(wrong);
+        presents.extend(present);
         unseen.retain(|path| !directories.contains(path));
     }
     let is_in_a_copy = |(_, folder): &(SocketAddr, Folder)| folder.is_in_others;
@@ -258,7 +263,10 @@ fn list(
         {
             Err(wrong_path(&from[0]))
         }
-        (_, None) => Ok(Listed { folders: found, level_off }),
+        (_, None) => {
+            let present = presents.into_iter().max_by_key(|it| (it.state.epoch, it.state.cut));
+            Ok(Listed { folders: found, level_off, present })
+        }
     }
 }
 

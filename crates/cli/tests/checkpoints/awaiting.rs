@@ -8,6 +8,7 @@ use farline::{Client, Error, Schema, Type};
 use farline_admin::{Resumer, Stage};
 use farline_config::ClusterName;
 use farline_protocol::map::{Configuration, Opened};
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::Saved;
 
 use crate::common::{Sandbox, fail, fail_midway, json, succeed, wait_until};
@@ -207,18 +208,58 @@ fn a_restore_is_offered_though_the_store_has_gone_back_to_a_stop_with_no_tables(
     assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
 }
 
+/// The store says that other nodes claim the name. Their ports are so far from the members', and their processes run.
+fn with_rivals(ports_apart: u16) -> (Lab, Vec<Child>) {
+    let (lab, nodes) = serving();
+    let mut rivals = lab.map();
+    for (member, id) in rivals.members.iter_mut().zip(1..) {
+        member.id = NodeId(id);
+        member.address.set_port(member.address.port() + ports_apart);
+    }
+    let displaced = Arc::new(Opened::first(Arc::new(rivals)));
+    amend_the_store(&lab, |stored| stored.displaced = Some(Arc::clone(&displaced)));
+    (lab, nodes)
+}
+
 #[test]
 fn a_stop_ends_no_node_while_another_set_of_nodes_claims_the_name() {
-    let [(lab, _nodes), (other, _its_nodes)] = [serving(), serving()];
-    let displaced = Arc::new(Opened::first(Arc::new(other.map())));
-    amend_the_store(&lab, |stored| stored.displaced = Some(Arc::clone(&displaced)));
+    let (lab, _nodes) = with_rivals(1);
     fail_midway(&mut lab.farline("stop"), "farline repair --keep");
     succeed(&mut lab.farline(UPDATE));
+}
+
+#[test]
+fn but_it_does_once_members_have_taken_their_places() {
+    let (lab, _nodes) = with_rivals(0);
+    succeed(&mut lab.farline("stop"));
+}
+
+#[test]
+fn tables_that_were_dropped_before_an_upgrade_are_not_offered_after_a_further_stop() {
+    let (lab, mut nodes) = serving();
+    for command in ["checkpoint", "table drop graph", "stop"] {
+        succeed(&mut lab.farline(command));
+    }
+    // A store of another release tells of no cluster.
+    amend_the_store(&lab, |stored| stored.given_up.clear());
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    succeed(&mut lab.farline("stop"));
+    nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
+    assert!(!succeed(&mut lab.farline("status")).contains("farline restore"));
 }
 
 /// Six founders would make twice as many shards, and each table takes a slot in every one.
 #[test]
 fn the_nodes_of_a_cluster_that_has_grown_have_room_for_the_checkpoint_of_their_stop() {
+    restore_a_grown_cluster(0);
+}
+
+#[test]
+fn so_they_have_if_one_of_them_was_down_then() {
+    restore_a_grown_cluster(1);
+}
+
+fn restore_a_grown_cluster(crashed: usize) {
     let lab = Lab { sandbox: Sandbox::new() };
     succeed(&mut lab.farline("secret"));
     let start = |node: usize, founders: usize| {
@@ -235,11 +276,15 @@ fn the_nodes_of_a_cluster_that_has_grown_have_room_for_the_checkpoint_of_their_s
             && map.indexes().all(|it| map.shards_of(it).count() < 36)
     });
     let (mut client, schema) = (lab.client(), Schema::new().plain("all", Type::Bytes(4096)));
-    (0..50).for_each(|index| _ = client.create_table(&format!("t{index}"), &schema, 10).unwrap());
+    let tables =
+        (0..).take_while(|index| client.create_table(&format!("t{index}"), &schema, 10).is_ok()).count();
+    (tables - 3..tables).for_each(|index| _ = succeed(&mut lab.farline(&format!("table drop t{index}"))));
+    nodes[..crashed].iter_mut().for_each(|node| node.kill().unwrap());
+    wait_until("the rest go on", || lab.map().active().count() == 6 - crashed);
     succeed(&mut lab.farline("stop"));
     let _nodes = await_service(&lab.sandbox, "lab", (0..6).map(|node| start(node, 6)).collect());
     succeed(&mut lab.farline("restore"));
-    assert_eq!(lab.client().tables().unwrap().len(), 50);
+    assert_eq!(lab.client().tables().unwrap().len(), tables - 3);
 }
 
 #[test]

@@ -151,6 +151,19 @@ fn a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last() {
 }
 
 #[test]
+fn even_if_somebody_has_looked_at_the_older_one_in_between() {
+    let lab = Lab::new(3);
+    let (older, last) = (take(&lab, ""), take(&lab, ""));
+    for checkpoint in [&older, &last] {
+        succeed(&mut lab.farline(&format!("restore --force --checkpoint {checkpoint}")));
+    }
+    succeed(&mut lab.farline("down"));
+    move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
+    lab.up(3);
+    fail(&mut lab.farline("restore"), &format!("no node has {last}"));
+}
+
+#[test]
 fn and_that_its_tables_had_been_dropped() {
     let lab = Lab::new(3);
     for command in ["checkpoint", "table drop wide", "table drop narrow", "stop", "down", "up --nodes 3"] {

@@ -186,18 +186,18 @@ impl DataDirectory {
         removed.and(self.note_sequel(Saved::Checkpoint(state), is_displaced))
     }
 
-    /// Notes what has been `saved` in each folder that `is_displaced` by it, and knows of no sequel yet.
+    /// Notes what has been `saved` in each folder that `is_displaced` by it.
     pub fn note_sequel(&self, saved: Saved, is_displaced: impl Fn(StateId) -> bool) -> Result<()> {
         let _lock = self.lock();
         let mut earlier = folders(&self.place.path())?;
-        earlier.retain(|(state, folder)| is_displaced(*state) && sequel::read(folder).is_none());
-        earlier.iter().try_for_each(|(_, folder)| sequel::write(folder, saved))
+        earlier.retain(|(state, _)| is_displaced(*state));
+        earlier.iter().try_for_each(|(_, folder)| sequel::note(folder, saved))
     }
 
-    /// Makes room for the note of what a cluster that has gone back to `state` saves next.
+    /// Lets the next checkpoint of a cluster that has gone back to `state` replace the note. Until then it stays.
     pub fn forget_sequel(&self, state: StateId) -> Result<()> {
         let _lock = self.lock();
-        sequel::remove(&self.folder(state))
+        sequel::pass_over(&self.folder(state))
     }
 
     /// A directory that has gone is on no disk that another could share.

@@ -1,6 +1,7 @@
 //! The note in a checkpoint's folder of what its cluster has saved since. A new or restored store does not know that.
 //!
-//! It is one line: a checkpoint's name, or `no tables`. A release that does not know the file passes it over.
+//! Its first line is a checkpoint's name, or `no tables`. A second says `passed over` once a restore has gone back to
+//! this folder. A release that does not know the file ignores it.
 
 use super::folders::{private, sync};
 use super::format::{SEQUEL, SEQUEL_DRAFT};
@@ -11,35 +12,47 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 const NO_TABLES: &str = "no tables";
+const PASSED_OVER: &str = "passed over";
 const BYTES_MAX: u64 = 256;
 
+fn text(folder: &Path) -> Option<String> {
+    io::read_to_string(File::open(folder.join(SEQUEL)).ok()?.take(BYTES_MAX)).ok()
+}
+
 pub fn read(folder: &Path) -> Option<Saved> {
-    match io::read_to_string(File::open(folder.join(SEQUEL)).ok()?.take(BYTES_MAX)).ok()?.trim_end() {
+    match text(folder)?.lines().next()? {
         NO_TABLES => Some(Saved::NoTables),
         name => name.parse().ok().map(Saved::Checkpoint),
     }
 }
 
-pub fn write(folder: &Path, saved: Saved) -> Result<()> {
-    let line = match saved {
+/// The first note stays, unless a restore has passed it over and a checkpoint has followed.
+pub fn note(folder: &Path, saved: Saved) -> Result<()> {
+    let is_passed_over = || text(folder).is_some_and(|it| it.lines().nth(1) == Some(PASSED_OVER));
+    if read(folder).is_some() && (saved == Saved::NoTables || !is_passed_over()) {
+        return Ok(());
+    }
+    write(folder, &line(saved))
+}
+
+pub fn pass_over(folder: &Path) -> Result<()> {
+    read(folder).map_or(Ok(()), |saved| write(folder, &format!("{}{PASSED_OVER}\n", line(saved))))
+}
+
+fn line(saved: Saved) -> String {
+    match saved {
         Saved::Checkpoint(state) => format!("{state}\n"),
         Saved::NoTables => format!("{NO_TABLES}\n"),
-    };
+    }
+}
+
+fn write(folder: &Path, text: &str) -> Result<()> {
     private()
         .create(true)
         .truncate(true)
         .open(folder.join(SEQUEL_DRAFT))
-        .and_then(|mut file| file.write_all(line.as_bytes()).and_then(|()| file.sync_all()))
+        .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
         .and_then(|()| fs::rename(folder.join(SEQUEL_DRAFT), folder.join(SEQUEL)))
         .and_then(|()| sync(folder))
         .with_context(|| format!("cannot write in {}", folder.display()))
-}
-
-pub fn remove(folder: &Path) -> Result<()> {
-    match fs::remove_file(folder.join(SEQUEL)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed
-            .and_then(|()| sync(folder))
-            .with_context(|| format!("cannot write in {}", folder.display())),
-    }
 }
