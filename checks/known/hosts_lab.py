@@ -130,7 +130,7 @@ class Lab:
                 f"--memory {self.memory.get(host, 400)}MiB {self.options}",
             )
 
-    def boot(self):
+    def lay_network(self):
         sh("ip link add lan up type bridge")
         for host, ip in self.ip.items():
             sh(
@@ -138,6 +138,9 @@ class Lab:
                 f"ip netns exec {host} sh -ec "
                 f"'ip addr add {ip}/24 dev eth0; ip link set eth0 up; ip link set lo up'"
             )
+
+    def boot(self):
+        self.lay_network()
         [self.start_etcd(host) for host in self.etcd_hosts]
         self.call("secret"), self.start(*self.members)
         if not self.whole(40):
@@ -145,13 +148,8 @@ class Lab:
 
     def witnesses(self):
         """The three members that watch the others, by the map in etcd."""
-        endpoints = ",".join(f"{self.ip[it]}:2379" for it in self.etcd_hosts)
         try:
-            found = sh(
-                f"nsenter --net=/run/netns/op etcdctl --endpoints {endpoints} --command-timeout 1s get "
-                f"/farline/lab/map -w json",
-                env=self.env,
-            )
+            found = self.etcdctl(self.etcd_hosts, "--command-timeout 1s get /farline/lab/map -w json")
         except sp.CalledProcessError:
             return []
         value = base64.b64decode(json.loads(found)["kvs"][0]["value"])
@@ -162,6 +160,14 @@ class Lab:
             self.host_at[stored["members"][it]["address"]]
             for it in stored["shards"][stored["witness_shard"]]["holders"]
         ]
+
+    def etcdctl(self, hosts, words):
+        endpoints = ",".join(f"{self.ip[it]}:2379" for it in hosts)
+        return sh(f"nsenter --net=/run/netns/op etcdctl --endpoints {endpoints} {words}", env=self.env)
+
+    def let_lead_etcd(self, host):
+        member = json.loads(self.etcdctl([host], "endpoint status -w json"))[0]["Status"]["header"]["member_id"]
+        self.etcdctl(self.etcd_hosts, f"move-leader {member:x}"), sleep(2)
 
     def ranks(self):
         """The sequencer by the last status, then the other witnesses, and then the rest."""

@@ -2,6 +2,8 @@
 
 #![expect(unsafe_code, reason = "an allocator can hold a thread at any step, and a `Command` need not fork")]
 
+// It prepares for forks as it is loaded.
+use farline as _;
 use farline_config::ClusterName;
 use nix::libc;
 use rustix::net::{AddressFamily, SocketType, bind, getsockname, socket};
@@ -65,7 +67,11 @@ fn a_child_can_ask_etcd_at_whichever_allocation_of_the_first_request_it_is_forke
     bind(&closed, &SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
     let address = SocketAddr::try_from(getsockname(&closed).unwrap()).unwrap();
     let cluster: ClusterName = format!("etcd://{address}/forks").parse().unwrap();
-    let ask = || cluster.config_store().read().is_err();
+    // A request whose thread hangs fails too, but as unanswered.
+    let ask = || {
+        let mut store = cluster.config_store();
+        (0..4).any(|_| store.read().is_err_and(|error| error.to_string().contains("refused")))
+    };
     // The request's own thread outlives the call if the forks use its time up.
     let has_request = || {
         let names = fs::read_dir("/proc/self/task").unwrap().flatten().map(|it| it.path().join("comm"));
@@ -84,7 +90,7 @@ fn a_child_can_ask_etcd_at_whichever_allocation_of_the_first_request_it_is_forke
         }
         IS_HOLDING.store(false, SeqCst);
     });
-    assert!(all_ended, "the child that was forked at allocation {RELEASED:?} has hung");
+    assert!(all_ended, "the child that was forked at allocation {RELEASED:?} could not ask");
     assert!(RELEASED.load(SeqCst) > 20, "only {RELEASED:?} children were forked");
 }
 
