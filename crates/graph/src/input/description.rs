@@ -62,6 +62,10 @@ impl Description {
         describe().map_err(|error| sample.explain(error))
     }
 
+    pub fn has_header(&self) -> bool {
+        self.header_text.is_some()
+    }
+
     /// What settles a doubt about a list's first row.
     pub fn advice(&self) -> String {
         match &self.header {

@@ -28,11 +28,17 @@ struct Story {
 impl Story {
     /// The update has had its turn, in vain.
     fn new() -> Story {
+        Story::beside(0)
+    }
+
+    /// The writer also has updates of so many other tables in hand.
+    fn beside(others: usize) -> Story {
         let mut rig = Rig::new(3);
         let table = rig.create(1);
-        let scratch = Vec::from_iter((0..100).map(|_| rig.create(1)));
+        let mut scratch = Vec::from_iter((0..100).map(|_| rig.create(1)));
         rig.hold(|message| verbs(message).any(|verb| verb.region == INBOXES));
         rig.begin_adding(table, [0]);
+        scratch.drain(..others).for_each(|other| rig.begin_adding(other, [0]));
         let mut story = Story { rig, table, scratch };
         (0..2).for_each(|_| _ = story.drop_one());
         story
@@ -95,10 +101,8 @@ fn a_spared_writers_update_of_a_dropped_table_fails_and_one_of_a_third_table_com
 
 /// Its posts are held up while 30 tables are dropped. Returns how often it is evicted meanwhile.
 fn evictions_of_a_writer_of(tables: usize) -> u64 {
-    let mut story = Story::new();
-    let others = story.scratch.drain(..tables - 1).collect::<Vec<_>>();
-    others.into_iter().for_each(|table| story.rig.begin_adding(table, [0]));
-    (0..4).for_each(|_| _ = story.drop_one());
+    let mut story = Story::beside(tables - 1);
+    story.drop_one();
     let evictions = |story: &mut Story| story.rig.activity(1).totals.evictions.iter().sum::<u64>();
     let before = evictions(&mut story);
     (0..30).for_each(|_| _ = story.drop_one());
