@@ -1,6 +1,6 @@
 """Eight machines of `farline start` lose power, and come back with one core between them. Their requests
 keep etcd
-too busy to answer, so the restore does not end. With --control, they keep all their cores.
+too busy to answer, so the first restore fails. With --control, they keep all their cores.
 """
 
 import os
@@ -30,11 +30,12 @@ def scene():
     started = time.monotonic() - began
 
     def restore():
-        return machines[0].farline("restore --force --confirm-ended", seconds=60)[0] == 0
+        return machines[0].farline("restore --force --confirm-ended", seconds=60)
 
-    is_restored = wait_until(restore, 60 - started)
+    status, text = restore()
+    is_restored = status == 0 or wait_until(lambda: restore()[0] == 0, 60 - started)
     outcome = "had been restored" if is_restored else "had not been restored"
-    return not is_restored, (
+    return "no response from etcd" in text or not is_restored, (
         f"The starts took {started:.0f} s. After {time.monotonic() - began:.0f} s and "
         f"{calls(machines)} connections, the cluster {outcome}."
     )

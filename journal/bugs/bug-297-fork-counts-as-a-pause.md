@@ -20,7 +20,16 @@ thread that sleeps for ever would be woken only by stops, and so tell them exact
 **What is left.** If a long fork does not block the watcher, a brief stop in the same 20 ms passes for that block.
 
 A tester then had eight forks of 3 GiB in a row end all of 13 calls as `Paused`, and single forks 3 of 6, on cores that other work
-kept full. That has not been traced. The likely causes are that the gaps add up to a standstill before the last fork has ended, and
-that a fork's wait for a core is allowed only 250 ms. `checks/known/fork-counts-as-a-pause.py` shows it.
+kept full. `checks/known/fork-counts-as-a-pause.py` shows it.
+
+**A try that failed.** The first guess was that the gaps add up to a standstill, since no verdict is given while any fork is under way.
+So the watcher was made to acquit the forks that had ended, while the next ran. The script still showed the bug in 3 runs of 3, as it
+did in 2 of 2 without that. The change was not kept.
+
+**Cause.** A trace of the verdicts showed that forks in a row block the watcher more than once each: 10 blocks in 7 forks, and 8 in 6.
+The forks took 0.1 to 0.35 s. Which further locks it meets was not traced.
+
+To allow two blocks for each fork would probably end the bug. It was not done, since a real stop is one block too, and would then pass
+unnoticed in any series of forks. That would trade a right answer for fewer errors.
 
 The brief stop has the test `a_brief_stop_just_after_a_long_fork_is_a_stop`, which is expected to fail. It stands a second block in for the stop, as its neighbours do.

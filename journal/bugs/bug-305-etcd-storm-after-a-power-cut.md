@@ -1,4 +1,25 @@
-# Bug 305: after a power cut, the nodes keep etcd too busy to serve
+# Bug 305, partly open: after a power cut, the nodes keep etcd too busy to serve
 
-The random walk found it, with eight machines on one core, in 1839ed06 too. The suspected cause is that each request that is given
-up costs a new handshake of TLS, with no pause between them. It is open, and has no test.
+The random walk found it, with eight machines on one core, in 1839ed06 too. `checks/known/etcd-storm-after-a-power-cut.py` shows it.
+
+**Cause.** Each machine has three or four threads that ask etcd. While one gets no answer it sends ten copies a second, and each copy that is
+given up takes its connection along. So the machines opened about 290 connections a second, whose handshakes kept etcd from answering.
+
+**Fix.** Once no member has answered or refused for 3 s, a thread sends two copies a second, until an answer comes within 1.5 s
+(`crates/config/src/members.rs`). The first 3 s are left alone, since a failover may be waiting for an election. A refusal restores the
+pace, since an etcd that is being restored refuses, and the nodes must then be quick to put their map back.
+
+| Build | Connections | From the start to the end of the restore |
+|---|--:|---|
+| Before | 18,300 | It had not ended after 63 s. |
+| Slow only after a request that nobody has answered | 10,000 | 61 s |
+| **Slow after a late answer too, and within a long request** | 5,600 and 6,200 | 39 and 45 s |
+
+A limit of one handshake at a time for each member was not built. The handshakes already went at about the rate that the core allowed.
+
+**Test.** `members_that_have_all_been_silent_for_long_get_a_fifth_of_the_calls_until_one_refuses`.
+
+**Cost.** After 3 s of silence from all members, the first answer can come 0.4 s later for each member that stays silent.
+
+**What is left.** The first restores still fail, probably because one prompt answer restores a thread's pace. The supervisor's and the
+lookout's threads could be patient, but C10 counts on the lookout's promptness.

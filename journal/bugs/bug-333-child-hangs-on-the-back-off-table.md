@@ -25,4 +25,5 @@ A handler of `pthread_atfork` could have made the libraries' two as well. But it
 may be under way.
 
 **Tests.** `crates/farline/tests/forks.rs` forks a child at every allocation of a first request to etcd, and refuses any new static lock.
+At first it passed without the fix, since a request whose thread hangs only times out. It now requires the refusal of a closed port.
 No test shows the lock of `fearless_simd`, under which nothing is allocated.

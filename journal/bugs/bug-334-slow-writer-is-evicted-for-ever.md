@@ -13,7 +13,7 @@ and large clusters.
 
 The writer is not told why it was evicted. To tell it would have changed the metadata, and an eviction for silence leaves the same suspicion.
 
-**Tests.** The stories in `cluster/outpaced_writers.rs`. Without the fix, the first two take 32 s.
+**Tests.** The stories in `cluster/outpaced_writers.rs`. Without the fix, they take 32 to 37 s.
 
 | The tester's script, on three full cores | Each of four calls |
 |---|--:|
