@@ -473,7 +473,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 302: `status` advises an empty start beside a checkpoint](bugs/bug-302-status-advises-an-empty-start.md)
 - [Bug 303: `farline start` hides a mismatch of TLS](bugs/bug-303-start-hides-a-mismatch-of-tls.md)
 - [Bug 304: some ordinary graphs are refused](bugs/bug-304-ordinary-graphs-are-refused.md)
-- [Bug 305: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
+- [Bug 305, partly open: after a power cut, the nodes keep etcd too busy to serve](bugs/bug-305-etcd-storm-after-a-power-cut.md)
 - [Bug 306: the witness took nodes that were cut off for out of reach](bugs/bug-306-witness-overlooks-ferries.md)
 - [Bug 307: a sealed member vouched for the old map, and the forgotten map served all the same](bugs/bug-307-sealed-member-vouches.md)
 - [Bug 308: the update of a writer that was frozen in a crowd appeared late](bugs/bug-308-frozen-writer-in-a-crowd.md)
@@ -499,9 +499,34 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 328: a salvage called a table whole that had grown without its survivor](bugs/bug-328-salvage-forgets-a-growth.md)
 - [Bug 329, open: a refused update makes a salvage give up a trailing survivor's records](bugs/bug-329-refused-update-makes-a-salvage-lose-records.md)
 - [Bug 330: a group began afresh beside its damaged copy](bugs/bug-330-group-begins-beside-its-damaged-copy.md)
-- [Bug 331: after etcd is restored, a plain restore passes over the note of a later checkpoint](bugs/bug-331-restore-passes-over-a-sequel.md)
-- [Bug 332: a table's last snapshot can still end as its records move](bugs/bug-332-carried-versions-are-given-up.md)
+- [Bug 331: after etcd was restored, a plain restore passed over the note of a later checkpoint](bugs/bug-331-restore-passes-over-a-sequel.md)
+- [Bug 332: a table's last snapshot could still end as its records moved](bugs/bug-332-carried-versions-are-given-up.md)
 - [Bug 333: a child that was forked while another thread first connected could hang](bugs/bug-333-child-hangs-on-the-back-off-table.md)
+- [Bug 334: a writer whose commit took over 0.8 s was evicted for ever](bugs/bug-334-slow-writer-is-evicted-for-ever.md)
+- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
+- [Bug 336: an old job that was put back in its queue passed the fence](bugs/bug-336-job-that-is-put-back-passes.md)
+- [Bug 337: a queue that had been cleared made all later jobs old](bugs/bug-337-cleared-queue-fences-for-ever.md)
+- [Bug 338: members whose threads served a queue each waited for ever](bugs/bug-338-waiting-claim-keeps-the-client.md)
+- [Bug 339: the thread that had forked a member was never fenced in it](bugs/bug-339-forked-thread-is-not-fenced.md)
+- [Bug 340: `--literal-names` merged `1` and `1.0`](bugs/bug-340-literal-names-are-merged.md)
+- [Bug 341: after a repair, a plain restore took a checkpoint of the abandoned history](bugs/bug-341-abandoned-checkpoint-ranks-as-the-newest.md)
+- [Bug 342: after a repair, an old handle read and overwrote another table](bugs/bug-342-ids-are-used-again-after-a-repair.md)
+- [Bug 343: a stop succeeded while other nodes served under the cluster's name](bugs/bug-343-stop-beside-rivals.md)
+- [Bug 344: a cluster that had grown refused the checkpoint of its own stop](bugs/bug-344-grown-cluster-refuses-its-stop.md)
+- [Bug 345: after etcd went back to a stop with no tables, `farline start` offered no restore](bugs/bug-345-start-is-silent-after-an-empty-stop.md)
+- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
+- [Bug 347: sealed members never opened a map that the store held in doubt](bugs/bug-347-map-in-doubt-never-opens.md)
+- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
+- [Bug 349: `kept` returned parcels that had been forgotten](bugs/bug-349-forgotten-parcels-come-back.md)
+- [Bug 350: a stage that began with `forget` lost its finished tasks](bugs/bug-350-stage-that-forgets-first-loses-tasks.md)
+- [Bug 351: after an upgrade, a group whose queues have their own names was refused](bugs/bug-351-upgrade-refuses-own-names.md)
+- [Bug 352: an earlier stage's queue that was forgotten before the commit was done twice](bugs/bug-352-setup-queue-is-done-twice.md)
+- [Bug 353: a row of pandas' CSV that began with `# tag` was skipped](bugs/bug-353-row-is-taken-for-a-comment.md)
+- [Bug 354: survivors that are linked only in a chain may not fail over](bugs/bug-354-survivors-in-a-chain.md)
+- [Bug 355: a checkpoint that was taken during a stop kept the next start from restoring](bugs/bug-355-checkpoint-during-a-stop-is-a-successor.md)
+- [Bug 356: jobs that made further jobs were refused after a change](bugs/bug-356-jobs-that-make-jobs-are-refused.md)
+- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
+- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -24,7 +24,8 @@ def shows():
     restore = subprocess.run([FARLINE, "restore", "--force"], timeout=200, check=False)
     for loop in loops:
         loop.kill()
-    return restore.returncode != 0
+    assert restore.returncode in (0, 4)
+    return restore.returncode == 4
 
 
 conclude(shows)

@@ -395,6 +395,13 @@ fn a_configuration_store_that_goes_back_breaks_no_promise() {
     require_all_happened(&summary, ["register: put right by the members", "operator: repairs the store"]);
 }
 
+/// It no longer reaches all its steps, so it is not among the scripts that failed once.
+#[test]
+fn a_map_that_once_stayed_in_doubt_is_opened() {
+    let script: Script = include_str!("map-in-doubt.ron").parse().unwrap();
+    require_runs_pass([script].iter(), |script| strictly(run(script, Detail::Quiet)));
+}
+
 #[test]
 fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held() {
     require_all_pass([8_152_792_016].into_iter());

@@ -171,7 +171,7 @@ pub const RETURN_INTERVAL: Duration = Duration::from_secs(3);
 /// A change of map that can wait leaves the last one time for so many of its longest cuts, which is what the writers
 /// need to join again and to redo their work.
 pub const CUTS_TO_SETTLE: u32 = 16;
-/// But no more than this, which a crowd always gets.
+/// But no more than this.
 pub const SETTLING_MAX: Duration = Duration::from_secs(4);
 /// The roles go to steadier machines at most once in this time, on average. Each change of map lengthens the slowest waits.
 pub const CAST_INTERVAL: Duration = Duration::from_secs(80);

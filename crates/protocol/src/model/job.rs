@@ -340,7 +340,7 @@ pub enum Job {
     NoteNoTables(Vec<StateId>),
     /// Report that a checkpoint has failed for this reason, until one is marked.
     NoteFailure(String),
-    /// Remove the note of what was saved after this checkpoint, since the cluster is going back to it.
+    /// Let the next checkpoint replace the note of what was saved after this one, since the cluster is going back to it.
     ForgetSequel(StateId),
 }
 

@@ -212,13 +212,17 @@ fn the_agent_on_the_same_machine_is_a_bridge_if_no_other_is() {
 
 #[test]
 fn a_knock_is_answered_only_by_an_agent_that_shakes_hands() {
-    let (deaf, [shut, open]) = (listener(), [(); 2].map(|()| Gated::start(&secret())));
-    refuse_all(&shut);
-    let (mut knocker, mut answered) = (Knocker::new(secret()), Vec::new());
-    eventually("three knocks are answered", || {
-        [deaf.local_addr().unwrap(), shut.address, open.address].into_iter().for_each(|it| knocker.knock(it));
-        answered.extend(knocker.take_answered());
-        answered.len() >= 3
-    });
-    assert!(answered.iter().all(|&it| it == open.address), "{answered:?}");
+    for secret in [secret(), secret().with_tls(true)] {
+        let (deaf, [shut, open]) = (listener(), [(); 2].map(|()| Gated::start(&secret)));
+        refuse_all(&shut);
+        let (mut knocker, mut answered) = (Knocker::new(secret), Vec::new());
+        eventually("three knocks are answered", || {
+            [deaf.local_addr().unwrap(), shut.address, open.address]
+                .into_iter()
+                .for_each(|it| knocker.knock(it));
+            answered.extend(knocker.take_answered());
+            answered.len() >= 3
+        });
+        assert!(answered.iter().all(|&it| it == open.address), "{answered:?}");
+    }
 }

@@ -169,3 +169,12 @@ fn two_silent_machines_of_three_are_not_taken_for_a_flood_however_many_nodes_the
     (900..911).chain(1000..1011).for_each(|number| rig.freeze(number));
     rig.run_until(3000, |rig| rig.map().active().count() == 11);
 }
+
+#[test]
+fn a_silent_member_is_set_aside_promptly_after_anothers_crash() {
+    let mut rig = crowd();
+    rig.crash(11);
+    rig.run_until(30_000, |rig| rig.map().members.len() == usize::from(MEMBERS - 1));
+    rig.freeze(12);
+    rig.run_until(1000, |rig| !rig.is_active(12));
+}

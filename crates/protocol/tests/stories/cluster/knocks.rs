@@ -1,5 +1,7 @@
 //! What node 5 makes of its knocks and controls, round by round.
 
+use std::collections::BTreeSet;
+
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::node::Knocks;
@@ -43,7 +45,8 @@ fn a_member_is_blamed_only_while_the_knockers_side_is_not_the_smaller() {
     it.knocks.begin(member(1).address);
     for (answering, is_shut) in [(&[][..], false), (&[4], false), (&[3, 4], true), (&[], false)] {
         let status = it.after(12, answering);
-        assert_eq!((&status.unanswering, status.shut == sought), (&sought, is_shut), "with {answering:?}");
+        let shut = if is_shut { sought.clone() } else { Vec::new() };
+        assert_eq!((&status.unanswering, &status.shut), (&sought, &shut), "with {answering:?}");
     }
     let status = it.after(2, &[1]);
     assert!(status.unanswering.is_empty() && status.shut.is_empty());
@@ -58,7 +61,12 @@ fn a_complaint_waits_for_the_controls_and_names_all_while_they_fail() {
         it.after(1, &[]);
         for (rounds, answering, named) in [(1, &[][..], 0), (12, &[3, 4], 1), (12, &[], 4), (12, &[3, 4], 1)]
         {
-            assert_eq!(it.after(rounds, answering).unreachable.len(), named, "with {answering:?}");
+            let expected = BTreeSet::from_iter((1..=named).map(|number| it.rig.host(number).id));
+            assert_eq!(
+                BTreeSet::from_iter(it.after(rounds, answering).unreachable),
+                expected,
+                "with {answering:?}"
+            );
         }
         it.rig.run(1000);
         assert_eq!(it.after(1, &[]).unreachable, []);
