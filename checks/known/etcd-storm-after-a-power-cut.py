@@ -1,6 +1,5 @@
 """Eight machines of `farline start` lose power, and come back with one core between them. Their requests
-keep etcd
-too busy to answer, so the first restore fails. With --control, they keep all their cores.
+keep etcd too busy to answer, so the first restore fails. With --control, they keep all their cores.
 """
 
 import os

@@ -24,6 +24,6 @@ Every static of the client's crates, of the bindings and of the libraries that t
 A handler of `pthread_atfork` could have made the libraries' two as well. But it would itself be registered at the first call, while a fork
 may be under way.
 
-**Tests.** `crates/farline/tests/forks.rs` forks a child at every allocation of a first request to etcd, and refuses any new static lock.
+**Tests.** `crates/farline/tests/forks.rs` forks a child at every allocation of a first request to etcd, and `static_locks.rs` refuses any new static lock.
 At first it passed without the fix, since a request whose thread hangs only times out. It now requires the refusal of a closed port.
 No test shows the lock of `fearless_simd`, under which nothing is allocated.
