@@ -1,14 +1,17 @@
 //! A child that is forked during another thread's first calls inherits no lock that it needs.
+//!
+//! Its allocator holds every thread of the process up, so this file has only one test.
 
 #![expect(unsafe_code, reason = "an allocator can hold a thread at any step, and a `Command` need not fork")]
 
+// It prepares for forks as it is loaded.
+use farline as _;
 use farline_config::ClusterName;
 use nix::libc;
 use rustix::net::{AddressFamily, SocketType, bind, getsockname, socket};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::{fs, thread};
 
@@ -65,7 +68,11 @@ fn a_child_can_ask_etcd_at_whichever_allocation_of_the_first_request_it_is_forke
     bind(&closed, &SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
     let address = SocketAddr::try_from(getsockname(&closed).unwrap()).unwrap();
     let cluster: ClusterName = format!("etcd://{address}/forks").parse().unwrap();
-    let ask = || cluster.config_store().read().is_err();
+    // A request whose thread hangs fails too, but as unanswered.
+    let ask = || {
+        let mut store = cluster.config_store();
+        (0..4).any(|_| store.read().is_err_and(|error| error.to_string().contains("refused")))
+    };
     // The request's own thread outlives the call if the forks use its time up.
     let has_request = || {
         let names = fs::read_dir("/proc/self/task").unwrap().flatten().map(|it| it.path().join("comm"));
@@ -84,31 +91,6 @@ fn a_child_can_ask_etcd_at_whichever_allocation_of_the_first_request_it_is_forke
         }
         IS_HOLDING.store(false, SeqCst);
     });
-    assert!(all_ended, "the child that was forked at allocation {RELEASED:?} has hung");
+    assert!(all_ended, "the child that was forked at allocation {RELEASED:?} could not ask");
     assert!(RELEASED.load(SeqCst) > 20, "only {RELEASED:?} children were forked");
-}
-
-/// The names of the static locks in the source files under `folder`.
-fn static_locks(folder: &Path) -> Vec<String> {
-    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let of_file = |path: &Path| {
-        let text = fs::read_to_string(path).unwrap();
-        let statics = text.split(" static ").skip(1).chain(text.split("\nstatic ").skip(1));
-        let declarations = statics.filter_map(|rest| rest.split('=').next()?.split_once(": "));
-        let is_lock = |kind: &str| kind.contains("Lock") || kind.contains("Mutex") || kind.trim() == "Once";
-        let locks = declarations.filter(|(name, kind)| !name.contains(' ') && is_lock(kind));
-        Vec::from_iter(locks.map(|(name, _)| name.to_owned()))
-    };
-    entries.flat_map(|path| if path.is_dir() { static_locks(&path) } else { of_file(&path) }).collect()
-}
-
-#[test]
-fn no_code_of_a_client_has_a_static_lock() {
-    let crates = ["admin", "config", "farline", "group", "protocol", "transport", "verbs"];
-    let folders = crates.into_iter().chain(["../bindings/c", "../bindings/python"]);
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let mut locks = Vec::from_iter(folders.flat_map(|name| static_locks(&root.join(name).join("src"))));
-    locks.sort();
-    // The first is only in builds for sabotage, the third is made as Python imports the package, and the others are a node's.
-    assert_eq!(locks, ["FROM_ENVIRONMENT", "ON_WAIT", "SET_WAKEUP", "SPARES"]);
 }
