@@ -57,7 +57,7 @@ def lag(lab: Lab, _: Examiner, rounds: int = 10) -> None:
             lab.heal()
         sleep(draws.choice([0, 1, 2.5]))
         lab.wake(*slow, *victims)
-        lab.start(*(host for host in victims if lab.node[host].pid in lab.ended_by_us))
+        lab.start(*(host for host in victims if lab.node[host] in lab.ended_by_us))
         lab.whole(active=lab.nodes < 32)
 
 

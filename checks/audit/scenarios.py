@@ -980,7 +980,7 @@ def at_random(lab, most_faulty, rounds):
                     host = draws.choice(faulty)
                 faulty += [host] * (host not in faulty)
                 kinds = ["stop", "stop", "stutter", "isolate", "mute", "deaf", "link", "mend", "mend"] + ["etcd", "resets"] * (most_faulty > 2) + ["kill", "kill", "power"] * (len(dead) < 2 and step > 0)
-                kind, wait, is_down = draws.choice(kinds), lab.watch(), lab.node[host].pid in lab.ended_by_us
+                kind, wait, is_down = draws.choice(kinds), lab.watch(), lab.node[host] in lab.ended_by_us
                 if kind in ("isolate", "mute", "deaf", "link"):
                     others = [draws.choice([other for other in order if other != host])] if kind == "link" else lab.rest([host])
                     excuses.enter_context(lab.excused(clients=on(host, *others[: kind == "link"])))
@@ -1008,7 +1008,7 @@ def at_random(lab, most_faulty, rounds):
                 else:
                     sleep(draws.choice([0.1, 0.4, 1, 1.5, 2.5, 5.2]) * draws.uniform(0.8, 1.1))
             lab.wake(*order), lab.heal(), off and lab.power_on(*off)
-            lab.start(*(host for host in order if lab.node[host].pid in lab.ended_by_us))
+            lab.start(*(host for host in order if lab.node[host] in lab.ended_by_us))
         lab.whole(active=False)
 
 
@@ -1030,7 +1030,7 @@ def storm(lab):
                 if step in deaths:
                     host = draws.choice([seen or host, draws.choice(lab.members)])
                     lab.kill(host), stopped.discard(host), draws.random() < 0.5 and lab.start(host)
-            lab.wake(*lab.members), lab.start(*(host for host in lab.members if lab.node[host].pid in lab.ended_by_us))
+            lab.wake(*lab.members), lab.start(*(host for host in lab.members if lab.node[host] in lab.ended_by_us))
         lab.whole(active=False)
 
 
@@ -1049,7 +1049,7 @@ def held_faults(lab):
                 others = draws.sample([other for other in order if other != host], 1 + (kind == "links"))
                 if kind not in ("kill", "stop", "stutter", "etcd"):
                     undo.enter_context(lab.excused(clients=on(host, *others * kind.startswith("link"))))
-                if kind == "kill" and lab.node[host].pid not in lab.ended_by_us:
+                if kind == "kill" and lab.node[host] not in lab.ended_by_us:
                     lab.kill(host), undo.callback(lab.start, host)
                 elif kind in ("kill", "stop"):
                     lab.stop(host), undo.callback(lab.wake, host)
