@@ -332,7 +332,7 @@ fn so_do_those_that_forget_last_after_a_change_behind_the_first() {
         while advance(member).and_then(|own| sum(member.forget("q")?, own))? > 0 {}
         Ok(())
     };
-    run(cluster.name(), work, &[vec![Change { call: SWEEP_CALLS + 2, is_fatal: false }]]);
+    run(cluster.name(), work, &[vec![Change { call: SWEEP_CALLS + 2, is_fatal: true }]]);
 }
 
 /// Only if all die between the first `forget` and the next `claim` does nobody know that the name is used again.
