@@ -51,7 +51,8 @@ Tasks, `forget` and commit must end right for any task. A loop that is safe unde
 Of 200 such loops from the seed 1,000 on, 186 ended right, 7 were refused, and 7 were the case that is left.
 `sweeps_with_no_commit_until_the_records_show_their_end` in `loops.rs` requires that just one of all its single changes is refused.
 
-**What is left.** The second program of the first pair loses a round, where 1839ed06 did not. `checks/known` has two rows for that.
+**What is left.** The second program of the first pair loses a round, where 1839ed06 did not. A tester (a model) showed that a stage which clears its
+results between the `forget` and the commit loses them in the same way, though that release ran it rightly after any change. `checks/known` has three rows for that.
 
 **Cost.** A loop that begins afresh and adds, over several rounds or behind a `forget`, does its tasks twice after a change, as in 1839ed06. The
 earlier fixes ran most such loops rightly. A loop whose rounds end with `forget` can be refused after a change right behind its first.

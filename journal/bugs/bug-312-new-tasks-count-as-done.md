@@ -14,3 +14,4 @@ A member that has read it refuses before any further task happens. Only a stage'
 
 **Later.** The refusal went with all other inference (bug 296), and so did its test. A count that has grown by the tasks' own results now has the
 further tasks happen. Such a stage is not safe to do again, and 1839ed06 did all its tasks twice. A smaller count gets a fresh queue.
+A tester (a model) had it grow twice, and the half-done queue was then done afresh. That now gets the usual error for another count.

@@ -14,3 +14,6 @@ in `crates/cli/tests/group/loops.rs`.
 
 **What is left.** If the stage has used no other queue before that `forget`, `load` can still be done twice. The store then sees the calls
 of a loop that has its `forget` behind the commit, whose next stage must get a fresh queue.
+
+**Later.** A tester (a model) had such a `forget` refused as if it proved bug 260, also after an upgrade. One that follows a `claim` proves nothing now.
+`a_forget_behind_other_tasks_is_not_taken_for_one_that_was_skipped` in `resumed.rs` shows that.

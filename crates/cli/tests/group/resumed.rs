@@ -1,6 +1,6 @@
 //! What a stage finds of its queues and parcels when it is done again.
 
-use farline::{Client, Error, Field};
+use farline::{Client, Error, Field, Update};
 use farline_group::Group;
 use farline_transport::Disorder;
 
@@ -157,4 +157,43 @@ fn a_change_at_the_second_claim_does_not_hide_that_a_round_may_have_been_skipped
         }
     }
     assert!(group.claim(client, "q", 2).unwrap_err().to_string().contains("may have skipped a round"));
+}
+
+#[test]
+fn a_forgotten_queue_that_grows_again_while_it_is_unfinished_is_not_done_afresh() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((_, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
+    sweep(group, client, field, 2, 3);
+    group.forget(client, "q").and_then(|()| group.join(client)).unwrap();
+    sweep(group, client, field, 4, 1);
+    group.join(client).unwrap();
+    assert!(group.claim(client, "q", 6).unwrap_err().to_string().contains("has 4 tasks, not 6"));
+}
+
+#[test]
+fn a_forget_behind_other_tasks_is_not_taken_for_one_that_was_skipped() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let group = &mut join_alone(client);
+    for stage in 1..=2 {
+        group.join(client).unwrap();
+        group.claim(client, "setup", 0).and_then(|_| group.commit(client, stage, &[])).unwrap();
+    }
+    group.claim(client, "q", 0).and_then(|_| group.forget(client, "setup")).unwrap();
+}
+
+#[test]
+#[ignore = "a known issue"]
+fn a_stage_that_clears_its_results_behind_the_forget_gets_them_again() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let ((table, field), group) = (counters(client, "counts", 1), &mut join_alone(client));
+    for _try in 0..2 {
+        group.join(client).unwrap();
+        sweep(group, client, field, 1, 2);
+        group.forget(client, "q").unwrap();
+        assert_eq!(counts(client, &table), [1]);
+        let _unconditional = client.update(Update::new().set(0, field, 0).clone()).unwrap();
+    }
 }

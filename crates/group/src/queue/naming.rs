@@ -32,10 +32,10 @@ impl Session {
                 return Ok(Queue::new(found, self.rank, self.generation.size()));
             }
             // Fewer tasks than before are other tasks, such as the work that is left.
-            let fits = |it: &&Use| it.count() == count || it.count() < count && it.is_finished;
-            let former = hidden.iter().max_by_key(|it| it.count()).filter(|it| !has_forgotten && fits(it));
+            let former =
+                hidden.iter().max_by_key(|it| it.count()).filter(|it| !has_forgotten && it.count() <= count);
             match former {
-                Some(former) if former.count() == count => {
+                Some(former) if former.count() == count || !former.is_finished => {
                     change_state(client, &former.ledger, FORGOTTEN, REOPENED)?;
                     continue;
                 }
@@ -105,7 +105,7 @@ impl Session {
                 continue;
             }
             let (lasts, is_older) = (found.lasts(commits), found.version.0 < commits);
-            if lasts && is_older && !is_used && turn == 0 {
+            if lasts && is_older && !is_amid_stage {
                 lateness = self.judge_late(client, tables, &found)?;
             }
             // An earlier stage's use may be what every call of the work begins with.
