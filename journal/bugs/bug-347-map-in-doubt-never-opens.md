@@ -18,5 +18,6 @@ an answer that counts.
 **Tests.** That seed is among the fixed ones of `a_configuration_store_that_goes_back_breaks_no_promise`. Its script is not kept apart, since
 one of its steps waits in vain. The story is `a_sealed_member_opens_the_map_that_a_slow_store_holds_in_doubt_and_so_ends_the_doubt`.
 
-**A lead.** Seed 9083320068 ends as stuck for good, before these fixes too. Five nodes of seven have crashed, and the store has gone back nine
-times. The coordinator waits for all five, but the simulator's operator names only two in its order to salvage. Why it does has not been traced.
+**Another seed.** Seed 9083320068 ended as stuck for good, before these fixes too. Five nodes of seven have crashed, and the store has gone back nine
+times. The fault was the simulator's. Its operator took the epoch and the dead members from a map that the store had forgotten before it served, so the
+coordinator rightly refused the order. It now reads what the store holds, as the command does, and the seed passes.

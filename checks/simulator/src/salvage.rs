@@ -58,6 +58,8 @@ impl World {
             if self.watch.crashed_since_whole.len() < COPIES {
                 continue;
             }
+            // An operator reads the store, which may have forgotten a later map that never served.
+            let map = self.config_store.value().map().map_or(map, Arc::clone);
             // The others watch the cluster only if no witness is left.
             // One that trails can go on too, if no cut has been made without it.
             let has_every_cut = |member: &MemberIndex| {
