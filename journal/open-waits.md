@@ -1,7 +1,8 @@
 # What has been tried against each open wait
 
 Each row of [checks/known](../checks/known/README.md) that is about a wait is listed here, with the attempt that was made and its outcome. The rows about
-snapshots that end and forks that pause are listed too. An *attempt* is a change that was built and measured. An argument alone is not counted as one.
+snapshots that end and forks that pause are listed too. An *attempt* is a change that was built and measured. Some were made only in a model, or by hand
+from outside, and say so. An argument alone is not counted as one.
 
 | Known issue and row | Attempt | Outcome | Entry |
 |---|---|---|---|
@@ -10,12 +11,12 @@ snapshots that end and forks that pause are listed too. An *attempt* is a change
 | The last active machines lose power | The last witnesses ask etcd for every read. | Its story passes, but reads then need etcd. | [217](bugs/bug-217-two-crashes.md) |
 | No room for a lost node's shards | Images are counted as packed. | The wait comes three times later. | [217](bugs/bug-217-two-crashes.md) |
 | Both partners of a slow member, two rows | Writers join in the first cut. | No gain. | [217](bugs/bug-217-two-crashes.md) |
-| Uneven shards and a restart of etcd | No two of five go on alone. | UNEVEN | [Below](#uneven-shards) |
-| Three members of etcd | The last member is made an etcd of its own. | K17 | [Below](#three-members-of-etcd) |
+| Uneven shards and a restart of etcd | A pair that has every shard gives one up. | Kept. **None** for the case in the row, where no machine can take one. | [157](bugs/bug-157-restored-etcd-lets-two-sides-serve.md) |
+| Three members of etcd | The last member is made an etcd of its own, from outside. | From the whole fault to 3.2 s, but a split then destroys etcd. Nothing was built in. | [Below](#three-members-of-etcd) |
 | A sick leader of etcd | The lead is moved, or the leader is killed, from outside. | 14 s and 2.4 s. Nothing was built in. | [335](bugs/bug-335-sick-leader-of-etcd.md) |
 | Far racks: two of two | A member that has relapsed displaces nobody early. | From 35 s to 5.2 s. | [357](bugs/bug-357-two-racks-take-turns.md) |
 | Far racks: the sequencer's | A verdict outlasts its change of map. | From up to 25 s to up to 10 s. | [348](bugs/bug-348-far-rack-with-the-sequencer.md) |
-| A wide update after a crash | A spare serves small batches first. | FAIR | [358](bugs/bug-358-wide-update-after-a-crash.md) |
+| A wide update after a crash | **None.** | | [358](bugs/bug-358-wide-update-after-a-crash.md) |
 | etcd after a power cut | Requests slow down after 3 s of silence. | Kept. The restore ends after 40 s, where it never did. | [305](bugs/bug-305-etcd-storm-after-a-power-cut.md) |
 | Survivors in a chain | **None.** | | [354](bugs/bug-354-survivors-in-a-chain.md) |
 | Slow machines: `stutter-three` | The excess load is kept out. | From 11 to 15 s to 7 to 15 s. | [219](bugs/bug-219-slow-machines.md) |
@@ -33,7 +34,7 @@ snapshots that end and forks that pause are listed too. An *attempt* is a change
 | Later snapshots use up an earlier one | **None.** | For snapshots, no history of a fixed size can do better. For exports there is only an argument. | [78](bugs/bug-78-long-reads-use-up-a-snapshot.md), [221](bugs/bug-221-snapshots-end-too-soon.md) |
 | A snapshot ends though no node is lost, two rows | Copies carry the last pins' versions. | Kept. **None** for earlier pins. | [221](bugs/bug-221-snapshots-end-too-soon.md), [332](bugs/bug-332-carried-versions-are-given-up.md) |
 
-None of the attempts below was kept. Their real processes ran on two or three cores of a busy machine, so single times say little.
+None of the attempts below was kept. Their real processes ran on one to three cores of a busy machine, so single times say little.
 
 ## A firewall among 128 nodes
 
@@ -42,6 +43,28 @@ silent link to a shut machine. That machine's own `status` showed 128 nodes with
 
 In the attempt, one machine for every eight nodes could be blamed, in place of one for every 32. The first update then timed out after 31 s because the map was
 changing, and `status` got no answer. So the change of map did not end on those cores. Whether it would on more is not known.
+
+## Three members of etcd
+
+Two machines of five were killed, each with a member of etcd. After 1.5 s the third member was started again with `--force-new-cluster`, as a supervisor could do.
+Reads and updates then waited for 3.2 s, and for the whole 14.5 s without that.
+
+But no supervisor can tell that from a split. When the two machines were only cut off, the rest served after 8.2 s. Once the link was back, the other two members
+found themselves removed, and ended. So a short split left one member of etcd, with no quorum's record of what the other two had decided. The nodes came
+together again in that run, and no client was on the smaller side. The second consensus that [bug 73](bugs/bug-73-etcd-of-three.md) asks for has not been tried.
+
+## A hypervisor that takes half
+
+Bug 219's quota stops all machines together. So each of five nodes was now stopped and continued by itself, for half of the time, under a light load. Two were then
+killed in turn. These are the longest waits of an update, with the code as it is.
+
+| Mean length of a stop | No fault | The first crash | The second |
+|---|--:|--:|--:|
+| 20 ms | 0.4 s | 0.5 s | 0.6 s |
+| 100 ms | 1.1 s | 1.1 s | 1.5 s |
+| 250 ms | 3.5 s | 1.9 s | 2.8 s |
+
+So the waits of over 5 s have still not been reproduced, and no change has been tried against them.
 
 ## 256 weak machines
 

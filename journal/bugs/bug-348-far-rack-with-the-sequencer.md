@@ -7,6 +7,8 @@ of etcd. A map then opens every 2.5 s with all five active, and evicts every wri
 0.5 s, and the proposal chooses afresh at each step. The third witness wants the right map, but is further from etcd's leader, and its swaps lose.
 Neither far machine counts as remote, since each has the other near it.
 
+With two members that are no witnesses in the far rack, and the leader of etcd, one run still waited for 8.0 s. That was not traced.
+
 **The try.** A verdict on an active member lasted for eight usual trips longer (`node/detector/judging.rs`).
 
 | Build | The longest wait of an update in each fault, in seconds | Maps that set nobody aside |

@@ -22,6 +22,19 @@ static RELEASED: AtomicU64 = AtomicU64::new(0);
 
 thread_local!(static IS_FORKER: Cell<bool> = const { Cell::new(false) });
 
+/// Rust's own `main` watches for stack overflows, unless these signals are taken. Every thread then takes a lock as it starts,
+/// which no library can keep from a child. A program in Python or C has no such lock.
+#[used]
+// SAFETY: the loader calls each function in this section once, and this one only makes two system calls.
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn take_signals() {
+        // SAFETY: a fault ends the process all the same.
+        unsafe { _ = [libc::SIGSEGV, libc::SIGBUS].map(|signal| libc::signal(signal, libc::SIG_IGN)) };
+    }
+    take_signals
+};
+
 struct Holding;
 
 #[global_allocator]
