@@ -98,15 +98,6 @@ impl Client {
         Ok(Cut { tests, pieces: Pieces { updates, fingerprint } })
     }
 
-    /// For a group: a hash of the changes, in whatever order they are given. It is 0 if there are none.
-    #[doc(hidden)]
-    pub fn digest(&mut self, update: &Update) -> Result<u64> {
-        let record = &self.lasting_names(update)?;
-        let changes = update.steps.iter().filter(|step| step.change().is_some());
-        let hashes = changes.map(|step| XxHash3_64::oneshot(describe(step, record, &mut [0; 64])));
-        Ok(hashes.fold(0, u64::wrapping_add))
-    }
-
     /// Otherwise only the piece that names a dropped table or a lost record would fail, after others had happened.
     fn check_that_all_is_there(&mut self, update: &Update) -> Result<()> {
         self.check_for_mistake(update)?;

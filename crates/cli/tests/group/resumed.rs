@@ -76,7 +76,7 @@ fn a_forgotten_queue_that_has_gained_tasks_does_each_once() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let ((table, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
-    for count in [2, 5, 3, 6] {
+    for count in [2, 5, 5, 6] {
         group.join(client).unwrap();
         sweep(group, client, field, count, 9);
         group.forget(client, "q").unwrap();
@@ -120,16 +120,22 @@ fn parcels_stay_forgotten_when_those_that_replaced_them_are() {
 }
 
 #[test]
-fn a_stage_that_forgets_first_and_lists_the_work_that_is_left_gets_a_fresh_queue() {
+fn a_stage_that_lists_the_work_that_is_left_gets_a_fresh_queue() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let ((table, field), group) = (counters(client, "counts", 6), &mut join_alone(client));
     for most in [2, 1, 9] {
-        group.join(client).and_then(|_| group.forget(client, "q")).unwrap();
+        group.join(client).unwrap();
+        if most == 1 {
+            group.forget(client, "q").unwrap();
+        }
         let left = Vec::from_iter((0..).zip(counts(client, &table)).filter(|it| it.1 == 0).map(|it| it.0));
         for _ in 0..most {
             let Some(task) = group.claim(client, "q", left.len() as u64).unwrap() else { break };
             group.finish(client, "q", task, &addition(left[task as usize], field)).unwrap();
+        }
+        if most == 1 {
+            group.forget(client, "q").unwrap();
         }
     }
     group.close(client).unwrap();
@@ -137,35 +143,18 @@ fn a_stage_that_forgets_first_and_lists_the_work_that_is_left_gets_a_fresh_queue
 }
 
 #[test]
-fn a_queue_whose_count_comes_from_its_results_is_refused_before_a_further_task_happens() {
+fn a_change_at_the_second_claim_does_not_hide_that_a_round_may_have_been_skipped() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
-    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
-    let mut work = || {
-        group.join(client)?;
-        let count = 1 + counts(client, &table)[0];
-        while let Some(task) = group.claim(client, "q", count)? {
-            group.finish(client, "q", task, &addition(0, field))?;
-        }
-        group.forget(client, "q")
-    };
-    work().unwrap();
-    assert!(work().unwrap_err().to_string().contains("cannot go on"));
-    assert_eq!(counts(client, &table), [1, 0]);
-}
-
-#[test]
-fn a_loop_that_ends_on_its_results_counts_though_it_closes_at_once() {
-    let cluster = common::cluster(Disorder::Mild);
-    let client = &mut common::connect(&cluster);
-    let ((table, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
-    for enough in [2, 4] {
+    let ((_, field), group) = (counters(client, "counts", 2), &mut join_alone(client));
+    for time in 0..3 {
         group.join(client).unwrap();
-        while counts(client, &table)[0] < enough {
-            sweep(group, client, field, 2, 3);
-            group.forget(client, "q").unwrap();
+        sweep(group, client, field, 2, 3);
+        group.forget(client, "q").unwrap();
+        if time == 1 {
+            drop_guard(client);
+            assert!(matches!(group.claim(client, "q", 2), Err(Error::GroupChanged { .. })));
         }
     }
-    group.close(client).unwrap();
-    assert_eq!(counts(client, &table), [4; 2]);
+    assert!(group.claim(client, "q", 2).unwrap_err().to_string().contains("may have skipped a round"));
 }
