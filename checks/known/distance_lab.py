@@ -12,7 +12,7 @@ import time
 import hosts_lab
 
 TUNSETIFF, TUNSETOFFLOAD = 0x400454CA, 0x400454D0
-# IFF_TUN, IFF_NO_PI and IFF_VNET_HDR. With TUN_F_CSUM and TUN_F_TSO4, one read takes up to 64 KiB of a stream.
+# IFF_TUN, IFF_NO_PI and IFF_VNET_HDR. With TUN_F_CSUM and TUN_F_TSO4, one read takes up to 64 KiB.
 FLAGS, OFFLOADS = 0x5001, 3
 # Behind that header of 10 bytes.
 VERSION_AT, TARGET_AT = 10, slice(26, 30)

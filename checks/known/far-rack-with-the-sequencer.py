@@ -1,5 +1,5 @@
-"""Two machines of five are 0.45 s from the rest. They have the sequencer, a second witness and the leader of etcd.
-The map then changes again and again, nobody is set aside, and updates wait.
+"""Two machines of five are 0.45 s from the rest. They have the sequencer, a second witness and the leader
+of etcd. The map then changes again and again, nobody is set aside, and updates wait.
 
 With --control, those two are no witnesses, which has cost over 5 s too. It needs root.
 """

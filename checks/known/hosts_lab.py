@@ -166,7 +166,8 @@ class Lab:
         return sh(f"nsenter --net=/run/netns/op etcdctl --endpoints {endpoints} {words}", env=self.env)
 
     def let_lead_etcd(self, host):
-        member = json.loads(self.etcdctl([host], "endpoint status -w json"))[0]["Status"]["header"]["member_id"]
+        status = json.loads(self.etcdctl([host], "endpoint status -w json"))[0]["Status"]
+        member = status["header"]["member_id"]
         self.etcdctl(self.etcd_hosts, f"move-leader {member:x}"), sleep(2)
 
     def ranks(self):

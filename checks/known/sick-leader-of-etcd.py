@@ -1,4 +1,5 @@
-"""One machine of five loses the large packets that it sends. It also leads etcd, so everything waits until it is mended.
+"""One machine of five loses the large packets that it sends. It also leads etcd, so everything waits until
+it is mended.
 
 With --control, another machine leads etcd. It needs root.
 """

@@ -1,4 +1,5 @@
-"""Four machines stand in two racks of two, which are 0.3 s apart. Each rack keeps setting a machine of the other aside, and updates wait.
+"""Four machines stand in two racks of two, which are 0.3 s apart. Each rack keeps setting a machine of the
+other aside, and updates wait.
 
 With --control there are only three machines, so that none can be set aside. It needs root.
 """

@@ -1,4 +1,5 @@
-"""One node of four crashes, and each pair has 200 Mbit/s. An update of 131,000 wide records then keeps all others waiting.
+"""One node of four crashes, and each pair has 200 Mbit/s. An update of 131,000 wide records then keeps all
+others waiting.
 
 With --control, that update is of narrow records. It needs root.
 """
