@@ -87,7 +87,7 @@ pub fn stage(cluster: &ClusterName, node: SocketAddr) -> Result<Stage> {
     let name = awaited.as_ref().filter(|it| !it.is_under_way).and_then(|it| it.checkpoint.as_ref());
     if let Some(name) = name.filter(|&name| status.checkpoint.last.as_ref() != Some(name)) {
         let nodes = Vec::from_iter(status.nodes.iter().filter(|it| it.answering).map(|it| it.address));
-        if restore::sources::has_successor(&mut client, &nodes, name.parse().map_err(Error::Failed)?)? {
+        if restore::sources::to_resume(&mut client, &nodes, name.parse().map_err(Error::Failed)?)?.is_none() {
             awaited = None;
         }
     }

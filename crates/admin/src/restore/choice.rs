@@ -59,9 +59,16 @@ impl<'a> Found<'a> {
         ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
     }
 
+    /// No update happens in a `stop`. So a checkpoint that is taken during it has the same records, and may remove the stop's own.
+    pub fn to_resume(self, stop: StateId) -> Option<StateId> {
+        let during =
+            self.confirmed().into_iter().filter(|it| it.history == stop.history && stop.precedes(*it, None));
+        (!self.has_successor(stop)).then(|| self.newest(&during.collect()).unwrap_or(stop))
+    }
+
     /// Whether a later cluster has gone on from `state`, or has saved anything on the same disks. That may have gone back
     /// to an earlier state, or begun empty.
-    pub fn has_successor(self, state: StateId) -> bool {
+    fn has_successor(self, state: StateId) -> bool {
         let mut others = self.confirmed().into_iter().filter(|it| !it.is_of_cluster(state.history));
         // Its own cluster may have taken further checkpoints while it was being stopped.
         let is_anothers = |it| !matches!(it, Saved::Checkpoint(next) if next.is_of_cluster(state.history));
@@ -242,11 +249,13 @@ mod tests {
         let [stop, during, next]: [StateId; 3] =
             ["5000-000000000000000a-1-28", "5100-000000000000000a-1-33", "9000-000000000000000b-2-3"]
                 .map(|name| name.parse().unwrap());
-        let has_successor = |sequel| {
+        let to_resume = |sequel| {
             let first = folder(stop, None, Some(Saved::Checkpoint(during)));
-            Found(&[first, folder(during, None, sequel)]).has_successor(stop)
+            Found(&[first, folder(during, None, sequel)]).to_resume(stop)
         };
         let sequels = [None, Some(Saved::NoTables), Some(Saved::Checkpoint(next))];
-        assert_eq!(sequels.map(has_successor), [false, true, true]);
+        assert_eq!(sequels.map(to_resume), [Some(during), None, None]);
+        assert_eq!(Found(&[folder(during, None, None)]).to_resume(stop), Some(during));
+        assert_eq!(Found(&[]).to_resume(stop), Some(stop));
     }
 }

@@ -180,10 +180,10 @@ pub fn find(
     })
 }
 
-/// Whether the disks of `nodes` show that another cluster has gone on from `state`.
-pub fn has_successor(client: &mut Client, nodes: &[SocketAddr], state: StateId) -> Result<bool> {
+/// The checkpoint that has the records of a `stop`, unless the disks of `nodes` show that another cluster has gone on from it.
+pub fn to_resume(client: &mut Client, nodes: &[SocketAddr], stop: StateId) -> Result<Option<StateId>> {
     let Listed { folders, .. } = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
-    Ok(Found(&folders).has_successor(state))
+    Ok(Found(&folders).to_resume(stop))
 }
 
 /// Takes the copy whose node has the fewest shards to read so far.
