@@ -8,14 +8,14 @@ job had been new, took it and committed it.
 **The first fix, which was replaced.** Such an item carried the work that had put it back, for any taker whose first item had come from
 that queue. A second tester (a model) had a server borrow a buffer as it started. Old buffers then fenced it for good, and the old job passed.
 
-**Fix.** An item that some work had put in the queue stays old if it is put back by work that is over. It can only make its taker older.
-Any other item that is put back carries nothing, as before.
+**The second fix, which was narrowed.** Any item that some work had put in the queue stayed old if work that was over put it back. A third
+tester (a model) had a pool grow on demand. A buffer from before the change then fenced its server for good, where it had done so once.
 
-**Tests.** `an_old_job_that_is_put_back_stays_old` fails without the fix, and `a_server_that_has_first_borrowed_a_buffer_follows_its_jobs`
-with the first one. `a_buffer_that_is_put_back_renews_nobody_and_fences_no_server` guards the other side.
+**Fix.** That now holds only for a *job*, which is an item that has brought work to a taker with no job from another queue. It can only make
+its next taker older. Any other item that is put back carries nothing, as before.
 
-**Cost.** Suppose that one generation's work has filled a pool of buffers, and that a buffer is first borrowed across a change or after it,
-by a thread that serves every generation. That buffer now fences such threads for good, where it did so once. `run` then fails, and names `work_for`.
+**Tests.** `an_old_job_that_is_put_back_stays_old` fails without the fix, `a_server_that_has_first_borrowed_a_buffer_follows_its_jobs`
+with the first one, and `a_buffer_that_an_old_job_has_made_fences_its_server_only_once` with the second.
 
 **What is left.** The tester also had each call of `work` start its own thread, which took a job that the last generation had left in
 the queue. That job passes, since no item makes a thread older than the work that has started it. A new thread that takes a buffer from a

@@ -461,3 +461,19 @@ def test_a_job_may_make_one_that_its_thread_has_had_in_an_earlier_generation(cli
     jobs.put(1)
     first.run(lambda: jobs.put(2 * jobs.get()))
     assert second.run(jobs.get) == 2 and not second.run(is_fenced, changes(client, graph)[0])
+
+
+def test_a_buffer_that_an_old_job_has_made_fences_its_server_only_once(client, graph, group):
+    def serve():
+        jobs.get()
+        buffer = bytearray(8) if buffers.empty() else buffers.get()
+        fenced = is_fenced(changes(client, graph)[0])
+        buffers.put(buffer)
+        return fenced
+
+    jobs, buffers, server, fenced = queue.Queue(), queue.Queue(), contextvars.Context(), []
+    for _ in range(4):
+        group.join()
+        jobs.put(object())
+        fenced.append(server.run(serve))
+    assert not any(fenced[2:])

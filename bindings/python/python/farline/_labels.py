@@ -23,7 +23,8 @@ class Taken(NamedTuple):
 
     queue: int
     item: int
-    had_label: bool
+    is_job: bool
+    """Whether it has brought work to a taker that had no job from another queue."""
 
 
 class Labels:

@@ -238,7 +238,7 @@ def _follow_through_queues(kind: Any, store: str) -> None:
         plain_put(self, item)
         taken = next((it for it in TAKEN.get() if (it.queue, it.item) == (id(self), id(item))), None)
         if taken:
-            work = {number: it for number, it in work.items() if taken.had_label and it < LATEST[number]}
+            work = {number: it for number, it in work.items() if taken.is_job and it < LATEST[number]}
         labels.add(item, Label(work, taken is not None) if work else None)
 
     def get(self: Any) -> object:
@@ -248,7 +248,8 @@ def _follow_through_queues(kind: Any, store: str) -> None:
             _go_on_with(label)
         # What other work has taken from this queue is done with, though a new item may have its id.
         held = [it for it in TAKEN.get() if it.queue != id(self) or BEGINNINGS.get() == before]
-        TAKEN.set((Taken(id(self), id(item), label is not None), *held)[:TAKEN_MAX])
+        is_job = label is not None and not any(it.is_job and it.queue != id(self) for it in held)
+        TAKEN.set((Taken(id(self), id(item), is_job), *held)[:TAKEN_MAX])
         return item
 
     kind._put, kind._get = put, get
