@@ -272,7 +272,8 @@ def assert_exact(frame, summary, folder):
     assert summary["modularity"] == pytest.approx(expected, abs=1e-9)
 
 
-def assert_exact_or_advised(farline, tmp_path, chance, writer, frame):
+def assert_exact_or_advised(farline, tmp_path, chance, writer, frame, heeded=None):
+    """The advice of a warning with the words `heeded` is followed like that of a refusal."""
     folder = tmp_path / "graph"
     folder.mkdir()
     written, paths = write_parts(chance, writer, frame, folder)
@@ -281,9 +282,11 @@ def assert_exact_or_advised(farline, tmp_path, chance, writer, frame):
         ends = cluster_shares(farline, shares, options)
         said = "".join(end.stderr for end in ends)
         print(writer.__name__, options, [path.read_bytes()[:80] for path in paths], said)
-        if not any(end.returncode for end in ends):
+        is_warned = heeded is not None and heeded in said
+        if not any(end.returncode for end in ends) and not is_warned:
             break
-        assert {end.returncode for end in ends} == {1} and str(folder) in said and not written.is_plain
+        assert is_warned or {end.returncode for end in ends} == {1}
+        assert str(folder) in said and not written.is_plain
         if written.flaw:
             assert written.flaw in said
             return
@@ -303,18 +306,18 @@ def test_a_drawn_graph_is_read_exactly_or_refused_with_advice_that_reads_it_so(f
 
 
 @pytest.mark.parametrize("seed", SEEDS[::6])
-def test_so_is_one_whose_index_holds_vertices_with_one_neighbour_each(farline, tmp_path, seed):
+def test_an_index_of_vertices_with_one_neighbour_each_is_never_left_out_in_silence(farline, tmp_path, seed):
     chance = random.Random(seed)
     count, name = chance.choice([40, 200, 4000]), chance.choice([int, lambda it: 1000 + 7 * it])
     reach, repeats = chance.choice([3, count]), chance.choice([1, 1, 2])
     pairs = [(name(it), name((it + chance.randrange(1, reach)) % count)) for it in range(count)]
     rows = [(*pair, chance.randint(1, 4)) for pair in pairs for _ in range(repeats)]
     frame = pd.DataFrame(rows, columns=["source", "target", "weight"])
-    assert_exact_or_advised(farline, tmp_path, chance, pandas_with_an_end_for_index, frame)
+    assert_exact_or_advised(farline, tmp_path, chance, pandas_with_an_end_for_index, frame, "index is left out")
 
 
 @pytest.mark.parametrize("seed", SEEDS[::8])
-def test_so_is_one_with_any_titles_in_a_comment(farline, tmp_path, seed):
+def test_any_titles_in_a_comment_are_obeyed_or_refused_with_advice(farline, tmp_path, seed):
     chance = random.Random(seed)
     frame = draw_graph(chance, False).assign(weight=lambda it: 1 + it.index % chance.choice([5, 50]))
     assert_exact_or_advised(farline, tmp_path, chance, numpy_with_titles, frame)
@@ -338,6 +341,44 @@ def test_an_index_that_names_rows_needs_no_option_under_any_titles(farline, tmp_
     chance.choice([titled.to_csv, titled.to_parquet])(tmp_path / "graph")
     (end,) = cluster_shares(farline, ["graph"], ["--workers", 1])
     assert end.returncode == 0, end.stderr
+    assert_exact(frame, json.loads(end.stdout), tmp_path)
+
+
+def ordinary_frames():
+    ids = np.random.default_rng(1).integers
+    people = pd.DataFrame({"source": ids(300, size=3000), "target": ids(300, size=3000)})
+    sparse = pd.DataFrame({"source": 100 + ids(2000, size=3000), "target": ids(50, size=3000)})
+    weighted = sparse.assign(weight=ids(1, 6, size=3000))
+    return {
+        "tree": pd.DataFrame({"source": range(1, 1000), "target": np.arange(999) // 3}),
+        "sparse": sparse,
+        "sparse from 1": sparse.set_axis(range(1, 3001)),
+        "sparse and filtered": sparse[sparse.target % 3 > 0],
+        "dense": people.assign(source=people.source % 100, target=200 + people.target % 40 * 64),
+        "sorted by target": people.sort_values("target"),
+        "weighted and sorted": weighted.sort_values("target"),
+        "weighted and filtered": weighted[weighted.weight > 1],
+    }
+
+
+@pytest.mark.parametrize("writer", ["to_csv", "to_parquet"])
+@pytest.mark.parametrize("shape", ordinary_frames())
+def test_an_ordinary_frame_needs_no_option_whatever_its_shape(farline, tmp_path, shape, writer):
+    frame = ordinary_frames()[shape]
+    getattr(frame.rename(columns={"source": "user", "target": "item"}), writer)(tmp_path / "graph")
+    (end,) = cluster_shares(farline, ["graph"], ["--workers", 1])
+    assert end.returncode == 0, end.stderr
+    assert_exact(frame, json.loads(end.stdout), tmp_path)
+
+
+def test_a_small_last_part_does_not_put_the_titles_in_a_comment_in_doubt(farline, tmp_path):
+    rows = [*([it, 7 * it % 500, 1 + it % 5] for it in range(500, 0, -1)), [400, 7, 300]]
+    (tmp_path / "graph").mkdir()
+    for number, part in enumerate([rows[:-1] * 2, rows[-1:]]):
+        np.savetxt(tmp_path / f"graph/part-{number}", part, "%d", header="user friend calls")
+    (end,) = cluster_shares(farline, ["graph"], ["--workers", 1])
+    assert end.returncode == 0, end.stderr
+    frame = pd.DataFrame(rows[:-1] + rows, columns=["source", "target", "weight"])
     assert_exact(frame, json.loads(end.stdout), tmp_path)
 
 

@@ -23,3 +23,15 @@ columns that are not is judged once the graph's size is known. Refusing it from 
 
 It costs `--columns` for a filtered or shuffled frame of two unlike kinds of vertex under unusual titles, and for a sparse one with a plain count. What is left
 has the values of an ordinary frame: weights as large as the ids, or a count beside a few hubs. So has any file under titles such as `a,b`, whose values are not looked at.
+
+**What that broke, and what was undone.** A tester (a model) found ordinary frames refused in be7a6580 that 1839ed06 had read rightly: sorted or filtered ones, even with a column
+called `weight`, dense ones whose ids happened to be about as high as the count of rows, sparse `user,item`, and trees from child to parent. And any title that ended in `Id` passed
+for an end's, so `,managerId,levelId` lost its index of people.
+
+The judgement by the graph's size and the guess about `Id` are gone. A plain count is an index, because every frame has one by default. Any other index that could name rows is refused
+only if there is no weight, the columns beside it are not of a kind, and it holds words or shares most of its values with one of them. An index that is left out where the titles leave
+a doubt draws a warning, whatever its values.
+
+So most lists of nearest neighbours with whole weights are misread again, now with that warning. Their values are those of a tree or a sparse frame, which are far more usual.
+checks/known/vertices-pass-for-a-count.py shows it. The drawn test of such lists is now `test_an_index_of_vertices_with_one_neighbour_each_is_never_left_out_in_silence`, and takes
+the warning's advice as it does a refusal's. The tester's frames are in `test_an_ordinary_frame_needs_no_option_whatever_its_shape` in checks/files, and in the tests of crates/graph.

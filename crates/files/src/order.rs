@@ -48,13 +48,17 @@ impl Order {
             true => by_numbers(&bytes).or_else(|| by_counter(&bytes, true)),
             false => by_counter(&bytes, false),
         };
-        let Some(keys) = keys.filter(|keys| !may_begin_anywhere(keys, bytes[0])) else {
+        let Some(keys) = keys else {
             return Order::Unknown;
         };
+        let is_a_round = may_begin_anywhere(&keys, bytes[0]);
         let mut sorted = Vec::from_iter(keys.into_iter().zip(names.drain(..)));
         sorted.sort();
         let keys: Vec<Key>;
         (keys, *names) = sorted.into_iter().unzip();
+        if is_a_round {
+            return Order::Unknown;
+        }
         Order::Counted { gap: shortfall(names).or_else(|| gap(&keys, names)) }
     }
 }
@@ -248,6 +252,9 @@ mod tests {
         for (pattern, last) in [("#.csv", 12), ("sales_#", 12), ("#-15", 12), ("day-#", 31), ("week#", 52)] {
             assert_eq!(order(&names(pattern, 1..=last)), Order::Unknown, "{pattern}");
         }
+        let counted = Vec::from_iter((1..=12).map(|it| OsString::from(format!("data_{it}.csv"))));
+        let mut sorted = counted.clone();
+        assert_eq!((Order::sort(&mut sorted), sorted), (Order::Unknown, counted));
         for (pattern, numbers) in [
             ("part-#", 1..=12),
             ("#-of-12", 1..=12),

@@ -54,6 +54,15 @@ fn a_run_whose_files_an_earlier_release_has_misread_is_not_resumed() {
 }
 
 #[test]
+fn a_run_whose_literal_names_were_merged_under_earlier_rules_is_not_resumed() {
+    let (scene, kept) =
+        (Scene::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/louvain/format-2/literal"));
+    common::succeed(scene.command("restore --from").arg(Path::new(kept).join("disk")));
+    std::os::unix::fs::symlink(kept, scene.sandbox.path("literal")).unwrap();
+    fail(scene.start("louvain literal/graph --run literal --workers 1 --literal-names"), "as another graph");
+}
+
+#[test]
 fn a_run_that_took_its_names_literally_is_resumed_only_so() {
     let scene = Scene::new();
     scene.write("graph", &format!("{}ann nan\n", super::NAMED));

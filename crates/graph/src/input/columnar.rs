@@ -8,7 +8,7 @@ use farline_files::{Inexact, Number, exact_integer, quote};
 
 use super::outline::{Outline, Titles};
 use super::rows::Rows;
-use super::values::{Count, Values};
+use super::values::Values;
 use super::{Columns, Layout, header, vertices};
 
 /// One value of a row.
@@ -21,8 +21,8 @@ pub enum Cell<'a> {
     Text(&'a [u8]),
 }
 
-/// The columns to read, and any index that is left out on trust.
-pub type Choice = (Columns, Option<Count>);
+/// The columns to read, and whether an index is left out on trust.
+pub type Choice = (Columns, bool);
 
 /// Picks among columns with these titles. Those that `hold_numbers` may be weights.
 pub fn choose(
@@ -32,11 +32,11 @@ pub fn choose(
     layout: Layout,
 ) -> Result<Choice> {
     if let Some(columns) = layout.columns {
-        return Ok((columns, None));
+        return Ok((columns, false));
     }
     let titles = Vec::from_iter(titles.iter().map(String::as_bytes));
     let columns = header::columns_among(&titles, hold_numbers, &values)?;
-    Ok((columns, header::doubtful_count(&titles, columns, values)?))
+    Ok((columns, header::drops_index_on_trust(&titles, columns, values)?))
 }
 
 /// A column's first cells, as text would have them.
@@ -68,7 +68,7 @@ impl<'a> Intake<'a> {
         name: &'a Path,
         format: &str,
         titles: &[String],
-        (columns, doubtful_count): Choice,
+        (columns, drops_index_on_trust): Choice,
         width: usize,
     ) -> Result<(Self, Vec<usize>)> {
         ensure!(columns.width() <= width, "it has only {width} columns");
@@ -83,7 +83,7 @@ impl<'a> Intake<'a> {
             place: name.display().to_string(),
             titles: (!titles.is_empty()).then(|| Titles::of(&titles, columns)),
             columns,
-            doubtful_count,
+            drops_index_on_trust,
             has_weights: Some(columns.weight.is_some()),
         });
         Ok((

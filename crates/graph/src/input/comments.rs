@@ -16,7 +16,9 @@ pub struct Comments {
     /// Whether they come among the rows of a table with a header. Programs write those with no comments, and do not
     /// quote a name such as `# 1 fan`, so there a blank after the mark proves nothing.
     pub are_in_a_table: bool,
-    /// With the shape of a row, too.
+    /// With a blank after its mark, and yet the shape of such a table's row.
+    pub perhaps_a_row: Option<u64>,
+    /// With the shape of a row, and no sign of prose.
     like_a_row: Option<u64>,
     /// Which would join a word to a number, and so is neither prose nor a row of numbers that was taken out.
     like_a_row_among_numbers: Option<u64>,
@@ -26,11 +28,15 @@ impl Comments {
     pub fn note(&mut self, Line { number, text, .. }: Line, parser: &mut Parser) {
         let text = text.trim_ascii();
         let is_separator = |byte: u8| byte.is_ascii_whitespace() || byte == parser.dialect.separator.byte();
-        if !text.iter().take_while(|byte| !byte.is_ascii_whitespace()).all(|&byte| is_comment_mark(byte)) {
+        let has_blank =
+            text.iter().take_while(|byte| !byte.is_ascii_whitespace()).all(|&byte| is_comment_mark(byte));
+        if !has_blank {
             self.first_without_blank.get_or_insert(number);
         } else if !self.are_in_a_table {
             return;
         }
+
+        let is_prose = has_blank && text.windows(2).any(|it| it == [parser.dialect.separator.byte(), b' ']);
 
         // In a row of hashtags, any later one may be a name or the start of a comment, so each reading is tried.
         let starts_hashtag = |&at: &usize| {
@@ -44,9 +50,17 @@ impl Comments {
         for at in hashtags {
             reading[at] = b'_';
             let Ok(Some(edge)) = parser.parse(&reading) else { continue };
-            if !edge.ends.into_iter().all(is_title_of_an_end) {
+            if edge.ends.into_iter().all(is_title_of_an_end) {
+                continue;
+            }
+            let has_number = edge.ends.into_iter().any(is_number);
+            let begins_with_word = !is_number(edge.row.get(0)[1..].trim_ascii());
+            if has_blank && begins_with_word {
+                self.perhaps_a_row.get_or_insert(number);
+            }
+            if !(is_prose || (has_blank && has_number)) {
                 self.like_a_row.get_or_insert(number);
-                if edge.ends.into_iter().any(is_number) && !is_number(edge.row.get(0)[1..].trim_ascii()) {
+                if has_number && begins_with_word {
                     self.like_a_row_among_numbers.get_or_insert(number);
                 }
             }

@@ -17,6 +17,8 @@ pub struct Description {
     /// The header's line, unless it could be an edge between numbers.
     header_text: Option<Vec<u8>>,
     body: Vec<Row>,
+    /// The comments above the rows. They are judged once, since a small piece has too few rows for that.
+    comment: Vec<u8>,
 }
 
 /// How one list begins.
@@ -57,6 +59,7 @@ impl Description {
                     .filter(|&at| !reading.rows[at].filled().all(is_number))
                     .map(|at| reading.lines[at].1.to_vec()),
                 body: reading.body(at).into_iter().cloned().collect(),
+                comment: sample.comment.clone(),
             })
         };
         describe().map_err(|error| sample.explain(error))
@@ -117,7 +120,8 @@ impl Description {
         if has_other_titles {
             decision = Decision::of(&sample.comment, &reading, at, layout)?;
         } else if at.is_none() && decision.dialect.width.is_none() {
-            let own = Decision::of(&sample.comment, &reading, None, layout)?;
+            let unjudged = if sample.comment == self.comment { &[][..] } else { &sample.comment };
+            let own = Decision::of(unjudged, &reading, None, layout)?;
             ensure!(
                 own.dialect.width.is_none(),
                 "its rows have names, and those at {} have none",
@@ -131,7 +135,7 @@ impl Description {
             place: sample.place(),
             titles,
             columns: dialect.columns,
-            doubtful_count: dialect.doubtful_count,
+            drops_index_on_trust: dialect.drops_index_on_trust,
             has_weights: Outline::shows_weights(&body, dialect.columns).filter(|_| !reading.has_attributes()),
         });
         Ok(Fit { dialect, opening, outline })

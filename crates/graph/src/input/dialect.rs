@@ -6,7 +6,7 @@ use farline_files::{DecimalMark, Row, Separator, is_title_of_row_names};
 
 use super::outline::Titles;
 use super::separator::Reading;
-use super::values::{Count, Values};
+use super::values::Values;
 use super::{Columns, Layout, header, row_names, vertices};
 
 const USUAL_COLUMNS: Columns = Columns { ends: [0, 1], weight: Some(2) };
@@ -24,7 +24,7 @@ pub struct Dialect {
     pub may_have_attributes: bool,
     /// Whether the first column counts the rows, though nothing says so.
     pub seems_numbered: bool,
-    pub doubtful_count: Option<Count>,
+    pub drops_index_on_trust: bool,
     /// Whether a row may have a third field, if there is no `width`.
     pub may_have_weights: bool,
     /// Whether most rows have a weight.
@@ -76,7 +76,7 @@ impl Dialect {
             decimal_mark: DecimalMark::Point,
             may_have_attributes: true,
             seems_numbered: false,
-            doubtful_count: None,
+            drops_index_on_trust: false,
             may_have_weights: true,
             expects_weights: false,
             expects_points: false,
@@ -164,7 +164,8 @@ impl Dialect {
             return Ok(chosen);
         }
         if layout.columns.is_none() {
-            self.doubtful_count = header::doubtful_count(&titles, columns, |at| Ok(Values::of(body, at)))?;
+            self.drops_index_on_trust =
+                header::drops_index_on_trust(&titles, columns, |at| Ok(Values::of(body, at)))?;
         }
         (self.columns, self.width, self.may_have_attributes) = (columns, Some(titles.len()), false);
         Ok(chosen)

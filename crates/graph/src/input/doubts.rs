@@ -158,7 +158,8 @@ impl Doubts {
     }
 
     fn describe(self) -> Vec<String> {
-        let Self { files: OfFiles { mut notes, description, weight_column, promises, .. }, rows } = self;
+        let Self { files: OfFiles { mut notes, description, weight_column, promises, outlines, .. }, rows } =
+            self;
         let count = rows.edges;
         let weights = match weight_column {
             Some(column) if rows.weighted > 0 => format!("weights in column {}", column + 1),
@@ -170,6 +171,7 @@ impl Doubts {
             None => format!("read {count} edges"),
         };
         notes.insert(0, summary);
+        notes.extend(outlines.warning());
         if let Some(place) = rows.first_unweighted.filter(|_| rows.weighted > 0) {
             let count = count - rows.weighted;
             notes

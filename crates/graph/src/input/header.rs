@@ -5,7 +5,7 @@ use farline_files::{Row, Separator, Splitter, is_number, is_title_of_row_names, 
 
 use super::Columns;
 use super::separator::Reading;
-use super::values::{self, Count, Values};
+use super::values::{self, Values};
 
 // Titles in lower case and without punctuation. `node1` is as likely a vertex.
 pub const SOURCES: &str = "source src from u sourceid srcid fromid fromnode fromnodeid sourcenode nodea";
@@ -86,9 +86,7 @@ pub fn find(reading: &Reading) -> Option<usize> {
 
 /// Whether these are surely the titles of the two ends: usual ones, or a pair such as `gene1 gene2` or `user_id item_id`.
 fn name_both_ends(one: &[u8], other: &[u8]) -> bool {
-    let is_of_ids = |title: &[u8]| {
-        is_title_of_an_end(title) || title.to_ascii_lowercase().ends_with(b"_id") || title.ends_with(b"Id")
-    };
+    let is_of_ids = |title: &[u8]| is_title_of_an_end(title) || title.to_ascii_lowercase().ends_with(b"_id");
     let stems = one.split_last().zip(other.split_last());
     (is_of_ids(one) && is_of_ids(other))
         || stems.is_some_and(|(one, other)| one.1 == other.1 && one.0.abs_diff(*other.0) == 1)
@@ -129,21 +127,33 @@ pub fn in_comment(comments: &[u8], reading: &Reading) -> Option<Row> {
 /// Those that make a sentence of a comment, since no column has such a title.
 const LINKING_WORDS: &str = "of is are per the and";
 
+/// Whether the words all begin with a capital, or all with a small letter, unlike those of a sentence or a date.
+fn are_written_alike(row: &Row) -> bool {
+    let all_begin = |test: fn(&u8) -> bool| row.filled().all(|word| word.first().is_none_or(test));
+    all_begin(u8::is_ascii_uppercase) || all_begin(|it| it.is_ascii_lowercase() || !it.is_ascii())
+}
+
 /// For rows that are to be read as two vertices and a weight. Three words above them may be titles or a sentence, so
-/// neither they nor the values may speak for another order.
+/// they may not speak for another order. Nor may the values, unless a comment names the ends or the weight.
 pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
+    let may_be_titles =
+        |row: &Row| row.width() == 3 && !row.filled().any(|word| is_among(word, LINKING_WORDS));
+    let rows = Vec::from_iter(commented(comments, reading).filter(may_be_titles));
+    let names_ends = |row: &Row| name_both_ends(row.get(0), row.get(1));
+    let names_weight = |row: &Row| [WEIGHTS, PERHAPS_WEIGHTS].iter().any(|it| is_among(row.get(2), it));
+    let is_settled = rows.iter().any(|row| names_ends(row) || names_weight(row));
     let may_end_in_a_vertex = || {
         let body = reading.body(None);
         values::may_end_in_a_vertex([0, 1, 2].map(|column| Values::of(&body, column)).each_ref())
     };
-    let may_be_titles =
-        |row: &Row| row.width() == 3 && !row.filled().any(|word| is_among(word, LINKING_WORDS));
-    for row in commented(comments, reading).filter(may_be_titles) {
+    for row in &rows {
         let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
         let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
+        let ends_in_ids = [&b"_id"[..], b"Id", b"ID"].iter().any(|ending| third.ends_with(ending));
         ensure!(
-            name_both_ends(first, second)
-                || !(is_misplaced(first) || is_misplaced(second) || may_end_in_a_vertex()),
+            !ends_in_ids
+                && (names_ends(row) || !(is_misplaced(first) || is_misplaced(second)))
+                && (is_settled || !are_written_alike(row) || !may_end_in_a_vertex()),
             "a comment above this row may give the titles of its columns: {}; give the numbers of the two vertices' \
              columns, and of a weight's, with --columns",
             list(row.filled())
@@ -207,18 +217,20 @@ pub fn may_have_vertices_for_row_names(titles: &[&[u8]], body: &[&Row], chosen: 
         || places.try_into().is_ok_and(is_in_doubt)
 }
 
-/// An untitled column that was left out of the `chosen` ones, and may yet turn out to hold vertices.
-pub fn doubtful_count(
+/// Whether an untitled column was left out, though the titles would allow it to be an end, and a `chosen` one its weight.
+pub fn drops_index_on_trust(
     titles: &[&[u8]],
     chosen: Columns,
     values: impl Fn(usize) -> Result<Values>,
-) -> Result<Option<Count>> {
+) -> Result<bool> {
     let [from, to] = chosen.ends;
     let index = (0..titles.len()).find(|&at| is_untitled(titles[at]) && !chosen.ends.contains(&at));
-    Ok(match index.filter(|_| chosen.weight.is_none() && !name_both_ends(titles[from], titles[to])) {
-        Some(index) => Count::of(&values(index)?, [&values(from)?, &values(to)?]),
-        None => None,
-    })
+    let Some(index) = index.filter(|_| chosen.weight.is_none() && !name_both_ends(titles[from], titles[to]))
+    else {
+        return Ok(false);
+    };
+    Ok(values(index)?.0.iter().any(|it| !it.is_empty())
+        && (values(from)?.are_numbers() || values(to)?.are_numbers()))
 }
 
 /// Whether the first title is the target's, and none is the source's.
@@ -271,7 +283,9 @@ pub fn columns_among(
                 || (!untitled.is_empty() && is_among(titles[to], "value"));
             ensure!(!(is_split || (may_be_weight && holds_numbers(to))), unclear());
             for &index in untitled.iter().filter(|_| !name_both_ends(titles[from], titles[to])) {
-                ensure!(!values::may_be_an_end(&values(index)?, [&values(from)?, &values(to)?]), unclear());
+                let (index, ends) = (values(index)?, [&values(from)?, &values(to)?]);
+                ensure!(!values::may_be_an_end(&index, ends), unclear());
+                ensure!(weight.is_some() || !values::may_have_one_neighbour_each(&index, ends), unclear());
             }
             [from, to]
         }

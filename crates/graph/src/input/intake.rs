@@ -87,8 +87,7 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
         .collect::<Result<Vec<_>>>()?;
     let outlines =
         readings.iter().map(|it| it.doubts.files.outlines.clone()).fold(Outlines::default(), Outlines::merge);
-    let outlines = crew.reduce(outlines, Outlines::merge)?;
-    outlines.refuse_misfits().map_err(Refusal::of)?;
+    crew.reduce(outlines, Outlines::merge)?.refuse_misfits().map_err(Refusal::of)?;
     let elsewhere = (parts > 1).then(|| find_witnesses(crew, &readings)).transpose()?;
     let own_names = readings.iter().flat_map(|it| &it.batches).flat_map(|batch| batch.names.iter());
     let are_literal = rounds.iter().flatten().any(|task| task.listing.files.layout.has_literal_names);
@@ -128,7 +127,6 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
         is_weighted: one.is_weighted || other.is_weighted,
         ..one
     })?;
-    outlines.refuse_counts_of_vertices(graph.vertices.into(), graph.edges).map_err(Refusal::of)?;
     let lack = if graph.vertices == 0 { "edges" } else { "edge of any weight" };
     ensure!(graph.degree > 0, Refusal(format!("the graph has no {lack}")));
     Ok(Taken { graph, are_scaled: scale(1.0) != 1, edges, first_named, names, notes })

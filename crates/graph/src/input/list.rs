@@ -231,7 +231,8 @@ impl<'a> List<'a> {
     fn close(mut self, lines: &Lines) {
         self.settle_promise();
         self.rows.doubts.files.promises.append(&mut self.promises);
-        self.rows.doubts.files.notes.extend(self.comments.first_without_blank.map(|number| {
+        let doubtful = self.comments.first_without_blank.into_iter().chain(self.comments.perhaps_a_row).min();
+        self.rows.doubts.files.notes.extend(doubtful.map(|number| {
             let place = lines.place_of(number);
             format!("warning: {place} and any like it are skipped as comments; a name that begins with # or % needs quotes")
         }));

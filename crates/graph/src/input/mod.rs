@@ -74,7 +74,7 @@ use sample::{Sample, Samples};
 
 /// Raise it when a release reads any file as another graph than the last did, or refuses it. A run that was begun under
 /// other rules then reads its files again before it goes on.
-pub const RULES: u32 = 1;
+pub const RULES: u32 = 2;
 
 /// What the user has said about an edge list. The rest is found out from the file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ pub struct Layout {
     pub separator: Option<Separator>,
     /// The columns to read. Others are then allowed.
     pub columns: Option<Columns>,
-    /// Whether a name is taken even if it looks like something else. No graph is read as another for that, so it is no part of a digest.
+    /// Whether a name is taken even if it looks like something else. A run's state keeps it, so it is no part of a digest.
     #[serde(skip)]
     pub has_literal_names: bool,
 }

@@ -138,7 +138,7 @@ fn lay_out(
         values::refuse_index([&first?, &second?, &third?])?;
     }
     let usual = Columns { ends: [0, 1], weight: (width == 3).then_some(2) };
-    Ok((count, (0..width).map(column).collect(), Vec::new(), (layout.columns.unwrap_or(usual), None)))
+    Ok((count, (0..width).map(column).collect(), Vec::new(), (layout.columns.unwrap_or(usual), false)))
 }
 
 /// Text is turned into UTF-8 where it lies.

@@ -4,7 +4,6 @@ use anyhow::{Result, ensure};
 use farline_files::{Row, quote};
 use serde::{Deserialize, Serialize};
 
-use super::values::Count;
 use super::{Columns, header};
 
 /// Fewer rows may all have a weight, or all lack one, by chance.
@@ -33,7 +32,7 @@ pub struct Outline {
     pub place: String,
     pub titles: Option<Titles>,
     pub columns: Columns,
-    pub doubtful_count: Option<Count>,
+    pub drops_index_on_trust: bool,
     /// Unless only some rows have.
     pub has_weights: Option<bool>,
 }
@@ -77,7 +76,7 @@ impl Outlines {
     pub fn add(&mut self, new: Outline) {
         let is_alike = |old: &Outline| {
             (&old.titles, old.columns, old.has_weights) == (&new.titles, new.columns, new.has_weights)
-                && old.doubtful_count.is_some() == new.doubtful_count.is_some()
+                && old.drops_index_on_trust == new.drops_index_on_trust
         };
         if self.0.len() < OUTLINES_MAX && !self.0.iter().any(is_alike) {
             self.0.push(new);
@@ -89,17 +88,13 @@ impl Outlines {
         self
     }
 
-    /// For a graph that has turned out to be of this size.
-    pub fn refuse_counts_of_vertices(&self, vertices: u64, edges: u64) -> Result<()> {
-        for Outline { place, doubtful_count, .. } in &self.0 {
-            ensure!(
-                !doubtful_count.is_some_and(|count| count.may_be_of_vertices(vertices, edges)),
-                "{place}: its untitled index may count the rows, or number vertices that have one neighbour and one \
-                 weight each; give the numbers of the two vertices' columns, and of a weight's, with --columns. If \
-                 the index holds vertices and is no column, save the frame after reset_index()"
-            );
-        }
-        Ok(())
+    pub fn warning(&self) -> Option<String> {
+        let Outline { place, .. } = self.0.iter().find(|it| it.drops_index_on_trust)?;
+        Some(format!(
+            "warning: {place}: its untitled index is left out; if that holds vertices, give the numbers of their two \
+             columns, and of a weight's, with --columns. If the index is no column, first save the frame after \
+             reset_index()"
+        ))
     }
 
     pub fn refuse_misfits(&self) -> Result<()> {

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 
 use anyhow::{Result, ensure};
 use farline_files::value_of;
-use serde::{Deserialize, Serialize};
 
 pub const WAYS_OUT: &str =
     "say which: --columns 2,3 if it is, and --columns 1,2,3 if the rows are two vertices and a weight";
@@ -30,7 +29,7 @@ impl Values {
         self.distinct().len() == self.0.len()
     }
 
-    fn are_numbers(&self) -> bool {
+    pub fn are_numbers(&self) -> bool {
         self.0.iter().all(|word| matches!(&word[..], b"" | b"NA" | b"NaN") || value_of(word).is_some())
     }
 
@@ -99,15 +98,7 @@ impl Values {
 pub fn may_be_an_end(index: &Values, titled: [&Values; 2]) -> bool {
     let [one, other] = titled;
     let are_alike = titled.iter().all(|end| one.overlap(other) > index.overlap(end).max(0.5));
-    // Vertices may all differ too, or have one neighbour each. Then an end and a weight would stand beside them.
-    let holds_vertices = |end: &Values| index.overlap(end) > one.overlap(other).max(0.5);
-    let names_rows = index.count_rows()
-        || (one.may_lead_to(other)
-            && if index.are_distinct() {
-                !titled.into_iter().any(holds_vertices)
-            } else {
-                index.stand_for(one)
-            });
+    let names_rows = index.are_distinct() || index.count_rows() || index.stand_for(one);
     let fits = |end: &Values, weight: &Values| {
         let is_matrix = index.cross(end) && !weight.are_distinct();
         (weight.have_fractions() && !end.have_fractions())
@@ -118,35 +109,27 @@ pub fn may_be_an_end(index: &Values, titled: [&Values; 2]) -> bool {
     !is_blank && !are_alike && !titled.contains(&index) && (fits(one, other) || fits(other, one))
 }
 
-/// An untitled count of the rows, beside two columns of integers that are not of a kind. It may number vertices that
-/// have one neighbour each, which only the size of the whole graph can rule out.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Count {
-    /// From the lowest to the highest number in each of those columns.
-    spans: [u64; 2],
-}
-
-impl Count {
-    pub fn of(index: &Values, [one, other]: [&Values; 2]) -> Option<Self> {
-        let span =
-            |column: &Values| column.integers().and_then(|it| Some(it.iter().max()? - it.iter().min()?));
-        let is_in_doubt = index.count_rows() && !one.may_lead_to(other) && index != one && index != other;
-        Some(Self { spans: [span(one)?, span(other)?] }).filter(|_| is_in_doubt)
-    }
-
-    /// Whether one column has about as many vertices as there are rows, in a graph of this size.
-    pub fn may_be_of_vertices(self, vertices: u64, edges: u64) -> bool {
-        self.spans.iter().any(|span| (edges / 2..edges).contains(span))
-            || (self.spans.iter().all(|&span| span < edges) && 3 * vertices > edges)
-    }
+/// Whether an untitled column that could name the rows looks more like vertices that have one neighbour and one weight
+/// each. A plain count never does, because every frame has one by default.
+pub fn may_have_one_neighbour_each(index: &Values, titled: [&Values; 2]) -> bool {
+    let [one, other] = titled;
+    let shares_vertices = |end: &Values| index.overlap(end) > one.overlap(other).max(0.5);
+    !index.count_rows()
+        && !titled.contains(&index)
+        && !one.may_lead_to(other)
+        && titled.into_iter().any(Values::are_numbers)
+        && (!index.are_numbers() || titled.into_iter().any(shares_vertices))
 }
 
 /// For three columns whose titles are not known: whether the ends may be others than the first two.
 pub fn may_end_in_a_vertex([first, second, third]: [&Values; 3]) -> bool {
     let larger = if first.top() > second.top() { first } else { second };
+    let outdoes_third =
+        |end: &Values| !end.are_numbers() || (!end.have_fractions() && end.top() > third.top());
+    let are_two_kinds_of_vertex = !first.count_rows() && outdoes_third(first) && outdoes_third(second);
     (first.are_numbers() || second.are_numbers())
         && !third.have_fractions()
-        && (!first.may_lead_to(second) || third.are_of_a_kind(larger))
+        && (!(first.may_lead_to(second) || are_two_kinds_of_vertex) || third.are_of_a_kind(larger))
 }
 
 /// For three columns whose titles say nothing. An index that was read as vertices would turn the targets into weights.
