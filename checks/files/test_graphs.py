@@ -313,7 +313,8 @@ def test_an_index_of_vertices_with_one_neighbour_each_is_never_left_out_in_silen
     pairs = [(name(it), name((it + chance.randrange(1, reach)) % count)) for it in range(count)]
     rows = [(*pair, chance.randint(1, 4)) for pair in pairs for _ in range(repeats)]
     frame = pd.DataFrame(rows, columns=["source", "target", "weight"])
-    assert_exact_or_advised(farline, tmp_path, chance, pandas_with_an_end_for_index, frame, "index is left out")
+    writer = pandas_with_an_end_for_index
+    assert_exact_or_advised(farline, tmp_path, chance, writer, frame, "index is left out")
 
 
 @pytest.mark.parametrize("seed", SEEDS[::8])

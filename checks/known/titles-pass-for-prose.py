@@ -1,4 +1,4 @@
-"""NumPy has written titles in a comment, and the weight comes first, and is larger than the ids of either end."""
+"""NumPy has written titles in a comment. The weights come first, and are larger than all ids."""
 
 from pathlib import Path
 

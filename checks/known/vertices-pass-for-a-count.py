@@ -1,4 +1,4 @@
-"""pandas has saved the vertices 0 to 299 as an untitled index, beside each one's neighbour and a whole weight."""
+"""pandas has saved the vertices 0 to 299 as its index, beside their neighbours and whole weights."""
 
 from pathlib import Path
 
