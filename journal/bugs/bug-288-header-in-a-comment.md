@@ -23,6 +23,6 @@ are as large as its ids now needs `--columns` under such a comment.
 last part. It also read `# edgeId user_id item_id` with the items as weights, because the first two words passed for the ends.
 
 The values are now asked only if no comment names the ends or the weight, and the three words begin alike, as titles do and sentences do not. They are asked once for all parts that have
-the same comments. A third column that is smaller than both others is a weight, as under `# user item rating`. A third title of ids is always refused. So `# cost user item`
+the same comments. A third column that is smaller than both others is a weight, as under `# user item rating`. A third title of ids is always refused, even in `# source target id`, whose ids had been read as weights. So `# cost user item`
 is misread if the costs are the largest numbers and the items the smallest, as checks/known/titles-pass-for-prose.py shows. The tester's files are in `layouts_that_leave_no_doubt_are_read`,
 `a_real_doubt_is_named` and `test_a_small_last_part_does_not_put_the_titles_in_a_comment_in_doubt`. The drawn test is now `test_any_titles_in_a_comment_are_obeyed_or_refused_with_advice`.

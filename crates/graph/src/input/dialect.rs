@@ -121,7 +121,7 @@ impl Dialect {
             (self.columns, self.width) = (columns, Some(rows[0].width()));
             return Ok(titles);
         }
-        if chosen.is_none() {
+        if chosen.is_none_or(|columns| columns.weight.is_none()) {
             header::refuse_other_order(comments, reading)?;
         }
         self.seems_numbered = rows.len() > 2 && Values::of(rows, 0).count_rows();

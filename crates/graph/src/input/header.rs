@@ -149,7 +149,8 @@ pub fn refuse_other_order(comments: &[u8], reading: &Reading) -> Result<()> {
     for row in &rows {
         let [first, second, third] = [0, 1, 2].map(|column| row.get(column));
         let is_misplaced = |title| is_among(title, AMOUNTS) || name_both_ends(title, third);
-        let ends_in_ids = [&b"_id"[..], b"Id", b"ID"].iter().any(|ending| third.ends_with(ending));
+        let ends_in_ids = [&b"_id"[..], b"Id", b"ID"].iter().any(|ending| third.ends_with(ending))
+            || (names_ends(row) && is_among(third, SERIALS));
         ensure!(
             !ends_in_ids
                 && (names_ends(row) || !(is_misplaced(first) || is_misplaced(second)))

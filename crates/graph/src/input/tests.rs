@@ -306,6 +306,8 @@ fn a_real_doubt_is_named() {
         ("", "# edgeId userId itemId\n7 1021 3\n900 1030 2\n", "a comment above this row"),
         ("", "# edgeID userID itemID\n7 1021 3\n900 1030 2\n", "a comment above this row"),
         ("", "# edge_id user_id item_id\n7 1021 3\n900 1030 2\n", "a comment above this row"),
+        ("", "# source target id\n1 2 70\n1 3 81\n", "a comment above this row"),
+        ("", "# source target edge_id\n1 2 70\n1 3 81\n", "a comment above this row"),
         ("", "# rating user item\n5 210 30\n1 300 24\n", "a comment above this row"),
         ("", ",item,calls\nann,61,2\nbob,77,1\n", "may be an index, or hold vertices"),
         ("", "1,2\n2,NA\n3,NA\n", "ids that are missing"),
