@@ -8,7 +8,7 @@ use farline::{Client, Result, Update};
 
 use super::Queue;
 use super::resuming::Lateness;
-use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REOPENED, SPANNING, Use, change_state};
+use super::stored::{BLANK, Drained, FORGOTTEN, Finding, OPEN, REOPENED, SPANNING, change_state};
 use crate::forgetting::Usage;
 use crate::ledger::Ledger;
 use crate::meeting::Session;
