@@ -77,6 +77,7 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
 - [cost-of-the-later-fixes.md](cost-of-the-later-fixes.md): the same for the fixes since 1839ed06.
+- [last-check.md](last-check.md): the last check of the promises, and what it did not show.
 - [open-waits.md](open-waits.md): what has been tried against each wait that is still open.
 - [contradictions.md](contradictions.md): where the documents of 1839ed06 disagreed, and how each place was settled.
 - [checkers.md](checkers.md): three checkers in place of four, and where each scene of the fourth went.
@@ -531,6 +532,12 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 359: checkpoints that were taken during a stop removed the stop's own](bugs/bug-359-checkpoints-during-a-stop-remove-its-own.md)
 - [Bug 360: the losers of a settled dispute hide the next rival from a stop](bugs/bug-360-settled-dispute-hides-the-next-rival.md)
 - [Bug 361: after etcd is lost, a scratch table keeps `status` from offering the restore](bugs/bug-361-scratch-table-hides-the-restore.md)
+- [Bug 362: a distant reader waits for over 5 s after the sequencer's node restarts](bugs/bug-362-distant-reader-after-a-restart.md)
+- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
+- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
+- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
+- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
+- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
 - [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
 - [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
 - [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)

@@ -316,7 +316,7 @@ class Group:
     def forget(self, name: str) -> None:
         """Waits for every member, and drops the kept parcels and the queue of this name.
 
-        What the stage would need if it were done again stays in the store until it is committed.
+        The stage's first queue of that name, and parcels from earlier stages, are hidden until the commit.
         """
         with self._collective_call():
             self._group.forget(name)
