@@ -533,6 +533,12 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 360: the losers of a settled dispute hide the next rival from a stop](bugs/bug-360-settled-dispute-hides-the-next-rival.md)
 - [Bug 361: after etcd is lost, a scratch table keeps `status` from offering the restore](bugs/bug-361-scratch-table-hides-the-restore.md)
 - [Bug 362: a distant reader waits for over 5 s after the sequencer's node restarts](bugs/bug-362-distant-reader-after-a-restart.md)
+- [Bug 363: a simulated cluster stayed stuck after four restores of etcd and a salvage](bugs/bug-363-stuck-after-restores-of-etcd.md)
+- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
+- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
+- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
+- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
+- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
 - [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
 - [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
 - [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)

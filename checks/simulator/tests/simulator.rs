@@ -403,6 +403,11 @@ fn a_map_that_once_stayed_in_doubt_is_opened() {
 }
 
 #[test]
+fn the_operator_is_not_misled_by_a_store_that_has_gone_back() {
+    require_all_pass([9_083_320_068].into_iter());
+}
+
+#[test]
 fn a_replica_that_is_copied_over_after_a_salvage_still_counts_for_what_it_held() {
     require_all_pass([8_152_792_016].into_iter());
 }

@@ -278,6 +278,7 @@ fn restore_a_grown_cluster(crashed: usize) {
     let (mut client, schema) = (lab.client(), Schema::new().plain("all", Type::Bytes(4096)));
     let tables =
         (0..).take_while(|index| client.create_table(&format!("t{index}"), &schema, 10).is_ok()).count();
+    assert!(tables >= 50, "only {tables} tables could be made");
     (tables - 3..tables).for_each(|index| _ = succeed(&mut lab.farline(&format!("table drop t{index}"))));
     nodes[..crashed].iter_mut().for_each(|node| node.kill().unwrap());
     wait_until("the rest go on", || lab.map().active().count() == 6 - crashed);
