@@ -938,12 +938,12 @@ def restore(lab, rebooted=0):
             lab.start(*lab.members[:rebooted], program=f"""unshare --mount sh -c 'mount -t tmpfs none /dev/shm && exec "$@"' sh {lab.farline}"""), sleep(2)
             fewer = " --nodes 4 --force" * (rebooted == 4)
             for options in ["--nodes 4", "--nodes 4 --force", "--nodes 4 --confirm-ended"] if fewer else ["", "--force"]:
-                text = lab.call(f"farline restore {options}")
+                text = lab.call(f"farline restore --checkpoint newest {options}")
                 lab.expect("D105", lab.code == 1, f"restore {options} ended with status {lab.code}: {text[:300]}")
-            text = lab.call(f"farline restore --confirm-ended{fewer}")
+            text = lab.call(f"farline restore --checkpoint newest --confirm-ended{fewer}")
             lab.expect("D105", lab.code == 0, text), lab.whole(rebooted)
         else:
-            lab.start(*lab.members), sleep(2), lab.note(lab.call("farline restore")), lab.whole()
+            lab.start(*lab.members), sleep(2), lab.note(lab.call("farline restore --checkpoint newest")), lab.whole()
     text, lab.rolled_back = lab.call("audit final op-final"), True
     lab.expect("D45", '"adds_up":true' in text, text[:60])
     lab.expect("audit", "illegal" in lab.call(f"audit check {lab.dir}"), "as it happened, with the rollback, the history is illegal")

@@ -49,7 +49,7 @@ FOLLOW = {
     "W12": "B5 writer-in-failover writer-*dies*", "W13": "B5 writer-in-closure", "W20": "B7 no-connection-either-way-of-three",
 }
 READ = {
-    "B12": 'Read the README\'s "Speed", and the last paragraph of its "Known issues".',
+    "B12": 'Read the README\'s "Speed".',
     "B13": "Read `client/read/round/`, `client/commit/batch.rs` and `model/slot.rs` in crates/protocol/src.",
     "B15": "Run `git ls-files crates`, and look at what is not Rust.",
     "W18": "As B12.",

@@ -29,7 +29,7 @@ def scene():
     started = time.monotonic() - began
 
     def restore():
-        return machines[0].farline("restore --force --confirm-ended", seconds=60)
+        return machines[0].farline("restore --checkpoint newest --force --confirm-ended", seconds=60)
 
     status, text = restore()
     is_restored = status == 0 or wait_until(lambda: restore()[0] == 0, 60 - started)

@@ -22,7 +22,7 @@ def shows():
         options = ("--nodes", "3", "--machine", f"m{number}", "--data", f"lab/data/node-{number}")
         nodes.append(start(FARLINE, "node", *trial, *options, *SIZES, stderr=subprocess.DEVNULL))
     until("the rehearsal serves", lambda: farline("status", *trial, check=False).returncode == 0)
-    farline("restore", *trial)
+    farline("restore", "--checkpoint=newest", *trial)
     if "--control" not in sys.argv:
         farline("table", "drop", "t", *trial)
         farline("stop", *trial)

@@ -21,7 +21,7 @@ def shows():
     loops = [
         start(sys.executable, "-c", "while True: pass") for _ in range(0 if "--control" in sys.argv else 10)
     ]
-    restore = subprocess.run([FARLINE, "restore", "--force"], timeout=200, check=False)
+    restore = subprocess.run([FARLINE, "restore", "--force", "--checkpoint=newest"], timeout=200, check=False)
     for loop in loops:
         loop.kill()
     assert restore.returncode in (0, 4)

@@ -15,7 +15,7 @@ GRACE_SECONDS = 6
 
 def restore_command(world: World) -> str:
     """It is always safe: it gives up no member that answers, and no table of a cluster that serves."""
-    return f"restore --confirm-ended --nodes {len(world.members)}"
+    return f"restore --checkpoint newest --confirm-ended --nodes {len(world.members)}"
 
 
 def shelf_options() -> str:

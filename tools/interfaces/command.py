@@ -35,7 +35,7 @@ def arguments(feature: str, size: int, pool: Ids, file: str) -> list[str] | None
         case "checkpoint":
             return ["checkpoint"]
         case "restore":
-            return ["restore", "--force"]
+            return ["restore", "--force", "--checkpoint=newest"]
     return None
 
 

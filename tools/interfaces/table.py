@@ -96,7 +96,7 @@ class Lab:
         timing = timer()
         if feature == "checkpoint":
             self.load(self.new[:1000])
-            self.farline("restore", "--force")
+            self.farline("restore", "--force", "--checkpoint=newest")
         elif file and feature == "export":
             self.load(self.new)
             self.farline("load", "graph", file)

@@ -131,7 +131,7 @@ class Worker:
         self.client.checkpoint()
 
     def restore(self, _: Ids) -> None:
-        farline.restore(force=True)
+        farline.restore(checkpoint="newest", force=True)
 
     def barrier(self, _: Ids) -> None:
         self.group.barrier()

@@ -125,7 +125,7 @@ impl Worker {
             ("restore", _) => {
                 farline_admin::restore(
                     &client.cluster(),
-                    &Restore { force: true, ..Restore::default() },
+                    &Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() },
                     |_| {},
                 )?;
             }

@@ -168,7 +168,7 @@ static void a_checkpoint_is_restored(Bank *bank) {
     OK(farline_verify(bank->client, NULL, NULL, &verified));
     OK(farline_checkpoint(bank->client, note_progress, &stages, &checkpoint));
     OK(farline_load(bank->client, bank->table, 0, found, sizeof found));
-    OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.force = true}, NULL, NULL, &restored));
+    OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = "newest", .force = true}, NULL, NULL, &restored));
     EXPECT(strstr(verified, "\"differences\":[]") && stages > 0 && strstr(restored, "\"bank\""));
     farline_json_free(verified), farline_json_free(checkpoint), farline_json_free(restored);
     farline_table_free(bank->table);

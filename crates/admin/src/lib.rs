@@ -52,7 +52,7 @@ pub use jobs::Progress;
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
 pub use restore::table::{RestoreTable, restore_table};
-pub use restore::{Restore, Restored, begin_empty, restore};
+pub use restore::{NEWEST, Restore, Restored, begin_empty, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};

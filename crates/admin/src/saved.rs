@@ -69,7 +69,7 @@ pub(crate) fn stored_if_at_hand(client: &mut Client) -> Option<Configuration> {
 /// How the newest checkpoint on the disks can be brought back into a cluster that has begun empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Restorable {
-    /// A plain restore will do, for all that the configuration store says.
+    /// A restore of the newest will do, for all that the configuration store says.
     Plainly,
     /// The store says that the last stop found no tables. But it has never heard of the checkpoint's cluster, so it may
     /// have gone back to a time before that.

@@ -24,9 +24,10 @@ pub fn explain(
         failure.iter().map(|it| format!("the last try FAILED, and `farline start` tries again: {it}")),
     );
     lines.push(format!(
-        "unless a restore is running, this brings them back, and with --empty it does without them:\n  \
-         farline restore --cluster {}",
-        quoted(cluster)
+        "unless a restore is running, this brings them back, and with only --empty it does without them:\n  \
+         farline restore --cluster {}{}",
+        quoted(cluster),
+        if checkpoint.is_some() { "" } else { " --checkpoint newest" }
     ));
     lines.join("\n")
 }

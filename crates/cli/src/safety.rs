@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use farline_admin::{CheckpointStatus, Outage, Restorable};
+use farline_admin::{CheckpointStatus, NEWEST, Outage, Restorable};
 use farline_config::ClusterName;
 use indicatif::HumanDuration;
 
@@ -55,12 +55,12 @@ pub fn explain(
         format!(" --nodes {}{} --confirm-ended", count.max(3), if count == all { "" } else { " --force" });
     let salvage = format!("farline salvage --cluster {}", quoted(cluster));
     let once_mounted = |name| {
-        let command = format!("farline restore --cluster {}{options}", quoted(cluster));
+        let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));
         format!(
             "mount or copy back the disks with checkpoint {name}, which these nodes do not find, and run:\n  {command}"
         )
     };
-    match restoring(checkpoint, cluster, &options).or(checkpoint.away.as_ref().map(once_mounted)) {
+    match restoring(checkpoint, cluster, NEWEST, &options).or(checkpoint.away.as_ref().map(once_mounted)) {
         Some(restoring) => {
             lines.extend(
                 (*survivors > 0).then(|| format!("`{salvage}` shows how to go on without the lost records")),
@@ -79,10 +79,10 @@ pub fn explain(
     lines.join("\n")
 }
 
-/// The end of a sentence, and the command that restores the last checkpoint.
-fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Option<String> {
+/// The end of a sentence, and the command that restores the last checkpoint by this `name`.
+fn restoring(checkpoint: &CheckpointStatus, cluster: &str, name: &str, options: &str) -> Option<String> {
     let age = age(checkpoint.unix_milliseconds?);
-    let command = format!("farline restore --cluster {}{options}", quoted(cluster));
+    let command = format!("farline restore --cluster {} --checkpoint {name}{options}", quoted(cluster));
     Some(format!("this brings back the checkpoint {age}:\n  {command}"))
 }
 
@@ -90,8 +90,8 @@ fn restoring(checkpoint: &CheckpointStatus, cluster: &str, options: &str) -> Opt
 pub fn offer(checkpoint: &CheckpointStatus, cluster: &ClusterName, shown: &str) -> Option<String> {
     let name = checkpoint.last.as_ref().filter(|_| !checkpoint.is_own)?;
     match farline_admin::restorable(cluster, name) {
-        Restorable::Plainly => restoring(checkpoint, shown, ""),
-        Restorable::IfNamed => restoring(checkpoint, shown, &format!(" --checkpoint {name}")),
+        Restorable::Plainly => restoring(checkpoint, shown, NEWEST, ""),
+        Restorable::IfNamed => restoring(checkpoint, shown, name, ""),
         Restorable::Dropped => None,
     }
 }

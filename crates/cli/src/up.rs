@@ -41,7 +41,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         && !farline_admin::has_nothing_to_restore(&cluster.name().parse()?)
     {
         println!(
-            "it has no tables; `farline restore --cluster {}` brings back its checkpoint",
+            "it has no tables; `farline restore --cluster {} --checkpoint newest` brings back its checkpoint",
             cluster.name()
         );
     }

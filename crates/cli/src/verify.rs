@@ -14,7 +14,7 @@ pub fn run(arguments: Reporting) -> Result<()> {
     let places = verification.differences.len();
     ensure!(
         places == 0,
-        "replicas differ in {places} places; keep the logs, and go back to a checkpoint with `farline restore --force`"
+        "replicas differ in {places} places; keep the logs, and go back to a checkpoint with `farline restore --force --checkpoint NAME`"
     );
     Ok(())
 }

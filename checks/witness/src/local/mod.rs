@@ -168,14 +168,14 @@ impl Local {
         audited?;
 
         if self.salvage.is_some() {
-            cluster.farline(&["restore", "--force"])?;
+            cluster.farline(&["restore", "--checkpoint=newest", "--force"])?;
         } else {
             cluster.signal(Program::Node, &(0..cluster.machines()).collect::<Vec<_>>(), Signal::KILL)?;
             // A checkpoint is on three machines, so two may lose their disks as well.
             (0..2).try_for_each(|machine| fs::remove_dir_all(cluster.disk(machine)))?;
             cluster.start_all(Program::Node)?;
             cluster.await_gates()?;
-            cluster.farline(&["restore"])?;
+            cluster.farline(&["restore", "--checkpoint=newest"])?;
         }
         audit::run(&cluster.name, &self.directory, heading(Role::Restored), Some(last_checkpoint))
     }

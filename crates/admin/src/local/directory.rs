@@ -76,7 +76,9 @@ impl ClusterDirectory {
 
         // The checkpoints stay, and so does the store's word on which of them is the last.
         let store = || ClusterName::Directory(self.path.clone()).config_store();
-        let saved = read_configuration(&mut store()).ok().and_then(|(_, it)| it.saved);
+        let Configuration { saved, stopped, opened, .. } =
+            read_configuration(&mut store()).unwrap_or_default().1;
+        let stopped = stopped.filter(|_| opened.is_none());
         if marked {
             self.remove_contents()?;
         } else {
@@ -85,7 +87,7 @@ impl ClusterDirectory {
         record_place(&self.path)?;
         ClusterName::Directory(self.path.clone()).create_secret()?;
         if saved.is_some() {
-            swap(&mut store(), None, &Configuration { saved, ..Configuration::default() })?;
+            swap(&mut store(), None, &Configuration { saved, stopped, ..Configuration::default() })?;
         }
         // A directory that was there before may be open to others.
         for folder in [LOGS, PROCESSES] {

@@ -1,12 +1,20 @@
-//! Which checkpoint a restore takes if none is named: the newest, if it is certain that the operator means that one.
+//! Which checkpoint a restore takes if none is named.
+//!
+//! Only a stop proves which is the last, since a checkpoint can be confirmed while the configuration store is away, and on
+//! disks that are now away too. An operator may settle for the newest in reach, unless something shows that it is not meant.
 
+use crate::resume::is_untouched;
 use crate::surveyed;
 use farline::{Error, Result};
 use farline_config::ConfigStore;
-use farline_protocol::model::job::{Folder, Present, Saved, StateId};
+use farline_protocol::model::job::{Folder, Present, RestoreCommand, Saved, StateId};
+use farline_protocol::wire::message::ClientMetadata;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
+
+/// In place of a checkpoint's name, this asks for the newest that the nodes find.
+pub const NEWEST: &str = "newest";
 
 /// What the configuration store knows.
 #[derive(Clone, Copy, Default)]
@@ -16,14 +24,29 @@ pub struct Known {
     clusters: [Option<u64>; 2],
     /// The checkpoint of the stop that came before its present cluster.
     stop: Option<StateId>,
+    /// Whether that cluster is seen to have had no table of its own, so that nothing can have come after the stop.
+    is_stop_last: bool,
 }
 
 impl Known {
-    pub fn read(store: &mut ConfigStore) -> Known {
+    /// `serving` describes the cluster, if it serves.
+    pub fn read(store: &mut ConfigStore, serving: Option<&ClientMetadata>) -> Known {
         let stored = super::read_configuration(store).map(|(_, it)| it).unwrap_or_default();
         let forerunner = surveyed::forerunner(&stored).filter(|_| stored.stopped.is_none());
         let stop = stored.stopped.as_ref().and_then(|it| it.checkpoint.as_ref()?.parse().ok());
-        Known { saved: stored.saved, clusters: [stored.map().map(|map| map.cluster), forerunner], stop }
+        let clusters = [stored.map().map(|map| map.cluster), forerunner];
+        let is_stop_last = serving.is_some_and(|it| {
+            let is_unfinished =
+                it.tables.iter().all(|it| RestoreCommand::attempt_of(&it.spec.name).is_some());
+            clusters[0] == Some(it.map.cluster)
+                && (is_untouched(it) || (is_unfinished && !it.tables.is_empty()))
+        });
+        Known { saved: stored.saved, clusters, stop, is_stop_last }
+    }
+
+    /// The checkpoints that are proven to have the last records, newest first.
+    pub fn proven(self, found: Found) -> Vec<StateId> {
+        self.stop.filter(|_| self.is_stop_last).map_or(Vec::new(), |stop| found.of_stop(stop))
     }
 
     /// Whether `state` is of one of its clusters, and its record is from before that cluster.
@@ -59,11 +82,15 @@ impl<'a> Found<'a> {
         ones.iter().any(|one| others.iter().any(|other| one.is_of_cluster(other.history)))
     }
 
-    /// No update happens in a `stop`. So a checkpoint that is taken during it has the same records, and may remove the stop's own.
-    pub fn to_resume(self, stop: StateId) -> Option<StateId> {
-        let during =
-            self.confirmed().into_iter().filter(|it| it.history == stop.history && stop.precedes(*it, None));
-        (!self.has_successor(stop)).then(|| self.newest(&during.collect()).unwrap_or(stop))
+    /// The checkpoints that have the records of a `stop`, newest first, or none if a cluster has gone on from it. No update
+    /// happens in a stop. So a checkpoint that is taken during it has the same records, and may remove the stop's own.
+    pub fn of_stop(self, stop: StateId) -> Vec<StateId> {
+        let during = self
+            .confirmed()
+            .into_iter()
+            .rev()
+            .filter(|it| it.history == stop.history && stop.precedes(*it, None));
+        if self.has_successor(stop) { Vec::new() } else { during.chain([stop]).collect() }
     }
 
     /// Whether a later cluster has gone on from `state`, or has saved anything on the same disks. That may have gone back
@@ -200,6 +227,16 @@ impl<'a> Found<'a> {
     }
 }
 
+/// The refusal of a restore that names nothing, though nothing is [proven](Known::proven).
+pub fn unproven(newest: StateId, confirmed: &BTreeSet<StateId>) -> Error {
+    Error::Invalid(format!(
+        "nothing proves that {newest} is the last checkpoint, since no stop has left it to this cluster, and a later one may be \
+         on disks that are away: if none is, say `--checkpoint {NEWEST}`, or else name one; the nodes have found {}, and \
+         `farline checkpoint list` shows their tables",
+        names(confirmed)
+    ))
+}
+
 pub fn names(states: &BTreeSet<StateId>) -> String {
     format!("{:?}", Vec::from_iter(states.iter().map(StateId::to_string)))
 }
@@ -249,13 +286,13 @@ mod tests {
         let [stop, during, next]: [StateId; 3] =
             ["5000-000000000000000a-1-28", "5100-000000000000000a-1-33", "9000-000000000000000b-2-3"]
                 .map(|name| name.parse().unwrap());
-        let to_resume = |sequel| {
+        let of_stop = |sequel| {
             let first = folder(stop, None, Some(Saved::Checkpoint(during)));
-            Found(&[first, folder(during, None, sequel)]).to_resume(stop)
+            Found(&[first, folder(during, None, sequel)]).of_stop(stop)
         };
         let sequels = [None, Some(Saved::NoTables), Some(Saved::Checkpoint(next))];
-        assert_eq!(sequels.map(to_resume), [Some(during), None, None]);
-        assert_eq!(Found(&[folder(during, None, None)]).to_resume(stop), Some(during));
-        assert_eq!(Found(&[]).to_resume(stop), Some(stop));
+        assert_eq!(sequels.map(of_stop), [vec![during, stop], vec![], vec![]]);
+        assert_eq!(Found(&[folder(during, None, None)]).of_stop(stop), [during, stop]);
+        assert_eq!(Found(&[]).of_stop(stop), [stop]);
     }
 }

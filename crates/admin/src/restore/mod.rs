@@ -15,6 +15,7 @@ pub(crate) mod sources;
 pub(crate) mod table;
 
 pub(crate) use bootstrap::{read_configuration, swap};
+pub use choice::NEWEST;
 pub use empty::begin_empty;
 
 use crate::jobs::{self, Progress};
@@ -29,7 +30,7 @@ use farline_protocol::map::{COPIES, Member};
 use farline_protocol::model::job::{Job, Part, RESERVATION_LEASE, RestoreCommand, StateId};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::timing::POLL_INTERVAL;
-use farline_protocol::wire::message::Command;
+use farline_protocol::wire::message::{ClientMetadata, Command};
 use reservation::Reservation;
 use serde::Serialize;
 use sources::{Sources, Wanted};
@@ -41,7 +42,7 @@ use std::time::Instant;
 /// What to restore, and how.
 #[derive(Clone, Debug, Default)]
 pub struct Restore {
-    /// The checkpoint's name. The default is the newest that was confirmed.
+    /// The checkpoint's name, or [`NEWEST`]. With neither, only the checkpoint of the stop before this cluster is taken.
     pub checkpoint: Option<String>,
     /// Copies of other nodes' data directories. Each node looks for these paths on its own machine.
     pub from: Vec<PathBuf>,
@@ -57,9 +58,8 @@ pub struct Restore {
 }
 
 impl Restore {
-    fn wanted(&self, store: &mut ConfigStore) -> Result<Wanted<'static>> {
-        let named = self.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
-        Ok(Wanted { named, known: Known::read(store), ..Wanted::default() })
+    fn wanted(&self, store: &mut ConfigStore, serving: Option<&ClientMetadata>) -> Result<Wanted<'static>> {
+        Ok(Wanted { known: Known::read(store, serving), ..Wanted::of(self.checkpoint.as_deref())? })
     }
 }
 
@@ -118,7 +118,8 @@ pub(crate) fn replace_tables(
     has_changed: &mut bool,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let wanted = restore.wanted(&mut client.config_store())?;
+    let mut wanted = restore.wanted(&mut client.config_store(), Some(client.description()))?;
+    wanted.takes_its_equal |= is_unasked;
     // This only saves the work of checking. The cut that would drop the tables decides.
     let is_live = |name: &&str| !restore.force && !name.starts_with(RestoreCommand::PREFIX);
     if let Some(name) = client.description().tables.iter().map(|table| table.spec.name.as_str()).find(is_live)
@@ -246,7 +247,8 @@ fn serving_cluster(
     };
     let addresses = |nodes: &[Member]| nodes.iter().map(|node| node.address).collect::<Vec<_>>();
     let mut enough = restore.nodes;
-    let (wanted, (_, stored)) = (restore.wanted(&mut config_store)?, read_configuration(&mut config_store)?);
+    let (wanted, (_, stored)) =
+        (restore.wanted(&mut config_store, None)?, read_configuration(&mut config_store)?);
     let forerunner = stored.map().map(|map| map.cluster).or(surveyed::forerunner(&stored));
     if let Some(map) = stored.map() {
         let mut client = census::open(cluster)?;

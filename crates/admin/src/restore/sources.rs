@@ -1,7 +1,7 @@
 //! Chooses a checkpoint, and for each of its shards a copy that matches its checksums.
 
 use super::census;
-use super::choice::{Found, Known, names};
+use super::choice::{Found, Known, NEWEST, names, unproven};
 use crate::jobs::{self, Progress};
 use farline::rpc::Rpc;
 use farline::{Client, Error, Result};
@@ -38,6 +38,10 @@ pub struct Sources {
 pub struct Wanted<'a> {
     /// The checkpoint, if not the newest.
     pub named: Option<StateId>,
+    /// Whether the newest will do, though it is not proven to be the last.
+    pub settles_for_newest: bool,
+    /// Whether another checkpoint will do in place of the named one, if it is proven to have the same records.
+    pub takes_its_equal: bool,
     /// The table, if not all.
     pub table: Option<&'a str>,
     /// The checkpoints that are known not to have that.
@@ -46,13 +50,46 @@ pub struct Wanted<'a> {
     pub known: Known,
 }
 
+impl Wanted<'_> {
+    /// What an operator means by this `checkpoint`, or by naming none.
+    pub fn of(checkpoint: Option<&str>) -> Result<Wanted<'static>> {
+        let named =
+            checkpoint.filter(|&it| it != NEWEST).map(str::parse).transpose().map_err(Error::Invalid)?;
+        let (settles_for_newest, takes_its_equal) = (checkpoint.is_some(), named.is_none());
+        Ok(Wanted { named, settles_for_newest, takes_its_equal, ..Wanted::default() })
+    }
+}
+
 /// Looks on the disks of `nodes`. What has been `checked` before will do, if it is still the one to choose and is there.
 pub fn find(
     client: &mut Client,
     nodes: &[SocketAddr],
-    Wanted { named: wanted, table, lacking, known }: Wanted<'_>,
+    mut wanted: Wanted<'_>,
     from: &[PathBuf],
-    checked: Option<Sources>,
+    mut checked: Option<Sources>,
+    observe: &mut dyn FnMut(Progress),
+) -> Result<Sources> {
+    let mut first_failure = None;
+    loop {
+        let mut equal = None;
+        match (find_one(client, nodes, wanted, from, &mut checked, &mut equal, observe), equal) {
+            (Err(failure @ Error::Failed(_)), Some(equal)) if wanted.takes_its_equal => {
+                first_failure.get_or_insert(failure);
+                wanted.named = Some(equal);
+            }
+            (found, _) => return found.map_err(|failure| first_failure.unwrap_or(failure)),
+        }
+    }
+}
+
+/// It sets `equal` to the next checkpoint that is proven to have the same records as the one that it has chosen.
+fn find_one(
+    client: &mut Client,
+    nodes: &[SocketAddr],
+    Wanted { named: wanted, settles_for_newest, table, lacking, known, .. }: Wanted<'_>,
+    from: &[PathBuf],
+    checked: &mut Option<Sources>,
+    equal: &mut Option<StateId>,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Sources> {
     let mut damage = BTreeSet::new();
@@ -75,6 +112,11 @@ pub fn find(
         if let Some(path) = level_off.filter(|_| wanted.is_none()) {
             return Err(wrong_path(&path));
         }
+        let proven = known.proven(Found(&folders));
+        if wanted.is_none() && !settles_for_newest && !proven.contains(&state) {
+            return Err(unproven(state, &confirmed));
+        }
+        *equal = proven.into_iter().skip_while(|&it| it != state).nth(1);
         if !eligible.contains(&state) {
             return Err(Error::Failed(format!("no node has checkpoint {state}, only {}", names(&eligible))));
         }
@@ -91,7 +133,7 @@ pub fn find(
             .iter()
             .all(|part| folders.iter().any(|(it, folder)| it == address && folder.path == part.folder))
     };
-    if let Some(checked) = checked.filter(|it| it.state == state && it.parts.iter().all(is_there)) {
+    if let Some(checked) = checked.take_if(|it| it.state == state && it.parts.iter().all(is_there)) {
         return Ok(checked);
     }
     // An older checkpoint is never taken in its place unasked.
@@ -183,7 +225,7 @@ pub fn find(
 /// The checkpoint that has the records of a `stop`, unless the disks of `nodes` show that another cluster has gone on from it.
 pub fn to_resume(client: &mut Client, nodes: &[SocketAddr], stop: StateId) -> Result<Option<StateId>> {
     let Listed { folders, .. } = list(client, nodes, &[], None, true, &mut BTreeSet::new(), &mut |_| {})?;
-    Ok(Found(&folders).to_resume(stop))
+    Ok(Found(&folders).of_stop(stop).first().copied())
 }
 
 /// Takes the copy whose node has the fewest shards to read so far.

@@ -24,7 +24,7 @@ pub struct RestoreTable {
     pub table: String,
     /// The name that it is to have, if not the same.
     pub new_name: Option<String>,
-    /// The checkpoint's name. The default is the newest that has the table.
+    /// The checkpoint's name. See [`Restore::checkpoint`](crate::Restore::checkpoint). Only those that have the table count.
     pub checkpoint: Option<String>,
     /// See [`Restore::from`](crate::Restore::from).
     pub from: Vec<PathBuf>,
@@ -55,7 +55,7 @@ fn carry_out(
     name: &str,
     observe: &mut dyn FnMut(Progress),
 ) -> Result<Restored> {
-    let named = restore.checkpoint.as_deref().map(str::parse).transpose().map_err(Error::Invalid)?;
+    let wanted @ Wanted { named, .. } = Wanted::of(restore.checkpoint.as_deref())?;
     let tables = client.tables()?;
     let replaces = tables.iter().find(|table| table.name() == name).map(|table| table.shape().table);
     if replaces.is_some() && !restore.force {
@@ -68,12 +68,16 @@ fn carry_out(
     listed.retain(|it| !it.tables.is_empty() && !it.tables.contains(&restore.table));
     let lacking = Vec::from_iter(listed.iter().filter_map(|it| it.name.parse().ok()));
     // It works while the store is away.
-    let known = if named.is_none() { Known::read(&mut client.config_store()) } else { Known::default() };
-    let wanted = Wanted { named, table: Some(&restore.table), lacking: &lacking, known };
+    let known = if named.is_none() {
+        Known::read(&mut client.config_store(), Some(client.description()))
+    } else {
+        Known::default()
+    };
+    let wanted = Wanted { table: Some(&restore.table), lacking: &lacking, known, ..wanted };
     named.map(|state| reservation.take(client, &nodes, state)).transpose()?;
     let checked = sources::find(client, &nodes, wanted, &restore.from, None, observe)?;
     reservation.take(client, &nodes, checked.state)?;
-    let wanted = Wanted { named: Some(checked.state), ..wanted };
+    let wanted = Wanted { named: Some(checked.state), takes_its_equal: false, ..wanted };
     let mut sources = sources::find(client, &nodes, wanted, &restore.from, Some(checked), observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");

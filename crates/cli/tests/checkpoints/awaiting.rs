@@ -84,7 +84,7 @@ fn a_restore_that_is_refused_after_a_power_cut_founds_no_cluster() {
     let map = lab.map();
     fail(&mut lab.farline(&format!("restore --checkpoint {name}1")), "no node has checkpoint");
     assert_eq!(lab.map(), map);
-    succeed(&mut lab.farline("restore"));
+    succeed(&mut lab.farline("restore --checkpoint newest"));
     assert!(succeed(&mut lab.farline("get graph 7")).contains("label=42"));
 }
 
@@ -153,7 +153,7 @@ fn an_earlier_stop_is_not_resumed_though_the_store_has_forgotten_the_last() {
 
 #[test]
 fn nor_are_tables_that_were_dropped_before_a_stop_which_the_store_has_forgotten() {
-    let (lab, _nodes) = with_a_stop_forgotten(&["restore", "table drop graph"]);
+    let (lab, _nodes) = with_a_stop_forgotten(&["restore --checkpoint newest", "table drop graph"]);
     let name = json(&mut lab.farline("status"))["awaited"]["checkpoint"].take();
     let turn = Resumer::default().take_turn(&lab.name().parse().unwrap(), name.as_str().unwrap(), |_| {});
     assert!(turn.unwrap_err().to_string().contains("a cluster has run since"));
@@ -161,25 +161,27 @@ fn nor_are_tables_that_were_dropped_before_a_stop_which_the_store_has_forgotten(
 
 #[test]
 fn a_plain_restore_takes_the_last_stop_though_the_store_has_forgotten_it() {
-    let removing = ["restore", "checkpoint --keep 1", UPDATE];
-    for commands in [&["restore", UPDATE][..], &["restore --checkpoint EARLY", UPDATE], &removing] {
+    let removing = ["restore --checkpoint newest", "checkpoint --keep 1", UPDATE];
+    for commands in
+        [&["restore --checkpoint newest", UPDATE][..], &["restore --checkpoint EARLY", UPDATE], &removing]
+    {
         let (lab, _nodes) = with_a_stop_forgotten(commands);
-        succeed(&mut lab.farline("restore"));
+        succeed(&mut lab.farline("restore --checkpoint newest"));
         assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
     }
 }
 
 #[test]
 fn nor_does_it_bring_back_tables_that_were_dropped_before_that_stop() {
-    for restore in ["restore", "restore --checkpoint EARLY"] {
+    for restore in ["restore --checkpoint newest", "restore --checkpoint EARLY"] {
         let (lab, _nodes) = with_a_stop_forgotten(&[restore, "table drop graph"]);
-        fail(&mut lab.farline("restore"), "a stop with no tables");
+        fail(&mut lab.farline("restore --checkpoint newest"), "a stop with no tables");
     }
 }
 
 #[test]
 fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
-    for restore in ["restore", "restore --checkpoint EARLY"] {
+    for restore in ["restore --checkpoint newest", "restore --checkpoint EARLY"] {
         let (lab, _nodes) = with_a_stop_forgotten(&[restore, UPDATE]);
         let last = json(&mut lab.farline("checkpoint list"))["checkpoints"][0]["name"].take();
         let last = last.as_str().unwrap();
@@ -187,7 +189,7 @@ fn nor_does_it_take_the_stop_that_the_store_knows_while_the_last_is_away() {
             let [home, away] = [format!("data-{node}/checkpoint-{last}"), format!("away-{node}")];
             std::fs::rename(lab.sandbox.path(&home), lab.sandbox.path(&away)).unwrap();
         }
-        fail(&mut lab.farline("restore"), &format!("no node has {last}"));
+        fail(&mut lab.farline("restore --checkpoint newest"), &format!("no node has {last}"));
     }
 }
 
@@ -284,7 +286,7 @@ fn restore_a_grown_cluster(crashed: usize) {
     wait_until("the rest go on", || lab.map().active().count() == 6 - crashed);
     succeed(&mut lab.farline("stop"));
     let _nodes = await_service(&lab.sandbox, "lab", (0..6).map(|node| start(node, 6)).collect());
-    succeed(&mut lab.farline("restore"));
+    succeed(&mut lab.farline("restore --checkpoint newest"));
     assert_eq!(lab.client().tables().unwrap().len(), tables - 3);
 }
 
@@ -296,12 +298,12 @@ fn a_restored_clusters_checkpoint_is_its_own_though_the_store_has_missed_it() {
     nodes.extend(spawn_nodes(&lab.sandbox, "lab", |it| {
         format!("--data data-{it} --listen {}:7410", hosts[it])
     }));
-    for command in ["restore", "update graph 7.label=43", "checkpoint"] {
+    for command in ["restore --checkpoint newest", "update graph 7.label=43", "checkpoint"] {
         succeed(&mut lab.farline(command));
     }
     turn_the_record_back(&lab, first.as_str().unwrap());
     cut_power_and_restart(&lab, &mut nodes);
-    succeed(&mut lab.farline("restore"));
+    succeed(&mut lab.farline("restore --checkpoint newest"));
     assert!(succeed(&mut lab.farline("get graph 7")).contains("label=43"));
 }
 
@@ -318,7 +320,7 @@ fn dropped_tables_are_neither_restored_nor_offered_though_the_store_missed_the_s
     farline_admin::stop(&lab.name(), farline_admin::KEEP, forget).unwrap();
     nodes.extend(start_nodes(&lab.sandbox, "lab", |_| true));
     let is_offered = succeed(&mut lab.farline("status")).contains("farline restore");
-    let is_restored = lab.farline("restore").output().unwrap().status.success();
+    let is_restored = lab.farline("restore --checkpoint newest").output().unwrap().status.success();
     assert_eq!((is_offered, is_restored), (false, false));
 }
 

@@ -1,8 +1,9 @@
-//! A plain restore brings back what the cluster has saved last, or refuses and names the choice.
+//! A restore with no name brings back what a stop has saved. One of the newest brings back what the cluster has saved last.
+//! Or else they refuse, and name the choice.
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, chown};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use farline_admin::{Restore, RestoreTable};
 
@@ -33,16 +34,71 @@ fn an_older_one_is_not_taken_while_the_last_is_away() {
         lab.cut_power();
         move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
         lab.up(3);
-        for command in ["restore", "restore --table wide", "restore --from away"] {
+        for command in [
+            "restore --checkpoint newest",
+            "restore --checkpoint newest --table wide",
+            "restore --checkpoint newest --from away",
+        ] {
             fail(&mut lab.farline(command), &format!("no node has {last}"));
         }
-        succeed(&mut lab.farline("restore --from away/0 away/1 away/2"));
+        succeed(&mut lab.farline("restore --checkpoint newest --from away/0 away/1 away/2"));
         assert!(lab.contents() == contents);
 
         // The operator's choice to do without it stands.
         succeed(&mut lab.farline(&format!("restore --force --checkpoint {older}")));
-        assert_eq!(json(&mut lab.farline("restore --force"))["checkpoint"], older);
+        assert_eq!(json(&mut lab.farline("restore --checkpoint newest --force"))["checkpoint"], older);
     }
+}
+
+/// The store is new, and every disk in reach was away when the last checkpoint was taken. So nothing tells of that.
+#[test]
+fn nor_is_one_that_only_seems_to_be_the_last() {
+    let lab = Lab::new(3);
+    let older = take(&lab, "");
+    succeed(Command::new("cp").arg("-a").args(["lab/data", "away"].map(|it| lab.sandbox.path(it))));
+    lab.change_tables();
+    take(&lab, "");
+    succeed(&mut lab.farline("down"));
+    fs::remove_dir_all(lab.sandbox.path("lab/data")).unwrap();
+    fs::rename(lab.sandbox.path("away"), lab.sandbox.path("lab/data")).unwrap();
+    lab.up(3);
+    for command in ["restore", "restore --table wide"] {
+        fail(&mut lab.farline(command), &format!("nothing proves that {older} is the last"));
+    }
+    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], older);
+}
+
+#[test]
+fn a_stop_proves_its_checkpoint_only_until_a_cluster_has_gone_on_from_it() {
+    let lab = Lab::new(3);
+    let contents = lab.contents();
+    for command in ["stop", "up --nodes 3", "restore"] {
+        succeed(&mut lab.farline(command));
+    }
+    assert!(lab.contents() == contents);
+    fail(&mut lab.farline("restore --force"), "nothing proves");
+    lab.cut_power();
+    lab.up(3);
+    fail(&mut lab.farline("restore"), "nothing proves");
+}
+
+#[test]
+fn a_stops_checkpoint_stands_in_for_a_damaged_one_that_was_taken_during_the_stop() {
+    let lab = Lab::new(3);
+    let (contents, mut during) = (lab.contents(), None);
+    let take_another = |progress: farline_admin::Progress| {
+        if progress.stage == "ending" {
+            during = Some(take(&lab, ""));
+        }
+    };
+    let stopped = farline_admin::stop(&lab.name(), farline_admin::KEEP, take_another).unwrap();
+    lab.cut_power();
+    let during = during.unwrap();
+    (0..3).for_each(|node| fs::write(lab.file(node, &during, "records"), "").unwrap());
+    lab.up(3);
+    fail(&mut lab.farline(&format!("restore --checkpoint {during}")), "has no good copy");
+    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], stopped.checkpoint.unwrap().name);
+    assert!(lab.contents() == contents);
 }
 
 #[test]
@@ -50,14 +106,15 @@ fn nor_is_a_later_one_of_another_cluster() {
     let (lab, other) = (Lab::new(3), Lab::new(3));
     let (own, foreign) = (take(&lab, ""), take(&other, ""));
     move_folders(&other, &foreign, |node| lab.sandbox.path(&format!("reused/{node}")));
-    for command in ["restore --force", "restore --force --table wide"] {
+    for command in ["restore --checkpoint newest --force", "restore --checkpoint newest --force --table wide"]
+    {
         fail(&mut lab.farline(&format!("{command} --from reused/0")), &format!("another cluster than {own}"));
     }
     // A new store knows of neither.
     succeed(&mut lab.farline("down"));
     lab.up(3);
-    fail(&mut lab.farline("restore --from reused/0"), "another cluster and other disks");
-    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], own);
+    fail(&mut lab.farline("restore --checkpoint newest --from reused/0"), "another cluster and other disks");
+    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], own);
 }
 
 #[test]
@@ -68,7 +125,7 @@ fn tables_that_were_dropped_before_a_stop_come_back_only_if_they_are_asked_for()
         succeed(&mut lab.farline(command));
     }
     lab.up(3);
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
     succeed(&mut lab.farline(&format!("restore --checkpoint {old}")));
     assert!(lab.contents() == contents);
 }
@@ -82,7 +139,7 @@ fn nor_do_they_if_the_nodes_have_ended_without_the_command() {
     interrupt("leaving", |observe| farline_admin::stop(&lab.name(), farline_admin::KEEP, observe));
     lab.cut_power();
     lab.up(3);
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
+    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
 }
 
 #[test]
@@ -105,7 +162,7 @@ fn nor_does_that_of_a_cluster_which_had_only_tables_of_its_own() {
         succeed(&mut lab.farline(command));
     }
     lab.up(3);
-    succeed(&mut lab.farline("restore"));
+    succeed(&mut lab.farline("restore --checkpoint newest"));
     assert!(lab.contents() == contents);
 }
 
@@ -117,7 +174,7 @@ fn a_trial_copy_of_the_cluster_is_another_cluster() {
     succeed(trial.farline(&copy).arg("--from").args((0..3).map(|node| lab.disk(node))));
     let (own, foreign) = (take(&lab, ""), take(&trial, ""));
     move_folders(&trial, &foreign, |node| lab.disk(node));
-    fail(&mut lab.farline("restore --force"), &format!("another cluster than {own}"));
+    fail(&mut lab.farline("restore --checkpoint newest --force"), &format!("another cluster than {own}"));
 }
 
 #[test]
@@ -125,6 +182,7 @@ fn copies_in_which_nothing_is_found_are_not_passed_over() {
     let lab = Lab::new(3);
     take(&lab, "");
     let wanted = farline_admin::Restore {
+        checkpoint: Some("newest".into()),
         from: vec![lab.sandbox.path("lab/data")],
         force: true,
         ..Default::default()
@@ -140,14 +198,14 @@ fn a_new_store_learns_from_the_disks_that_their_newest_is_not_the_last() {
     succeed(&mut lab.farline("down"));
     move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
     lab.up(3);
-    for command in ["restore", "restore --table wide"] {
+    for command in ["restore --checkpoint newest", "restore --checkpoint newest --table wide"] {
         fail(&mut lab.farline(command), &format!("no node has {last}"));
     }
     succeed(&mut lab.farline(&format!("restore --checkpoint {older}")));
     let next = take(&lab, "");
     succeed(&mut lab.farline("down"));
     lab.up(3);
-    assert_eq!(json(&mut lab.farline("restore"))["checkpoint"], next);
+    assert_eq!(json(&mut lab.farline("restore --checkpoint newest"))["checkpoint"], next);
 }
 
 #[test]
@@ -160,7 +218,7 @@ fn even_if_somebody_has_looked_at_the_older_one_in_between() {
     succeed(&mut lab.farline("down"));
     move_folders(&lab, &last, |node| lab.sandbox.path(&format!("away/{node}")));
     lab.up(3);
-    fail(&mut lab.farline("restore"), &format!("no node has {last}"));
+    fail(&mut lab.farline("restore --checkpoint newest"), &format!("no node has {last}"));
 }
 
 #[test]
@@ -169,8 +227,8 @@ fn and_that_its_tables_had_been_dropped() {
     for command in ["checkpoint", "table drop wide", "table drop narrow", "stop", "down", "up --nodes 3"] {
         succeed(&mut lab.farline(command));
     }
-    fail(&mut lab.farline("restore"), "dropped before the cluster was stopped");
-    succeed(&mut lab.farline("restore --table wide"));
+    fail(&mut lab.farline("restore --checkpoint newest"), "dropped before the cluster was stopped");
+    succeed(&mut lab.farline("restore --checkpoint newest --table wide"));
 }
 
 #[test]
@@ -205,7 +263,10 @@ fn nor_is_one_path_among_right_ones_that_is_a_level_off() {
     move_folders(&other, &later, |node| lab.sandbox.path(&format!("copies/{node}")));
     let folder = (0..3).map(|node| format!("copies/{node}/checkpoint-{later}"));
     for path in folder.filter(|it| lab.sandbox.path(it).exists()).take(1).chain(["copies".into()]) {
-        fail(&mut lab.farline(&format!("restore --force --from {path}")), "holds no checkpoint");
+        fail(
+            &mut lab.farline(&format!("restore --checkpoint newest --force --from {path}")),
+            "holds no checkpoint",
+        );
     }
 }
 

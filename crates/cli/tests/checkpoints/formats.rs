@@ -65,7 +65,7 @@ fn assert_restores(sample: &str, tables: Vec<(&str, u64, Schema)>) {
     let folder = fs::read_dir(&disks[0]).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
     let lab = Lab { sandbox: Sandbox::new() };
     lab.up(3);
-    let restored = json(lab.farline("restore").arg("--from").args(disks));
+    let restored = json(lab.farline("restore --checkpoint newest").arg("--from").args(disks));
     assert_eq!(format!("checkpoint-{}", restored["checkpoint"].as_str().unwrap()), folder.to_str().unwrap());
     assert_eq!(restored["damage"].as_array().unwrap().len(), 0);
 

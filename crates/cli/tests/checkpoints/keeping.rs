@@ -87,7 +87,7 @@ fn as_many_are_kept_as_were_asked_for_also_across_a_restore() {
     let [_, second, third] = [(); 3].map(|()| take(&lab, " --keep 3"));
     lab.cut_power();
     lab.up(3);
-    succeed(&mut lab.farline("restore"));
+    succeed(&mut lab.farline("restore --checkpoint newest"));
     let fourth = take(&lab, " --keep 3");
     assert_disks_have(&lab, &[&second, &third, &fourth]);
     assert_disks_have(&lab, &[&take(&lab, " --keep 1")]);
@@ -158,7 +158,7 @@ fn room_for_two_is_enough_to_stop_after_a_node_has_crashed_during_a_checkpoint()
         let start_again = || {
             lab.cut_power();
             lab.up(3);
-            succeed(&mut lab.farline("restore"));
+            succeed(&mut lab.farline("restore --checkpoint newest"));
         };
         start_again();
         lab.change_tables();
@@ -209,7 +209,7 @@ fn the_newest_never_goes_to_make_room() {
         lab.change_tables();
         fail(&mut lab.farline("checkpoint"), "No space left on device");
         assert_disks_have(lab, &[&only]);
-        succeed(&mut lab.farline("restore --force"));
+        succeed(&mut lab.farline("restore --checkpoint newest --force"));
         assert!(lab.contents() == before);
     });
 }

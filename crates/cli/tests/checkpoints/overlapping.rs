@@ -18,7 +18,7 @@ use crate::common::{
 use crate::lab::{Lab, create_tables, interrupt};
 
 fn forced() -> Restore {
-    Restore { force: true, ..Restore::default() }
+    Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() }
 }
 
 /// An observer that runs `step` once, when a restore has checked its files.
@@ -95,7 +95,7 @@ fn a_forced_restore_replaces_all_tables_in_one_cut() {
     thread::scope(|scope| {
         scope.spawn(|| {
             let _end = SetOnDrop(&is_over);
-            succeed(&mut lab.farline("restore --force"))
+            succeed(&mut lab.farline("restore --checkpoint newest --force"))
         });
         while !is_over.load(SeqCst) {
             let tables = client.tables().unwrap();
@@ -109,11 +109,11 @@ fn a_forced_restore_replaces_all_tables_in_one_cut() {
 fn a_restore_that_another_has_overtaken_drops_nothing() {
     let lab = Lab::new(3);
     lab.full_checkpoint();
-    for order in [Restore::default(), forced()] {
+    for order in [Restore { force: false, ..forced() }, forced()] {
         interrupt("loading", |observe| restore(&lab.name(), &forced(), observe));
         let mut live = None;
         let overtake = || {
-            succeed(&mut lab.farline("restore"));
+            succeed(&mut lab.farline("restore --checkpoint newest"));
             lab.change_tables();
             live = Some(lab.contents());
         };
@@ -131,7 +131,7 @@ fn an_unfinished_restore_ends_with_its_tables_and_no_name_passes_for_one() {
     let mut client = lab.client();
     client.tables().unwrap().iter().for_each(|table| client.drop_table(table).unwrap());
     client.create_table("unfinished-restore-of-mine", &Schema::new().plain("value", Type::U64), 9).unwrap();
-    fail(&mut lab.farline("restore"), "only a forced restore");
+    fail(&mut lab.farline("restore --checkpoint newest"), "only a forced restore");
     create_tables(&mut client);
     succeed(&mut lab.farline("checkpoint"));
 }
@@ -147,7 +147,7 @@ fn a_checkpoint_whose_folders_another_has_removed_is_marked_nowhere() {
         }
     });
     // If a member trailed, the second could not tell that the first was unconfirmed, and has left it.
-    let restored = json(&mut lab.farline("restore --force"));
+    let restored = json(&mut lab.farline("restore --checkpoint newest --force"));
     assert_eq!(restored["checkpoint"], overtaken.as_ref().map_or(first.as_str(), |it| &it.name));
     assert!(overtaken.is_ok() || lab.contents() == before);
 }

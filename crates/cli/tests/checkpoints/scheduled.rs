@@ -104,7 +104,12 @@ fn a_long_restore_holds_the_schedule_back_to_its_end() {
     succeed(&mut lab.farline("up --nodes 3 --checkpoint-every 1s"));
     succeed(&mut lab.farline("table create labels --records 1 label:u64"));
     wait_until("a checkpoint is taken", || !listed(&lab).is_empty());
-    let wanted = RestoreTable { table: "labels".into(), force: true, ..RestoreTable::default() };
+    let wanted = RestoreTable {
+        checkpoint: Some("newest".into()),
+        table: "labels".into(),
+        force: true,
+        ..RestoreTable::default()
+    };
     // The hold of a command that has gone lapses after a minute, and three further checkpoints would replace the source.
     let mut delay = Some(STANDSTILL_MAX + Duration::from_secs(8));
     let restored = farline_admin::restore_table(&lab.name(), &wanted, |progress| {
@@ -137,7 +142,7 @@ fn those_of_a_cluster_that_began_empty_do_not_displace_the_one_that_is_yet_to_be
     lab.client().create_table("other", &Schema::new().plain("label", Type::U64), 1).unwrap();
     let [_, second, third] = [(); 3].map(|()| scheduled(&lab));
     assert_eq!(listed(&lab), [&*old, &second, &third]);
-    fail(&mut lab.farline("restore --force"), &format!("without restoring {old}"));
+    fail(&mut lab.farline("restore --checkpoint newest --force"), &format!("without restoring {old}"));
     succeed(&mut lab.farline(&format!("restore --force --checkpoint {old}")));
     assert!(lab.contents() == before);
 }
@@ -247,7 +252,9 @@ fn a_fast_clock_dates_no_checkpoint_in_the_future() {
     succeed(lab.farline("checkpoint").env("LD_PRELOAD", libfaketime()).envs(fast));
     take(&lab, "");
     let listed = json(&mut lab.farline("checkpoint list"))["checkpoints"][0].take();
-    for report in [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --force"))] {
+    for report in
+        [checkpoint_status(&lab), listed, json(&mut lab.farline("restore --checkpoint newest --force"))]
+    {
         let taken = UNIX_EPOCH + Duration::from_millis(report["unix_milliseconds"].as_u64().unwrap());
         assert!(taken.elapsed().is_ok_and(|age| age.as_secs() < 3600), "{report}");
     }

@@ -29,11 +29,11 @@ fn an_older_checkpoint_is_not_restored_unasked_while_the_disk_with_the_newest_is
     lab.up(3);
 
     symlink(&mounted, lab.disk(7)).unwrap();
-    fail(&mut lab.farline("restore"), "cannot look at");
+    fail(&mut lab.farline("restore --checkpoint newest"), "cannot look at");
     succeed(&mut lab.farline(&format!("restore --checkpoint {older}")));
     assert!(lab.contents() == before);
     fs::rename(away, mounted).unwrap();
-    assert!(succeed(&mut lab.farline("restore --force")).contains(&newer));
+    assert!(succeed(&mut lab.farline("restore --checkpoint newest --force")).contains(&newer));
     assert!(lab.contents() == after);
 }
 
@@ -49,7 +49,10 @@ fn a_path_that_one_machine_cannot_look_at_is_not_made_up_for_by_another_that_can
     let mut node = lab.sandbox.farline("node --machine added --data data --memory 64MiB --cluster ../lab");
     let node = node.current_dir(machine).stderr(Stdio::null()).spawn().unwrap();
     wait_until("it has joined", || calm_map(&lab.name()).members.len() == 4);
-    fail(&mut lab.farline("restore --force --from /proc/self/cwd/copy"), "cannot look at");
+    fail(
+        &mut lab.farline("restore --checkpoint newest --force --from /proc/self/cwd/copy"),
+        "cannot look at",
+    );
     end(&lab, vec![node]);
 }
 
@@ -61,7 +64,7 @@ fn a_forced_restore_keeps_the_survivors_if_just_one_node_cannot_list_its_disk() 
     let (nodes, map) = (lose_a_shard(&lab, "--nodes 5"), lab.map());
     let disk = (0..5).map(|node| lab.disk(node)).find(|disk| disk.is_dir()).unwrap();
     symlink("unmounted", disk.join("checkpoint-9999999999999-0000000000000001-1-1")).unwrap();
-    let forced = Restore { force: true, ..Restore::default() };
+    let forced = Restore { checkpoint: Some("newest".into()), force: true, ..Restore::default() };
     let refusal = farline_admin::restore(&lab.name(), &forced, |_| {}).unwrap_err().to_string();
     assert!(refusal.contains("has not said which checkpoints it has"), "{refusal}");
     assert_eq!(lab.map().cluster, map.cluster);

@@ -224,7 +224,7 @@ fn a_run_goes_on_from_a_checkpoint_that_was_taken_while_it_worked() {
     run.lead_to_the_commit_of(5).unwrap().let_begin();
     succeed(scene.start("checkpoint"));
     succeed(run.set_free());
-    succeed(scene.start("restore --force"));
+    succeed(scene.start("restore --checkpoint newest --force"));
     let mut again = scene.start_stepped(COMMAND);
     assert!(again.next_step().unwrap().1 >= 5);
     assert_as_good(&expected, modularity(again.set_free()), &scene.read("out"));
