@@ -118,11 +118,7 @@ fn trailing(encoder: &mut DescriptorEncoder, activity: &Activity) -> fmt::Result
         ConstGauge::new(i64::from(trails)).encode(own.encode_family(&[("cause", cause)])?)?;
     }
     let members = activity.sequencer_observations();
-    let labels = |member: &Observation| {
-        // The encoder writes a label as it is given.
-        let machine = member.machine.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n");
-        vec![("member", member.address.to_string()), ("machine", machine)]
-    };
+    let labels = |it: &Observation| vec![("member", it.address.to_string()), ("machine", it.machine.clone())];
     let causes = members
         .iter()
         .filter_map(|it| Some(([labels(it), vec![("cause", it.cause.clone()?)]].concat(), 1.0)));
@@ -165,4 +161,30 @@ fn histogram(encoder: &mut DescriptorEncoder, name: &str, help: &str, waits: &Wa
     let buckets: Vec<_> = limits.zip(waits.buckets).collect();
     let mut histogram = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
     histogram.encode_histogram::<NoLabelSet>(waits.sum_seconds, waits.count(), &buckets, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machines_name_is_escaped_once() {
+        #[derive(Debug)]
+        struct Members;
+        impl Collector for Members {
+            fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+                let (address, machine) = (([127, 0, 0, 1], 1).into(), r#"rack "a" \ b"#.into());
+                let member =
+                    Observation { address, machine, cause: None, response_seconds: 0.0, cuts_behind: 0 };
+                trailing(
+                    &mut encoder,
+                    &Activity { writers: Some(0), observations: vec![member], ..Activity::default() },
+                )
+            }
+        }
+        let (mut registry, mut page) = (Registry::default(), String::new());
+        registry.register_collector(Box::new(Members));
+        text::encode(&mut page, &registry).unwrap();
+        assert!(page.contains(r#"machine="rack \"a\" \\ b"}"#), "{page}");
+    }
 }
