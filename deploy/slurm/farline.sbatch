@@ -2,8 +2,10 @@
 # Runs `farline start` on each machine of an allocation, then a command, and then `farline stop`. No root.
 # The tables are saved first, also when the time limit is near.
 #
-#     salloc --no-kill --exclusive --mem=0 --nodes 64 farline.sbatch srun --overlap --no-kill --ntasks-per-node 8 python3 job.py
+#     setsid salloc --no-kill --exclusive --mem=0 --nodes 64 farline.sbatch \
+#       srun --overlap --no-kill --ntasks-per-node 8 python3 job.py </dev/null >job.log 2>&1
 #
+# Without setsid, salloc gives the machines back as soon as its terminal hangs up, and nothing can be saved.
 # sbatch runs it too, but on the first machine, whose loss then ends the job. deploy/README.md has the settings.
 #
 # Without --no-kill, Slurm ends the whole job when one machine fails.
@@ -25,6 +27,9 @@ fail() { echo "farline.sbatch: $*" >&2; exit 1; }
 for program in farline etcd; do
   command -v $program >/dev/null || fail "$program is not on the PATH"
 done
+if (: </dev/tty) 2>/dev/null; then
+  echo "farline.sbatch: if this terminal hangs up, Slurm ends the job with nothing saved; put setsid before salloc" >&2
+fi
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
 # Updates need three machines, and etcd needs most of its own. Only five leave both when any two are lost.
 [ ${#machines[@]} -ge 5 ] || fail "a cluster needs 5 machines to outlive two, and the allocation has ${#machines[@]}"
@@ -49,7 +54,7 @@ clean_up() {
   rm -rf "$folder"/{secret,environment,data/*/start/{etcd,*.pem}}
 }
 trap clean_up EXIT
-trap 'exit 143' TERM INT
+trap 'exit 143' TERM INT HUP QUIT
 
 export FARLINE_SECRET_FILE=$folder/secret
 # TLS keeps whoever can tap the network from reading or changing records. FARLINE_TLS=off saves processor time where
@@ -57,11 +62,13 @@ export FARLINE_SECRET_FILE=$folder/secret
 export FARLINE_TLS=${FARLINE_TLS:-on}
 read -ra options <<<"${FARLINE_NODE_OPTIONS-}"
 
-# A step for each machine, so that one machine's end takes nothing else with it.
+# A step for each machine, so that one machine's end takes nothing else with it. It has a session of its own, since
+# srun would pass a terminal's signals on to the node. And it is not to inherit the size of the job's tasks.
 start() {
   local machine=$1
   shift
-  srun --overlap --no-kill --nodes=1 --ntasks=1 --nodelist="$machine" --cpu-bind=none --export=ALL --job-name=farline \
+  setsid env -u SLURM_CPUS_PER_TASK -u SLURM_TRES_PER_TASK -u SRUN_CPUS_PER_TASK \
+    srun --overlap --no-kill --nodes=1 --ntasks=1 --nodelist="$machine" --cpu-bind=none --export=ALL --job-name=farline \
     farline start --foreground --nodes ${#machines[@]} --address "${address[$machine]}" --port "$port" \
     --data "$folder/data/$machine" "$@" "${options[@]//%m/$machine}" </dev/null >"$folder/farline-$machine.log" 2>&1 &
   steps+=($!) node_steps[$machine]=$!
@@ -111,17 +118,17 @@ is_time_up() {
 
 # The shell would put its traps off until a command in the foreground had ended.
 is_cancelled=false
-trap 'is_cancelled=true' TERM INT
+trap 'is_cancelled=true' TERM INT HUP QUIT
 (trap - INT QUIT && exec "$@") <&0 &
 command=$!
 steps+=("$command")
 while is_running $command && ! $is_cancelled && ! is_time_up; do sleep 0.2 || true; done
-! is_running $command || echo "farline.sbatch: the job is about to end, so updates are refused from now on" >&2
+! is_running $command || echo "farline.sbatch: the job is about to end, so updates are refused from now on" >&2 || true
 
 # Somebody else may have stopped the cluster. Only a supervisor's word shows that, since steps also end in other ways.
 is_stopped() { grep -hs '^the cluster has been stopped' "$folder"/farline-*.log >"$folder/stop.out"; }
 try_to_stop() {
-  farline stop >"$folder/stop.out" 2>>"$folder/stop.log" &
+  setsid farline stop >"$folder/stop.out" 2>>"$folder/stop.log" &
   steps+=($!)
   while is_running $! && is_running "${node_steps[@]}"; do sleep 0.2 || true; done
   ! is_running $! && wait $! && cat "$folder/stop.out"
@@ -142,7 +149,7 @@ until is_stopped; do
   for _ in {1..25}; do is_stopped || sleep 0.2 || true; done
 done
 ! grep -q 'is confirmed' "$folder/stop.out" ||
-  echo "farline.sbatch: the next job can begin with \`farline restore --from $folder/data/*\`"
+  echo "farline.sbatch: the next job can begin with \`farline restore --checkpoint newest --from $folder/data/*\`"
 
 # A command that has been refused an update gets a moment to end in its own way.
 for _ in {1..25}; do ! is_running $command || sleep 0.2; done
