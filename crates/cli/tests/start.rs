@@ -3,6 +3,8 @@
 mod common;
 #[path = "../../config/tests/etcd_server/mod.rs"]
 mod etcd_server;
+#[path = "start/etcd_versions.rs"]
+mod etcd_versions;
 #[path = "start/names.rs"]
 mod names;
 #[path = "start/resuming.rs"]

@@ -141,6 +141,13 @@ impl Line {
         }
     }
 
+    /// The version that its cluster has agreed on, as in `3.5.0`.
+    pub(crate) fn cluster_version(&self) -> Option<String> {
+        let request = self.http.get(format!("{}/version", self.url));
+        let mut response = request.config().timeout_global(Some(self.timeout)).build().call().ok()?;
+        response.body_mut().read_json::<Value>().ok()?["etcdcluster"].as_str().map(String::from)
+    }
+
     /// The members that it knows of.
     pub(crate) fn list(&self) -> Result<Value, Failure> {
         self.ask("cluster/member/list", &json!({}))

@@ -200,6 +200,15 @@ impl EtcdRoster {
         is_recalled
     }
 
+    /// What each member that answers gives as the cluster's version. No member with an older one is let in.
+    pub fn cluster_versions(&mut self) -> Vec<String> {
+        let (endpoints, line_to) = (self.members.endpoints(), self.members.lines());
+        at_once(&endpoints, |endpoint| line_to(endpoint, ANSWER_WAIT).cluster_version())
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
     /// Returns the members that there are afterwards. It fails while another is a learner.
     pub fn add_learner(&mut self, peer: SocketAddr) -> Result<Vec<EtcdMember>, Error> {
         let request = json!({ "peerURLs": [format!("https://{peer}")], "isLearner": true });

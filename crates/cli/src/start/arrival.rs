@@ -25,6 +25,8 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 const STAGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the nodes that run may take to make themselves known, since etcd may only just have got its quorum back.
 const ENROLLING_TIMEOUT: Duration = Duration::from_secs(3);
+const NO_QUORUM: &str =
+    "the cluster is waiting for more of its machines, since most of etcd's members do not answer";
 const OTHERS_FIRST: &str = "the cluster was not stopped cleanly: start its other machines, and `farline status` then says what to run";
 
 /// A node that is started again may have missed a stop, and so be among the founders of the next cluster.
@@ -89,10 +91,10 @@ fn follow_until_settled(machine: &Machine) {
                 arrive(machine, if outage.silent.is_empty() { &news } else { OTHERS_FIRST });
             }
             Err(_) if !plan.is_founding && heard.elapsed() > ELECTION_TIMEOUT => {
-                arrive(
-                    machine,
-                    "the cluster is waiting for more of its machines, since most of etcd's members do not answer",
-                );
+                let failure = machine.etcd_failure.lock().expect("a panic ends the process").clone();
+                let failure =
+                    failure.map(|it| format!("{NOT_READY}, and its member of etcd does not run: {it}"));
+                arrive(machine, failure.as_deref().unwrap_or(NO_QUORUM));
             }
             Err(error) if plan.is_founding && moved.elapsed() > STAGE_TIMEOUT && !is_seated => {
                 return machine.fail(anyhow!(error));

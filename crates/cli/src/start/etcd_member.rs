@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use farline_config::{host_name, write_private};
+use anyhow::{Context, Result, bail, ensure};
+use farline_config::{EtcdRoster, host_name, write_private};
 
 use super::children;
 use super::plan::Plan;
@@ -30,6 +30,30 @@ pub fn help() -> Result<String> {
         "the etcd on the PATH is not of version 3.4 or later. {HOW_TO_GET_IT}"
     );
     Ok(help)
+}
+
+/// The first two numbers of a version such as `3.5.16`, which are all that etcd compares.
+fn release(version: &str) -> Option<(u32, u32)> {
+    let mut numbers = version.split('.').map(str::parse);
+    Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
+}
+
+/// Fails if the cluster's etcd would not let a member of this machine in. Any machine may have to take a seat one day.
+pub fn require_recent_enough(plan: &Plan) -> Result<()> {
+    let said = Command::new("etcd").arg("--version").output().context("cannot run etcd")?.stdout;
+    let own = String::from_utf8_lossy(&said).split_whitespace().find_map(release);
+    let agreed = EtcdRoster::of(&plan.cluster()).cluster_versions().iter().filter_map(|it| release(it)).max();
+    match own.zip(agreed) {
+        Some((own, agreed)) if own < agreed => bail!(
+            "the etcd on the PATH is of version {}.{}, and the cluster's etcd takes no member below {}.{}: install the version \
+             that the other machines have",
+            own.0,
+            own.1,
+            agreed.0,
+            agreed.1
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn data_path(plan: &Plan) -> PathBuf {
@@ -97,7 +121,7 @@ impl Member {
         if let Some(status) = self.process.as_mut().map(Child::try_wait).transpose()?.flatten() {
             self.false_starts = if self.is_steady() { 0 } else { self.false_starts + 1 };
             self.process = None;
-            anyhow::bail!("etcd has ended with {status}: {}", self.plan.last_words("etcd"));
+            bail!("etcd has ended with {status}: {}", self.plan.last_words("etcd"));
         }
         let is_due = self.process.is_none() && self.started.is_none_or(|it| it.elapsed() > RESTART_INTERVAL);
         if is_due && (is_founding || self.is_solitary()) {

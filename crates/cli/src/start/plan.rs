@@ -140,6 +140,9 @@ impl Plan {
         };
         plan.await_ports()?;
         plan.settle_secret(join.is_some(), to_join)?;
+        if plan.cluster().is_guarded() && !etcd_member::has_data(&plan) && !plan.is_founding {
+            etcd_member::require_recent_enough(&plan)?;
+        }
         // A machine that has only begun an etcd of its own must not begin that again in another's cluster.
         if join.is_some() && !etcd_member::has_data(&plan) {
             // It is refused before it has a seat in etcd.

@@ -3,9 +3,9 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -48,6 +48,8 @@ pub struct Machine {
     pub plan: Plan,
     /// Whether its member of etcd votes, or it needs none.
     pub is_seated: AtomicBool,
+    /// Why its member of etcd last failed to run, unless the machine has seen a quorum since.
+    pub etcd_failure: Mutex<Option<String>>,
     /// Until then somebody is waiting, and a failure is theirs to see.
     pub has_arrived: AtomicBool,
     /// Whether it has seen its cluster serve.
@@ -93,6 +95,7 @@ pub fn supervise(plan: Plan) -> Result<ExitCode> {
             termination: pass_termination_on(Arc::clone(&node_pid))?,
             node_pid,
             is_seated: (!is_guarded).into(),
+            etcd_failure: Mutex::default(),
             has_arrived: false.into(),
             has_served: false.into(),
             has_restarted_node: false.into(),
@@ -190,7 +193,10 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
         match keeper.keep_running() {
             Err(error) if machine.plan.is_founding => machine.fail(error),
             // It may have been removed while it was away.
-            Err(error) => tracing::warn!("{error:#}"),
+            Err(error) => {
+                tracing::warn!("{error:#}");
+                *machine.etcd_failure.lock().expect("a panic ends the process") = Some(format!("{error:#}"));
+            }
             Ok(()) => {}
         }
         keeper.has_node_ended = machine.has_node_ended.load(Relaxed);
@@ -198,6 +204,7 @@ fn keep_etcd(machine: &Machine, parted: &Receiver<Parting>) {
             && keeper.take_step().inspect_err(|error| tracing::debug!("{error:#}")).is_ok_and(|rests| rests)
         {
             machine.is_seated.store(true, Relaxed);
+            machine.etcd_failure.lock().expect("a panic ends the process").take();
             next_step =
                 Instant::now() + if keeper.is_alert { RESTING_INTERVAL / 10 } else { RESTING_INTERVAL };
         }
