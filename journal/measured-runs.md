@@ -516,3 +516,31 @@ The present design bears with a late machine for longer, so expect less where on
 | One pauses for 200 ms of each second | 95% |
 | The sequencer is 60 ms late | 94% |
 | Three are 60 ms late | 96% |
+
+## Figures that the manual had before those of 3f631199
+
+On one machine, without TLS:
+
+This is `farline bench moves`, in six runs of each commit in turn. Each cell has the median and the range.
+
+| Route | Commit | Millions of moves a second | CPU-µs a move | Slowest 1% of moves, ms |
+| --- | --- | --- | --- | --- |
+| The default | `461683e6` | 3.19 (2.65 to 3.43) | 7.7 (7.2 to 9.1) | 10.1 (9.7 to 11.7) |
+| The default | `b1e808a7` | 3.13 (2.40 to 3.17) | 7.9 (7.7 to 9.6) | 12.8 (12.1 to 18.7) |
+| `FARLINE_ROUTE=shared` | `461683e6` | 1.77 (1.61 to 1.87) | 11.2 (10.5 to 11.9) | 18.1 (17.0 to 23.1) |
+| `FARLINE_ROUTE=shared` | `b1e808a7` | 1.54 (1.38 to 1.65) | 10.7 (9.8 to 12.0) | 24.8 (22.5 to 28.6) |
+
+On 64 machines, without TLS, and with members that could lag:
+
+**The run at that size missed it.** An update waits for the slowest machine that its batch is posted to, and there that took 96 ms on average. The median machine lost 13% of its time to its host, and the worst two about 60%.
+The smaller runs were on other machines. The worst of those lost 72% in the slower run and 48% in the quicker. Both were [trial builds](sixty-four.md) from between `a7a3bf1d` and `73a35339`.
+
+| Records | Window | Commit | Seconds | Moves a second | Records read a second | Move p50 / p99, ms | Read p50 / p99, ms | Bytes a move |
+| --: | --: | --- | --: | --: | --: | --- | --- | --: |
+| 2,000 M | 2,048 | `a78bf5e7` | 390 | 4.61 M | 32.5 M | 146 / 461 | 36 / 174 | 762 |
+| 128 M | 2,048 | a trial | 14 | 3.94 M | 30.2 M | 170 / 442 | 45 / 180 | 771 |
+| 128 M | 2,048 | a later trial | 14 | 7.28 M | 55.7 M | 85 / 166 | 36 / 97 | 678 |
+
+On the last row's machines, `bounded` made 2.92 M moves a second, with the slowest 1% at 889 ms.
+
+The first row made 4.75 M moves a second in its first 300 s. Then the sequencer's machine and another were destroyed. A node took 11.6 GiB, of which 11.2 are slots, and loading the table took under four minutes.
