@@ -123,6 +123,8 @@ trap 'is_cancelled=true' TERM INT HUP QUIT
 command=$!
 steps+=("$command")
 while is_running $command && ! $is_cancelled && ! is_time_up; do sleep 0.2 || true; done
+# A terminal's signals would also end the small programs that this script runs.
+trap '' INT HUP QUIT
 ! is_running $command || echo "farline.sbatch: the job is about to end, so updates are refused from now on" >&2 || true
 
 # Somebody else may have stopped the cluster. Only a supervisor's word shows that, since steps also end in other ways.
