@@ -7,6 +7,7 @@ import re
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from decimal import Decimal
 from itertools import pairwise
 
 import networkx
@@ -272,8 +273,7 @@ def assert_exact(frame, summary, folder):
     assert summary["modularity"] == pytest.approx(expected, abs=1e-9)
 
 
-def assert_exact_or_advised(farline, tmp_path, chance, writer, frame, heeded=None):
-    """The advice of a warning with the words `heeded` is followed like that of a refusal."""
+def assert_exact_or_advised(farline, tmp_path, chance, writer, frame):
     folder = tmp_path / "graph"
     folder.mkdir()
     written, paths = write_parts(chance, writer, frame, folder)
@@ -282,10 +282,9 @@ def assert_exact_or_advised(farline, tmp_path, chance, writer, frame, heeded=Non
         ends = cluster_shares(farline, shares, options)
         said = "".join(end.stderr for end in ends)
         print(writer.__name__, options, [path.read_bytes()[:80] for path in paths], said)
-        is_warned = heeded is not None and heeded in said
-        if not any(end.returncode for end in ends) and not is_warned:
+        if not any(end.returncode for end in ends):
             break
-        assert is_warned or {end.returncode for end in ends} == {1}
+        assert {end.returncode for end in ends} == {1}
         assert str(folder) in said and not written.is_plain
         if written.flaw:
             assert written.flaw in said
@@ -314,7 +313,7 @@ def test_an_index_of_vertices_with_one_neighbour_each_is_never_left_out_in_silen
     rows = [(*pair, chance.randint(1, 4)) for pair in pairs for _ in range(repeats)]
     frame = pd.DataFrame(rows, columns=["source", "target", "weight"])
     writer = pandas_with_an_end_for_index
-    assert_exact_or_advised(farline, tmp_path, chance, writer, frame, "index is left out")
+    assert_exact_or_advised(farline, tmp_path, chance, writer, frame)
 
 
 @pytest.mark.parametrize("seed", SEEDS[::8])
@@ -325,7 +324,7 @@ def test_any_titles_in_a_comment_are_obeyed_or_refused_with_advice(farline, tmp_
 
 
 @pytest.mark.parametrize("seed", SEEDS[::6])
-def test_an_index_that_names_rows_needs_no_option_under_any_titles(farline, tmp_path, seed):
+def test_an_index_that_names_rows_needs_no_option_under_titles_of_both_ends(farline, tmp_path, seed):
     chance = random.Random(seed)
     count, is_bipartite = chance.choice([60, 3000]), chance.random() < 0.4
     pairs = [
@@ -388,3 +387,17 @@ def test_a_range_that_is_no_column_is_not_left_out_beside_one_end_and_a_weight(f
     assert "do not show which columns" in farline("louvain", "graph", "--workers", 1).stderr
     pd.DataFrame({"user": [1, 1, 5], "item": [7, 8, 7]}).to_parquet(tmp_path / "graph")
     assert "read 3 edges" in farline("louvain", "graph", "--workers", 1).stderr
+
+
+@pytest.mark.parametrize("precision", [9, 18, 38])
+def test_whole_decimals_in_parquet_are_ids(farline, tmp_path, precision):
+    frame = pd.DataFrame({"source": [1, 2, 3, 3], "target": [2, 3, 1, 4], "weight": [1.5, 2, 1, 0.25]})
+    scales = {"source": 0, "target": 0, "weight": 2}
+    columns = {
+        title: pa.array(map(Decimal, frame[title].tolist()), pa.decimal128(precision, scale))
+        for title, scale in scales.items()
+    }
+    pyarrow.parquet.write_table(pa.table(columns), tmp_path / "graph", store_decimal_as_integer=True)
+    (end,) = cluster_shares(farline, ["graph"], ["--workers", 1])
+    assert end.returncode == 0, end.stderr
+    assert_exact(frame, json.loads(end.stdout), tmp_path)

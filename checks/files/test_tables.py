@@ -9,6 +9,7 @@ import os
 import random
 import re
 from dataclasses import dataclass, field
+from decimal import Decimal
 
 import numpy as np
 import pandas as pd
@@ -137,7 +138,7 @@ def write(draw, table, folder):
         cuts = [0, *sorted(draw.chance.choices(range(len(frame)), k=draw.one_of(1, 2, 11))), len(frame)]
         counted = ["part-{0}", "part.{0:05}", "{0:08x}", "2024-{0}-28"]
         # A year of twelve parts, which begins in July.
-        months = ["{3:02}", "sales_{3}"] * 2 * (len(cuts) == 13)
+        months = ["{3:02}", "month_{3}"] * 2 * (len(cuts) == 13)
         pattern = draw.one_of(*counted, "joined-{1}", "{2:032x}-0", *months)
         draw.causes |= set() if pattern in counted else {UNCOUNTED, OUT_OF_ORDER}
         for number in range(len(cuts) - 1):
@@ -186,3 +187,16 @@ def test_a_folder_must_have_just_the_parts_that_its_summary_lists(farline, tmp_p
         (tmp_path / name).unlink()
     assert "lacks the part 1.parquet" in farline("load", "listed", tmp_path, "--by-id").stderr
     assert farline("export", "listed", "-").stdout.split() == ["label", "10", "11", "12", "13"]
+
+
+def test_whole_decimals_fill_a_field_of_integers(farline, tmp_path):
+    def load(*values):
+        column = pa.array([None if it is None else Decimal(it) for it in values], pa.decimal128(38, 0))
+        pyarrow.parquet.write_table(pa.table({"n": column}), tmp_path / "in.parquet")
+        return farline("load", "decimals", "in.parquet")
+
+    assert farline("table", "create", "decimals", "--records", 2, "n:u64").returncode == 0
+    assert load(7, 2**64 - 1).returncode == 0
+    for flawed in [2**64, -1, None]:
+        assert "row 1" in load(8, flawed).stderr
+    assert farline("get", "decimals", 0, 1).stdout == f"0: n=7\n1: n={2**64 - 1}\n"

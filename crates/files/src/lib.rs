@@ -7,12 +7,13 @@
 //! | `bookkeeping` | what the folder's other entries say of them |
 //! | `gzip`, `lines` | from a file's bytes to numbered lines |
 //! | `fields` | from a line to its fields |
-//! | `numbers` | the ways in which programs spell a number, and whether it is exactly an integer |
+//! | `numbers`, `decimal` | the ways in which programs spell a number, and whether it is exactly an integer |
 //! | `npy` | the header of a NumPy file |
 //! | `row_names` | the column that pandas and R put before the others, and the index in Parquet's metadata |
 
 mod bookkeeping;
 mod calendar;
+mod decimal;
 mod fields;
 mod gzip;
 mod lines;
@@ -22,6 +23,7 @@ mod order;
 mod parts;
 mod row_names;
 
+pub use decimal::Decimal;
 pub use fields::{BadQuote, Row, Separator, Splitter};
 pub use gzip::{is_gzip, is_named_so as is_named_as_gzip, unpacked};
 pub use lines::{LINE_BYTES_MAX, Line, Lines};

@@ -52,6 +52,10 @@ pub fn kind_of(column: &ColumnDescriptor) -> Option<Type> {
     })
 }
 
+fn is_whole_decimal(column: &ColumnDescriptor) -> bool {
+    column.converted_type() == ConvertedType::DECIMAL && column.type_scale() == 0
+}
+
 pub fn read(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -> Result<()> {
     let mut input = BufReader::new(file);
     // Parquet is read from its end.
@@ -97,6 +101,7 @@ fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<Ind
     let mut roles = Roles::of(wanted, &titles)?;
     for (position, column) in &roles.fields {
         match found.get(*position) {
+            Some(found) if is_whole_decimal(found) => column.expect(Some(Type::I64), "")?,
             Some(found) => {
                 let meaning =
                     found.logical_type_ref().map_or(String::new(), |logical| format!(" ({logical:?})"));
@@ -142,10 +147,21 @@ fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -
             let count = step.min(rows - first);
             piece.resize(count * row_bytes, 0);
             for (source, (position, Column { name, kind, range })) in field_sources.iter_mut().zip(&fields) {
-                let cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
+                let mut cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
                 let kinds =
                     (found.get(*position).and_then(|found| kind_of(found)).unwrap_or(Type::I64), *kind);
                 match source {
+                    Some(source) if is_whole_decimal(&found[*position]) => {
+                        parquet_cells::read(source, &found[*position], count, &mut |at, cell| match (
+                            cell,
+                            cells.next(),
+                        ) {
+                            (Cell::Integer(value), Some(cell)) => {
+                                narrow(value, *kind, cell).with_context(|| format!("row {}", first + at))
+                            }
+                            _ => bail!("row {} has a null, or too many digits", first + at),
+                        })
+                    }
                     Some(ColumnReader::Int32ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::Int64ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::FloatColumnReader(source)) => fill(source, kinds, first, cells),

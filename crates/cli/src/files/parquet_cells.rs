@@ -1,7 +1,7 @@
 //! The values of a Parquet column that says which record a row is. It may have any type, and nulls.
 
 use anyhow::{Context, Result, ensure};
-use farline_files::Number;
+use farline_files::{Decimal, Number};
 use parquet::basic::{ConvertedType, LogicalType};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{AsBytes, DataType};
@@ -68,14 +68,6 @@ fn of_bytes(bytes: &[u8], scale: Option<i32>) -> Cell<'_> {
     scale.map_or_else(|| Cell::text(bytes), |scale| decimal(bytes, scale))
 }
 
-/// From a big-endian integer, of whose digits the last `scale` are a fraction.
 fn decimal(bytes: &[u8], scale: i32) -> Cell<'static> {
-    let sign = if bytes.first().is_some_and(|&byte| byte >= 0x80) { -1 } else { 0 };
-    let digits =
-        bytes.iter().try_fold(sign, |sum: i128, &byte| Some(sum.checked_mul(256)? + i128::from(byte)));
-    match digits.zip(u32::try_from(scale).ok().and_then(|scale| 10i128.checked_pow(scale))) {
-        Some((digits, one)) if digits % one == 0 => Cell::Integer(digits / one),
-        Some(_) => Cell::Other,
-        None => Cell::ODD_TYPE,
-    }
+    Decimal::new(bytes, scale).map_or(Cell::ODD_TYPE, |it| it.whole().map_or(Cell::Other, Cell::Integer))
 }

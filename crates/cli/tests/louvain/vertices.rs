@@ -152,10 +152,9 @@ fn input_that_asks_for_too_much_is_refused_at_once_in_little_memory() {
 }
 
 #[test]
-#[ignore = "a known issue: the file is also an ordinary list of another graph"]
 fn the_header_that_pandas_gives_to_columns_with_no_names_is_no_edge() {
     let scene = Scene::new();
     scene.write("graph", "0,1\n0,2\n1,2\n");
-    let printed = scene.start("louvain graph --workers 1").wait_with_output().unwrap().stdout;
-    assert!(!String::from_utf8_lossy(&printed).contains("3 edges"));
+    super::fail(scene.start("louvain graph --workers 1"), "--header");
+    assert!(super::succeed(scene.start("louvain graph --workers 1 --header")).contains("2 edges"));
 }

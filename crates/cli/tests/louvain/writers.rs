@@ -37,12 +37,15 @@ fn every_program_gives_the_same_graph() {
 fn a_doubtful_file_is_refused_and_the_advice_reads_it_rightly() {
     let scene = Scene::new();
     let doubtful = Path::new(SAMPLES).join("doubtful");
-    for (name, advice) in
-        [("plain-pandas-nohead.csv", "--columns 2,3"), ("plain-pandas-unnamed-noindex.csv", "--header")]
-    {
+    for (name, advice) in [
+        ("plain-pandas-nohead.csv", &["--columns 2,3", "--no-header"][..]),
+        ("plain-pandas-unnamed-noindex.csv", &["--header"]),
+    ] {
         fs::copy(doubtful.join(name), scene.sandbox.path("graph")).unwrap();
-        fail(scene.start("louvain graph"), advice);
-        assert_bowtie(&scene, &doubtful.join(name), advice);
+        for given in 0..advice.len() {
+            fail(scene.start(format!("louvain graph {}", advice[..given].join(" ")).trim()), advice[given]);
+        }
+        assert_bowtie(&scene, &doubtful.join(name), &advice.join(" "));
     }
     fs::copy(doubtful.join("weighted-igraph.lgl"), scene.sandbox.path("graph")).unwrap();
     fail(scene.start("louvain graph"), "LGL");

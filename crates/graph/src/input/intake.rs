@@ -135,13 +135,14 @@ fn take(crew: &mut Crew, parts: usize, rounds: &[Option<Task>], room: u32) -> Re
 /// Every worker comes to the same description, from the samples of all the files of all the parts.
 fn describe(crew: &mut Crew, rounds: &[Option<Task>]) -> Result<Option<Description>> {
     let tasks = || rounds.iter().flatten();
-    let told = |layout: &Layout| (layout.separator, layout.columns, layout.has_literal_names);
+    let told =
+        |layout: &Layout| (layout.separator, layout.columns, layout.comments, layout.has_literal_names);
     let layout = tasks().next().map(|task| task.listing.files.layout).unwrap_or_default();
     let first = crew.reduce(told(&layout), |first, _| first)?;
     let samples = tasks().try_fold(Samples::default(), |samples, task| {
         ensure!(
             told(&task.listing.files.layout) == first,
-            "{}: all the parts need the same --separator, --columns and --literal-names",
+            "{}: all the parts need the same --separator, --columns, --comments and --literal-names",
             task.listing.files.name().display()
         );
         let more = super::sample(&task.listing, task.turns(crew), &|| Ok(crew.group.check()?))?;

@@ -79,7 +79,7 @@ pub fn read(lines: &mut Lines, rows: &mut Rows) -> Result<()> {
 /// Goes to the next line that is no comment, if there is one.
 fn advance_to_row(lines: &mut Lines) -> Result<bool> {
     while lines.advance()? {
-        if !remarks::is_comment(lines.line().text) {
+        if !remarks::is_comment(lines.line().text, true) {
             return Ok(true);
         }
         refuse_late_banner(lines)?;
@@ -97,7 +97,7 @@ pub fn refuse_late_banner(lines: &Lines) -> Result<()> {
 }
 
 fn split<'a>(splitter: &'a mut Splitter, text: &[u8]) -> Result<&'a Row> {
-    Ok(splitter.split(remarks::strip(text, Separator::Space).0)?)
+    Ok(splitter.split(remarks::strip(text, Separator::Space, true).0)?)
 }
 
 fn parse_banner(line: &[u8]) -> Result<Kind> {

@@ -74,20 +74,58 @@ use sample::{Sample, Samples};
 
 /// Raise it when a release reads any file as another graph than the last did, or refuses it. A run that was begun under
 /// other rules then reads its files again before it goes on.
-pub const RULES: u32 = 2;
+pub const RULES: u32 = 3;
 
 /// What the user has said about an edge list. The rest is found out from the file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredLayout", into = "StoredLayout")]
 pub struct Layout {
     /// Whether the first line, comments aside, is to be skipped.
     pub header: Option<bool>,
+    /// Whether `#` and `%` always begin a comment, or never do. Otherwise a comment that could be a row is refused.
+    pub comments: Option<bool>,
     /// The only character that separates fields.
     pub separator: Option<Separator>,
     /// The columns to read. Others are then allowed.
     pub columns: Option<Columns>,
     /// Whether a name is taken even if it looks like something else. A run's state keeps it, so it is no part of a digest.
-    #[serde(skip)]
     pub has_literal_names: bool,
+}
+
+/// A layout as a run's tables and digests have it.
+#[derive(Serialize, Deserialize)]
+struct StoredLayout(Told, Option<Separator>, Option<Columns>);
+
+/// The first two have the bytes of an `Option<bool>`.
+#[derive(Serialize, Deserialize)]
+enum Told {
+    Nothing,
+    Header(bool),
+    Comments { header: Option<bool>, comments: bool },
+}
+
+impl From<Layout> for StoredLayout {
+    fn from(Layout { header, comments, separator, columns, .. }: Layout) -> Self {
+        let plain = header.map_or(Told::Nothing, Told::Header);
+        Self(comments.map_or(plain, |comments| Told::Comments { header, comments }), separator, columns)
+    }
+}
+
+impl From<StoredLayout> for Layout {
+    fn from(StoredLayout(told, separator, columns): StoredLayout) -> Self {
+        let (header, comments) = match told {
+            Told::Nothing => (None, None),
+            Told::Header(header) => (Some(header), None),
+            Told::Comments { header, comments } => (header, Some(comments)),
+        };
+        Self { header, comments, separator, columns, has_literal_names: false }
+    }
+}
+
+impl Layout {
+    fn has_comments(self) -> bool {
+        self.comments != Some(false)
+    }
 }
 
 /// Where an edge's ends and its weight are in a row. As text, `2,3` or `2,3,5`, counted from one.
@@ -209,10 +247,11 @@ fn pass_comments(lines: &mut Lines, layout: Layout, mut take: impl FnMut(Line)) 
             return Ok(Beginning::Matrix);
         }
         // With --header, the user has said what to do with the first row.
-        if !line.text.is_empty() && (remarks::is_comment(line.text) || layout.header != Some(true)) {
+        let is_comment = remarks::is_comment(line.text, layout.has_comments());
+        if !line.text.is_empty() && (is_comment || layout.header != Some(true)) {
             foreign::refuse_text(line.text).with_context(|| lines.place())?;
         }
-        if !remarks::is_comment(line.text) {
+        if !is_comment {
             return Ok(Beginning::Row);
         }
         take(line);

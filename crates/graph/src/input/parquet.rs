@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use farline_files::{IndexLevel, pandas_index};
+use farline_files::{Decimal, IndexLevel, pandas_index};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
@@ -25,9 +25,11 @@ enum Kind {
     Number,
     Unsigned,
     Text,
+    /// With so many digits after the point.
+    Decimal(i32),
 }
 
-/// Dates, decimals, lists and their like have none.
+/// Dates, lists and their like have none.
 fn kind(column: &ColumnDescriptor) -> Option<Kind> {
     use ConvertedType::{ENUM, INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64, UTF8};
     let is_plain = matches!(
@@ -35,7 +37,9 @@ fn kind(column: &ColumnDescriptor) -> Option<Kind> {
         None | Some(LogicalType::Integer(_) | LogicalType::String | LogicalType::Enum)
     );
     match (column.physical_type(), column.converted_type()) {
-        _ if !is_plain || column.max_rep_level() > 0 => None,
+        _ if column.max_rep_level() > 0 => None,
+        (_, ConvertedType::DECIMAL) => Some(Kind::Decimal(column.type_scale())),
+        _ if !is_plain => None,
         (_, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Some(Kind::Unsigned),
         (Type::INT32 | Type::INT64 | Type::FLOAT | Type::DOUBLE, NONE | INT_8 | INT_16 | INT_32 | INT_64) => {
             Some(Kind::Number)
@@ -56,10 +60,7 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
     let reader = SerializedFileReader::new(file).context("it is cut short or damaged")?;
     let (all, turns) = (reader.metadata().file_metadata().schema_descr().columns(), rows.turns);
     let titles = Vec::from_iter(all.iter().map(|column| column.path().string()));
-    let holds_numbers = |at: usize| {
-        kind(&all[at]).is_some_and(|kind| kind != Kind::Text)
-            || all[at].converted_type() == ConvertedType::DECIMAL
-    };
+    let holds_numbers = |at: usize| kind(&all[at]).is_some_and(|kind| kind != Kind::Text);
     // An untitled range is judged as the column that it would be in text.
     let (mut with_range, mut range) = (titles.clone(), Values::default());
     for level in pandas_index(reader.metadata().file_metadata())? {
@@ -85,8 +86,7 @@ fn read_groups(file: File, name: &Path, layout: Layout, rows: &mut Rows, check: 
         intake.refuse_gaps(ends, |name| matches!(name, b"nan" | b"None" | b"<NA>"));
     }
     let kind_of = |&at: &usize| {
-        kind(&all[at])
-            .with_context(|| format!("the column {:?} holds neither integers, floats nor text", titles[at]))
+        kind(&all[at]).with_context(|| format!("the column {:?} holds neither numbers nor text", titles[at]))
     };
     let kinds = chosen.iter().map(kind_of).collect::<Result<Vec<_>>>()?;
 
@@ -139,6 +139,26 @@ fn next_cells<'a>(
     count: usize,
     texts: &'a mut Vec<ByteArray>,
 ) -> Result<Vec<Cell<'a>>> {
+    if let Kind::Decimal(scale) = kind {
+        let cell = |bytes: &[u8]| {
+            Decimal::new(bytes, scale).map(Cell::Decimal).context("a decimal has over 38 digits")
+        };
+        return match source {
+            ColumnReader::Int32ColumnReader(source) => {
+                next(source, count)?.map(|it| cell(&it.to_be_bytes())).collect()
+            }
+            ColumnReader::Int64ColumnReader(source) => {
+                next(source, count)?.map(|it| cell(&it.to_be_bytes())).collect()
+            }
+            ColumnReader::ByteArrayColumnReader(source) => {
+                next(source, count)?.map(|it| cell(it.data())).collect()
+            }
+            ColumnReader::FixedLenByteArrayColumnReader(source) => {
+                next(source, count)?.map(|it| cell(it.data())).collect()
+            }
+            _ => bail!("it is not of the type that the footer gives"),
+        };
+    }
     let integer = |signed, unsigned| {
         if kind == Kind::Unsigned { Cell::Unsigned(unsigned) } else { Cell::Signed(signed) }
     };

@@ -37,7 +37,7 @@ impl Parser {
     pub fn for_rows_like(sample: &Sample, dialect: Dialect) -> Self {
         let mut this = Self::new(dialect);
         if this.without_tabs.is_some() {
-            let reading = Reading::new(&sample.lines, Separator::Tab);
+            let reading = Reading::new(sample, Separator::Tab);
             let names = reading.body(None).into_iter().flat_map(|row| [row.get(0), row.get(1)]);
             this.known_names = names.map(<[u8]>::to_vec).collect();
         }
@@ -69,12 +69,13 @@ impl Parser {
             _ => (&mut self.splitter, dialect.separator),
         };
         let needs_a_look = line.iter().fold(false, |found, &byte| found | self.suspects[usize::from(byte)]);
-        let (text, attributes) = match needs_a_look.then(|| remarks::strip(line, separator)) {
-            Some((text, attributes)) if attributes.is_none() || dialect.may_have_attributes => {
-                (text, attributes)
-            }
-            _ => (line, None),
-        };
+        let (text, attributes) =
+            match needs_a_look.then(|| remarks::strip(line, separator, dialect.has_comments)) {
+                Some((text, attributes)) if attributes.is_none() || dialect.may_have_attributes => {
+                    (text, attributes)
+                }
+                _ => (line, None),
+            };
         let row = splitter.split(text)?;
         if row.filled_width() == 0 {
             return Ok(None);
@@ -116,8 +117,8 @@ impl Parser {
             refuse_doubtful_spaces(text)?;
         }
         if needs_a_look {
-            check_name(ends[0], row.is_quoted(from), are_blanks_assumed)?;
-            check_name(ends[1], row.is_quoted(to), are_blanks_assumed)?;
+            check_name(ends[0], row.is_quoted(from), are_blanks_assumed, dialect.has_comments)?;
+            check_name(ends[1], row.is_quoted(to), are_blanks_assumed, dialect.has_comments)?;
         }
         let word = match (dialect.columns.weight, attributes) {
             (None, _) => None,
@@ -163,7 +164,7 @@ fn refuse_doubtful_spaces(text: &[u8]) -> Result<()> {
 }
 
 /// At the start of a line `#rust` would be a comment, so a graph that had such a vertex would lose edges unseen.
-fn check_name(name: &[u8], is_quoted: bool, are_blanks_assumed: bool) -> Result<()> {
+fn check_name(name: &[u8], is_quoted: bool, are_blanks_assumed: bool, has_comments: bool) -> Result<()> {
     for (at, &byte) in name.iter().enumerate() {
         match byte {
             b'\n' | b'\r' => {
@@ -174,8 +175,9 @@ fn check_name(name: &[u8], is_quoted: bool, are_blanks_assumed: bool) -> Result<
             b',' if are_blanks_assumed => return separator::refuse(Separator::Space, Separator::Comma),
             b';' if are_blanks_assumed => return separator::refuse(Separator::Space, Separator::Semicolon),
             _ => ensure!(
-                !remarks::is_comment_mark(byte) || (at > 0 && !name[at - 1].is_ascii_whitespace()),
-                "the name {} looks like a comment; put it in double quotes wherever it occurs, or a comment on a line of its own",
+                !(has_comments && remarks::is_comment_mark(byte))
+                    || (at > 0 && !name[at - 1].is_ascii_whitespace()),
+                "the name {} looks like a comment; give --no-comments if the file has none, or else put it in double quotes wherever it occurs",
                 quote(name)
             ),
         }
@@ -211,7 +213,9 @@ fn explain_shape(dialect: &Dialect, row: &Row, has_attributes: bool, fits: bool)
         (_, 3..) => {
             anyhow!("expected two vertices and perhaps a weight ({fields}); {}", advise(dialect, row))
         }
-        _ => anyhow!("expected two vertices ({fields}); a line that is no edge must begin with `# `"),
+        _ => anyhow!(
+            "expected two vertices ({fields}); a line that is no edge must begin with `# `, and names that begin with # or % need --no-comments"
+        ),
     }
 }
 

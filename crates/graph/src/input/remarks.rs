@@ -9,15 +9,15 @@ pub fn is_comment_mark(byte: u8) -> bool {
 
 /// A blank line counts as one.
 #[inline]
-pub fn is_comment(text: &[u8]) -> bool {
-    text.trim_ascii_start().first().is_none_or(|&byte| is_comment_mark(byte))
+pub fn is_comment(text: &[u8], has_comments: bool) -> bool {
+    text.trim_ascii_start().first().is_none_or(|&byte| has_comments && is_comment_mark(byte))
 }
 
 /// A row's fields, and its dictionary if it has one.
 ///
 /// Where names may hold blanks, `flat #5` may be one, so there a comment is known only after a number or a quote.
 #[inline]
-pub fn strip(text: &[u8], separator: Separator) -> (&[u8], Option<&[u8]>) {
+pub fn strip(text: &[u8], separator: Separator, has_comments: bool) -> (&[u8], Option<&[u8]>) {
     let (mut is_quoted, mut seen) = (false, 0);
     for at in memchr::memchr3_iter(b'#', b'%', b'{', text).filter(|&at| at > 0) {
         is_quoted ^= text[seen..at].iter().filter(|&&byte| byte == b'"').count() % 2 == 1;
@@ -31,6 +31,7 @@ pub fn strip(text: &[u8], separator: Separator) -> (&[u8], Option<&[u8]>) {
             return (before.strip_suffix(&[separator.byte()]).unwrap_or(before), Some(rest));
         }
         if follows_blank
+            && has_comments
             && is_comment_mark(rest[0])
             && (separator == Separator::Space || ends_a_row(before, rest, separator))
         {
@@ -65,7 +66,7 @@ pub fn weight(dictionary: &[u8]) -> Result<Option<&[u8]>> {
                 }
                 start = at + 1;
                 if byte == b'}' {
-                    let whole = is_comment(&dictionary[start..]).then_some(weight.map(bare));
+                    let whole = is_comment(&dictionary[start..], true).then_some(weight.map(bare));
                     return whole
                         .with_context(|| format!("text follows the attributes in {}", quote(dictionary)));
                 }

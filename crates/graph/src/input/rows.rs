@@ -52,16 +52,12 @@ impl Rows {
         let (fewest, most) = counts.widths.unwrap_or((width, width));
         counts.widths = Some((fewest.min(width), most.max(width)));
         counts.fields += width as u64;
-        if edge.weight.is_some() && !edge.has_attributes {
-            counts.has_integer_weight =
-                counts.has_integer_weight || edge.row.get(2).iter().all(u8::is_ascii_digit);
-            if counts.weighted < WIDE_ROWS_MAX {
-                counts.wide.push(WideRow {
-                    place: place(),
-                    middle: edge.ends[1].to_vec(),
-                    last: edge.row.get(2).to_vec(),
-                });
-            }
+        if edge.weight.is_some() && !edge.has_attributes && counts.weighted < WIDE_ROWS_MAX {
+            counts.wide.push(WideRow {
+                place: place(),
+                middle: edge.ends[1].to_vec(),
+                last: edge.row.get(2).to_vec(),
+            });
         }
         counts.count(edge.weight, place);
         self.list.push(edge.ends, edge.weight.unwrap_or(1.0))

@@ -1,11 +1,11 @@
 //! The first lines of edge lists, and the choice of those from which a whole input is described.
 
 use anyhow::Result;
-use farline_files::Lines;
+use farline_files::{Lines, Splitter, is_number};
 use serde::{Deserialize, Serialize};
 
 use super::separator::{self, Reading};
-use super::{Layout, foreign, header};
+use super::{Layout, comments, foreign, header};
 
 /// A sample that has less than both of these is all of its file.
 pub const LINES_MAX: usize = 1000;
@@ -20,6 +20,9 @@ pub struct Sample {
     part: usize,
     /// What the user has said of this file's first row.
     pub header: Option<bool>,
+    pub has_comments: bool,
+    /// Whether `--header` means the line just above that row, though it begins as a comment does.
+    pub has_commented_header: bool,
     /// The comments above that row, as [`remember`] keeps them.
     pub comment: Vec<u8>,
     /// With their numbers.
@@ -36,12 +39,30 @@ pub fn remember(comments: &mut Vec<u8>, line: &[u8]) {
 impl Sample {
     /// `lines` is at the first row, and stays there.
     pub fn take(lines: &mut Lines, comment: &[u8], layout: Layout) -> Result<Self> {
-        Ok(Self {
+        let mut this = Self {
             file: lines.line().path.display().to_string(),
             part: 0,
             header: layout.header,
+            has_comments: layout.has_comments(),
+            has_commented_header: false,
             comment: comment.to_vec(),
             lines: lines.ahead()?.iter().map(|line| (line.number, line.text.to_vec())).collect(),
+        };
+        if (layout.header, layout.comments) == (Some(true), None) && this.follows_marked_titles(layout) {
+            (this.header, this.has_commented_header) = (None, true);
+        }
+        Ok(this)
+    }
+
+    /// Whether a line such as `#Drug Gene` is just above rows of names, whose first does not have the titles itself.
+    fn follows_marked_titles(&self, layout: Layout) -> bool {
+        let last = self.comment.rsplit(|&byte| byte == b'\n').nth(1).unwrap_or_default();
+        self.split(layout).is_ok_and(|reading| {
+            let (mut splitter, first) = (Splitter::new(reading.separator), &reading.rows[0]);
+            !comments::has_blank(last)
+                && splitter.split(last).is_ok_and(|row| row.width() == first.width())
+                && !first.filled().all(is_number)
+                && header::find(&reading).is_none()
         })
     }
 
@@ -64,7 +85,7 @@ impl Sample {
 
     /// Its rows, by the separator that the user has given or that they show.
     pub fn split(&self, layout: Layout) -> Result<Reading<'_>> {
-        layout.separator.map_or_else(|| separator::find(&self.lines), |it| Ok(Reading::new(&self.lines, it)))
+        layout.separator.map_or_else(|| separator::find(self), |it| Ok(Reading::new(self, it)))
     }
 
     /// How many rows it has below titles, if it surely has those.

@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 use farline_files::{BadQuote, Row, Separator, Splitter, is_number};
 
 use super::remarks;
+use super::sample::Sample;
 
 /// The rows in some lines, as one separator splits them. One that it cannot split has no fields.
 pub struct Reading<'a> {
@@ -15,11 +16,12 @@ pub struct Reading<'a> {
 
 impl<'a> Reading<'a> {
     /// The first of the lines is no comment.
-    pub fn new(lines: &'a [(u64, Vec<u8>)], separator: Separator) -> Self {
+    pub fn new(Sample { lines, has_comments, .. }: &'a Sample, separator: Separator) -> Self {
         let (mut splitter, mut rest) = (Splitter::new(separator), lines.iter());
-        let mut split = |text: &[u8]| splitter.split(remarks::strip(text, separator).0).cloned();
+        let mut split =
+            |text: &[u8]| splitter.split(remarks::strip(text, separator, *has_comments).0).cloned();
         let mut this = Self { separator, rows: Vec::new(), lines: Vec::new() };
-        while let Some((number, first)) = rest.find(|(_, text)| !remarks::is_comment(text)) {
+        while let Some((number, first)) = rest.find(|(_, text)| !remarks::is_comment(text, *has_comments)) {
             let (mut text, mut row) = (first.clone(), split(first));
             while let Err(BadQuote::Open) = row
                 && let Some((_, more)) = rest.next()
@@ -41,7 +43,7 @@ impl<'a> Reading<'a> {
 
     /// Whether the first row ends in NetworkX's attributes.
     pub fn has_attributes(&self) -> bool {
-        remarks::strip(self.lines[0].1, self.separator).1.is_some()
+        remarks::strip(self.lines[0].1, self.separator, true).1.is_some()
     }
 
     /// Where the first row with several fields is.
@@ -85,9 +87,9 @@ impl<'a> Reading<'a> {
     }
 }
 
-pub fn find(lines: &[(u64, Vec<u8>)]) -> Result<Reading<'_>> {
+pub fn find(sample: &Sample) -> Result<Reading<'_>> {
     let [tabs, semicolons, pipes, commas, blanks] =
-        Separator::ALL.map(|separator| Reading::new(lines, separator));
+        Separator::ALL.map(|separator| Reading::new(sample, separator));
     let mut marks =
         Vec::from_iter([tabs, semicolons, pipes, commas].into_iter().filter(Reading::splits_most));
     if marks.iter().any(Reading::is_even) {

@@ -31,8 +31,6 @@ pub struct Findings {
     pub rounded: Option<Vec<u8>>,
     /// A few for each name that may be a title.
     neighbours: BTreeMap<Vec<u8>, NameSet>,
-    /// The first rows that may be from pandas, and come again.
-    pub repeated: BTreeSet<[Vec<u8>; 2]>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -48,7 +46,7 @@ impl Survey {
         let ends = files.first_rows.iter().map(|it| &it.ends).chain(files.headers.iter().map(|it| &it.1));
         let mut asked = HashSet::from_iter(ends.flatten().chain(&titles).map(Vec::as_slice));
         asked.extend(doubts.rows.wide.iter().flat_map(|row| row.readings().flatten()));
-        let mut findings = batches.iter().map(|batch| Findings::of(batch, doubts, &asked, &titles));
+        let mut findings = batches.iter().map(|batch| Findings::of(batch, &asked, &titles));
         let first_rows = findings.next_back().unwrap_or_default();
         Self { first_rows, rest: findings.fold(Findings::default(), Findings::merge) }
     }
@@ -73,7 +71,7 @@ fn widen(one: Option<(u64, u64)>, other: Option<(u64, u64)>) -> Option<(u64, u64
 }
 
 impl Findings {
-    fn of(batch: &Batch, doubts: &Doubts, asked: &HashSet<&[u8]>, titles: &[Vec<u8>]) -> Self {
+    fn of(batch: &Batch, asked: &HashSet<&[u8]>, titles: &[Vec<u8>]) -> Self {
         let (mut this, mut places) = (Self::default(), HashMap::default());
         for (name, place) in batch.names.iter().zip(0u32..) {
             let id = parse_word::<u64>(name);
@@ -106,13 +104,6 @@ impl Findings {
             }
         }
         this.neighbours.extend(watched.iter().map(|&place| batch.names.get(place).to_vec()).zip(around));
-        for first in doubts.files.first_rows.iter().filter(|first| first.may_be_from_pandas) {
-            if let [Some(from), Some(to)] = first.ends.each_ref().map(place_of)
-                && batch.edges().any(|edge| (edge.from, edge.to) == (from, to))
-            {
-                this.repeated.insert(first.ends.clone());
-            }
-        }
         this
     }
 
@@ -127,7 +118,6 @@ impl Findings {
             let own = self.neighbours.entry(name).or_default();
             theirs.iter().for_each(|neighbour| add_example(own, neighbour));
         }
-        self.repeated.extend(other.repeated);
         self
     }
 

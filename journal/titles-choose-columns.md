@@ -1,0 +1,36 @@
+# Titles and options choose a graph's columns
+
+## The problem
+
+The readers judged an untitled column, a comment of three words and a first line `0,1` by the values below them. Each rule had a counter-example, and five files
+were misread with no word or with only a warning: `,a,b` with vertices for an index, `,nearest,calls`, `# cost user item`, `# tag,2`, and pandas' header `0,1`.
+Meanwhile ordinary files drew warnings or refusals (bugs 371 to 373).
+
+## Options
+
+1. **Better judges of values.** Three rounds of these were tried ([graph-files.md](graph-files.md)). For each, two programs write the same bytes and mean different graphs.
+2. **One default form, and options for all others.** It is the shortest code, but the layouts of SNAP, KONECT, NetworkX and pandas would need options.
+3. **Titles and options choose, and values can only refuse.** This was chosen. A file's own proofs count: titles that name both ends, a comment above `0<tab>1`, and a type.
+
+## What followed
+
+- `--comments` and `--no-comments` are new, so that a line which may be a comment or a row has an option that reads it. `--header` takes `#Drug<tab>Gene` above names for the header (bug 372).
+  It does so only where the file was refused before, since it would otherwise skip another line than it used to.
+- The option is part of a run's digest. The stored layout keeps its bytes when the option is not given, because an enum's first two variants are encoded as an `Option` is.
+- Every headerless first column that counts four rows is refused. The exception for paths and rings has gone, and so has the test that the other columns look alike,
+  which had let an index pass before a small set of targets.
+- An index with gaps is still refused only by its values. To refuse every first column of distinct numbers would refuse most large weighted lists, whose first thousand sources differ.
+- `vertices_1.csv` to `vertices_12.csv` cannot be told from `sales_1.csv` to `sales_12.csv` of a year that began in April. The names now decide: bare numbers, and those beside
+  `month`, `week` or `day`, may be dates, and all others are counts. The drawn test of tables has `month_N` where it had `sales_N`.
+- Parquet's decimals are read by one type, for graphs, for ids and for fields of integers (bug 373).
+- The warnings about an index, about `0,1` and about skipped comments have gone, since each of their cases is now proven or refused.
+
+## Cost
+
+These need an option now: `,author,paper` in CSV or Parquet, `,a,b`, a bare CSV that begins `0,1`, `# Zachary karate club` above weighted rows, and a weighted path with no header.
+An unfinished run of such a file is refused, and with the option it is another run. Its files are still there, so that costs only time.
+
+## Tests
+
+The five known tests are rows of `what_only_values_could_show_is_refused_and_the_option_that_is_named_reads_it`. So are the three rows that had been weakened to accept a warning.
+The drawn test of an index accepts no warning any more.
