@@ -1,30 +1,70 @@
 //! The guard: a record that every update of a client depends on, so that dropping its table fences the client (R14).
 //!
-//! An update belongs to the guard under which its work began. The time from the setting of a guard until it is replaced or
-//! lifted is its *term*, and work that began in a term that is over is refused here, before it could get a later guard.
+//! The time from when a group sets a guard until that is replaced or lifted is a *term*. Each call is made through a
+//! handle, which belongs to one term for good or to none. So the work of a term that is over never gets a later guard.
 
-use crate::threads::Threads;
-use crate::{Client, Error, Field, Handover, Result, Table, Thread, Update};
+use crate::{Client, Error, Field, Result, Table, Update};
 use farline_protocol::Time;
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{STEPS_MAX, Step};
 use farline_verbs::rules::Rule;
 use std::borrow::Cow;
-use std::ops::Range;
+use std::collections::HashSet;
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::{Arc, Weak};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 /// To sign every update seemed to cost Louvain a few percent (journal/groups-of-workers.md).
 const SIGNING_INTERVAL: Duration = Duration::from_millis(50);
 
-/// For the bindings: what is known of the work that makes a call.
+const PLAIN_IN_GROUP: &str = "this client has joined a group, so its updates, loads and transactions and the group's calls \
+    must go through the view: `view.client` and the view's methods in Python, `view->client` in C, `view.enter(client)` in Rust";
+const PLAIN_AFTER_GROUP: &str = "this client has worked for a group, which another thread has left, so this may be late work \
+    of that group; if it is not, call the group's `leave` in this thread too, or give the thread a client of its own";
+
+/// For groups and the bindings: the handle through which a call is made.
 #[doc(hidden)]
-#[derive(Clone, Copy, Debug)]
-pub enum Origin {
-    /// It began then, in whichever thread.
-    Began(Handover),
-    /// Only that this thread does it.
-    Thread(Thread),
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The client itself, in this thread.
+    Plain(ThreadId),
+    /// A view of a group. The numbers are those of the client, and of its term.
+    View(u64, u64),
+}
+
+impl Caller {
+    /// The client itself, in the thread that calls.
+    pub fn plain() -> Caller {
+        Caller::Plain(thread::current().id())
+    }
+}
+
+/// A borrowed client that works for one generation of a group. Once that has ended, it changes nothing any more.
+#[derive(Debug)]
+pub struct Bound<'a> {
+    client: &'a mut Client,
+    outer: Option<Caller>,
+}
+
+impl Drop for Bound<'_> {
+    fn drop(&mut self) {
+        self.client.call_as(self.outer);
+    }
+}
+
+impl Deref for Bound<'_> {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        self.client
+    }
+}
+
+impl DerefMut for Bound<'_> {
+    fn deref_mut(&mut self) -> &mut Client {
+        self.client
+    }
 }
 
 #[derive(Debug, Default)]
@@ -34,40 +74,58 @@ pub(crate) struct Guard {
     next_signing: Time,
     /// The roster of the group that has set the last guard, for as long as that has a use for the client.
     holder: Weak<Table>,
+    /// The numbers of this client and of its last term, once it has had one.
+    last_term: Option<(u64, u64)>,
     term_began: Option<Time>,
     /// In order. Those that follow each other are joined.
     past_terms: Vec<Range<Time>>,
-    threads: Threads,
-    /// Of the present call, if a binding has said.
-    origin: Option<Origin>,
+    /// The threads that have lifted the last term's guard. Any other may be slow with work of the group.
+    leavers: HashSet<ThreadId>,
+    /// Whether the plain client has been refused in a term, and the group has yet to hear of it.
+    has_refused: bool,
+    /// Of the present call. `None` is the plain client, in whichever thread has it.
+    caller: Option<Caller>,
 }
 
 impl Guard {
-    /// Fails if the present call, or the work that was `handed_over`, belongs to a term that is over.
+    /// Fails unless the present call's handle may change records, and its work was not `handed_over` in a term that is over.
     #[inline]
     pub fn admit(&mut self, handed_over: Option<Time>) -> Result<()> {
-        if self.past_terms.is_empty() || self.is_timely(handed_over) {
+        if self.last_term.is_none() && !matches!(self.caller, Some(Caller::View(..))) {
             return Ok(());
         }
-        Err(Error::GroupChanged { is_partial: false })
+        self.admit_to_group(handed_over)
     }
 
-    fn is_timely(&mut self, handed_over: Option<Time>) -> bool {
+    fn admit_to_group(&mut self, handed_over: Option<Time>) -> Result<()> {
         let is_past = |began: Time| {
             self.past_terms.iter().rev().take_while(|term| began < term.end).any(|term| term.start <= began)
         };
-        !handed_over.filter(|_| Rule::G3.holds()).is_some_and(is_past)
-            && match self.origin {
-                Some(Origin::Began(work)) => !is_past(work.at),
-                Some(Origin::Thread(thread)) => self.threads.admit(|| thread),
-                None => self.threads.admit(Thread::current),
+        let is_late = match (self.caller.unwrap_or_else(Caller::plain), self.last_term) {
+            (Caller::View(client, term), Some(last)) if client == last.0 => {
+                (term != last.1 || self.term_began.is_none()) && Rule::G4.holds()
             }
+            (Caller::View(..), _) => {
+                return Err(Error::Invalid("a view takes the client that has joined its group".into()));
+            }
+            (Caller::Plain(_), _) if self.term_began.is_some() => {
+                self.has_refused = true;
+                return Err(Error::Invalid(PLAIN_IN_GROUP.into()));
+            }
+            (Caller::Plain(thread), _) if self.leavers.contains(&thread) => false,
+            (Caller::Plain(_), _) => return Err(Error::Invalid(PLAIN_AFTER_GROUP.into())),
+        };
+        if is_late || handed_over.filter(|_| Rule::G3.holds()).is_some_and(is_past) {
+            return Err(Error::GroupChanged { is_partial: false });
+        }
+        Ok(())
     }
 
-    fn end_term(&mut self, term: Range<Time>) {
-        let joined = self.past_terms.pop_if(|last| last.end == term.start);
-        self.past_terms.push(joined.map_or(term.start, |last| last.start)..term.end);
-        self.threads.doubt();
+    fn end_term(&mut self, now: Time) {
+        if let Some(began) = self.term_began.take() {
+            let joined = self.past_terms.pop_if(|last| last.end == began);
+            self.past_terms.push(joined.map_or(began, |last| last.start)..now);
+        }
     }
 
     #[inline]
@@ -106,37 +164,35 @@ impl Client {
         Ok(())
     }
 
-    /// Leaves the updates that are handed over from now on unguarded. Work that began under a group's guard stays fenced.
+    /// Leaves the updates that are handed over from now on unguarded.
+    ///
+    /// If a group has set the guard, its views stay fenced, and the client works only in the threads that have called this.
     pub fn clear_guard(&mut self) {
-        self.lift_guard(false);
-    }
-
-    /// For a group: as [`set_guard`](Self::set_guard), and it fences all the work that began under the last guard.
-    #[doc(hidden)]
-    pub fn begin_term(&mut self, holder: &Arc<Table>, counter: Field<u64>, id: u64) -> Result<()> {
-        self.set_guard(counter, id)?;
-        self.late_answers.completers.clear();
-        let (guard, now) = (&mut self.guard, self.connection.now());
-        match guard.term_began.replace(now) {
-            Some(began) => guard.end_term(began..now),
-            None => guard.threads.enter(),
-        }
-        guard.holder = Arc::downgrade(holder);
-        // The rest of this call is the first work of the new term.
-        (guard.origin, self.call_began) = (None, None);
-        Ok(())
-    }
-
-    /// For a group: as [`clear_guard`](Self::clear_guard). If it `has_finished` in this term, nobody does that work again, and it may go on.
-    #[doc(hidden)]
-    pub fn lift_guard(&mut self, has_finished: bool) {
         self.guard.step = None;
         self.late_answers.completers.clear();
         self.connection.driver().results.guard_table = None;
-        if let Some(began) = self.guard.term_began.take().filter(|_| !has_finished) {
-            self.guard.end_term(began..self.connection.now());
-        }
-        self.guard.threads.leave(has_finished);
+        self.guard.end_term(self.connection.now());
+        self.guard.has_refused = false;
+        self.guard.leavers.insert(match self.guard.caller {
+            Some(Caller::Plain(thread)) => thread,
+            _ => thread::current().id(),
+        });
+    }
+
+    /// For a group: as [`set_guard`](Self::set_guard), and from now on only the result may change records.
+    #[doc(hidden)]
+    pub fn begin_term(&mut self, holder: &Arc<Table>, counter: Field<u64>, id: u64) -> Result<Caller> {
+        self.set_guard(counter, id)?;
+        self.late_answers.completers.clear();
+        let (guard, now) = (&mut self.guard, self.connection.now());
+        guard.end_term(now);
+        guard.leavers.clear();
+        let (client, last) = guard.last_term.unwrap_or_else(|| (crate::rpc::draw_random(), 0));
+        (guard.last_term, guard.term_began) = (Some((client, last + 1)), Some(now));
+        guard.holder = Arc::downgrade(holder);
+        // The rest of this call is the first work of the new term.
+        self.call_began = None;
+        Ok(Caller::View(client, last + 1))
     }
 
     /// For a group: whoever has begun the last term.
@@ -145,34 +201,37 @@ impl Client {
         &self.guard.holder
     }
 
-    /// For a group: fails if the caller's work belongs to a term that is over.
+    /// For a group: fails unless the present call may change records.
     #[doc(hidden)]
     pub fn check_term(&mut self) -> Result<()> {
         self.guard.admit(self.call_began)
     }
 
-    /// For a group: whether work of this term may have been refused. Its thread was told that the generation has ended, so it must.
+    /// For a group: fails once if the plain client has been refused, since a thread may have swallowed that error.
     #[doc(hidden)]
-    pub fn may_have_refused_timely_work(&mut self) -> bool {
-        self.guard.threads.has_refused_one_that_lives()
+    pub fn report_refusal(&mut self) -> Result<()> {
+        match std::mem::take(&mut self.guard.has_refused) {
+            true => Err(Error::Invalid(format!("an earlier call was refused: {PLAIN_IN_GROUP}"))),
+            false => Ok(()),
+        }
     }
 
-    /// For a group: the calling thread has said that its work belongs to this term.
+    /// For a group: whether the present call is made through a view.
     #[doc(hidden)]
-    pub fn trust_caller(&mut self) {
-        self.guard.threads.trust_caller();
+    pub fn is_bound(&self) -> bool {
+        matches!(self.guard.caller, Some(Caller::View(..)))
     }
 
-    /// For a group that knows that in this term no thread can reach the client with work of an earlier one.
+    /// For the bindings: the following calls are made through this handle. It returns the one before.
     #[doc(hidden)]
-    pub fn trust_all_threads(&mut self) {
-        self.guard.threads.are_all_trusted = true;
+    pub fn call_as(&mut self, caller: Option<Caller>) -> Option<Caller> {
+        std::mem::replace(&mut self.guard.caller, caller)
     }
 
-    /// For the bindings: the following calls come from this work.
+    /// As [`call_as`](Self::call_as), for all that is done through the result.
     #[doc(hidden)]
-    pub fn take_calls_from(&mut self, origin: Option<Origin>) {
-        self.guard.origin = origin;
+    pub fn bind(&mut self, caller: Caller) -> Bound<'_> {
+        Bound { outer: self.call_as(Some(caller)), client: self }
     }
 
     /// The cluster's name, with which another client can connect to it.

@@ -42,12 +42,18 @@ fn main() -> Result<()> {
     let (members, rounds): (u32, u32) = (argument(1, 65), argument(2, 5));
     let client = &mut Client::from_environment()?;
     let table = client.create_table(NAME, &Schema::new().counter("count", Type::U64), RECORDS)?;
-    Group::create(client, NAME, &Plan { min_members: members, window_bytes: 1024, ..Plan::new(members) })?;
+    Group::create(
+        client,
+        NAME,
+        "",
+        &Plan { min_members: members, window_bytes: 1024, ..Plan::new(members) },
+    )?;
     let (in_step, is_over) = (Barrier::new(members as usize), AtomicBool::new(false));
     let member = |number: u32| -> Result<()> {
         let client = &mut Client::from_environment()?;
-        let mut group = Group::open(client, NAME, Some(number))?;
-        group.join(client)?;
+        let mut group = Group::open(client, NAME, "", Some(number))?;
+        let view = group.join(client)?.expect("the group is fresh");
+        let client = &mut *view.enter(client);
         for way in (0..rounds).flat_map(|_| WAYS) {
             is_over.store(false, Ordering::SeqCst);
             in_step.wait();

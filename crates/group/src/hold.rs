@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use farline::{Client, Error, Result, Table};
+use farline::{Caller, Client, Error, Result, Table};
 
 use crate::generation::Generation;
 use crate::tables::{Tables, is_same};
@@ -15,18 +15,18 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// Sets the guard of `generation`.
+    /// Sets the guard of `generation`, and returns the handle for its work.
     pub fn take(
         &mut self,
         client: &mut Client,
         tables: &Tables,
         generation: &Generation,
         rank: usize,
-    ) -> Result<()> {
+    ) -> Result<Caller> {
         let roster = Arc::new(tables.roster.table.clone());
-        client.begin_term(&roster, generation.count, Generation::id_of(rank))?;
+        let caller = client.begin_term(&roster, generation.count, Generation::id_of(rank))?;
         self.last = Some(Arc::downgrade(self.firm.insert(roster)));
-        Ok(())
+        Ok(caller)
     }
 
     /// Whether this member has set the client's last guard.
@@ -53,9 +53,9 @@ impl Hold {
         self.firm = None;
     }
 
-    pub fn release(&mut self, client: &mut Client, has_finished: bool) {
+    pub fn release(&mut self, client: &mut Client) {
         if self.is_on(client) {
-            client.lift_guard(has_finished);
+            client.clear_guard();
         }
         self.loosen();
     }

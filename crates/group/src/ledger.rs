@@ -17,6 +17,11 @@ const OWN_CONDITIONS: usize = 2;
 const OWN_STEPS_MAX: usize = 16;
 
 pub type Key = [u8; 16];
+
+pub fn digest(bytes: &[u8]) -> Key {
+    twox_hash::XxHash3_128::oneshot(bytes).to_le_bytes()
+}
+
 /// The caller's condition that the store has named, unless it was one on the entry.
 type Refusal = Option<usize>;
 

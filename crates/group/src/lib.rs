@@ -10,7 +10,7 @@
 //!
 //! let mut client = Client::from_environment()?;
 //! let total = client.open_table("graph")?.field::<i64>("total")?;
-//! let mut group = Group::new(&mut client, "sums", &Plan::new(64))?;
+//! let mut group = Group::new(&mut client, "sums", "10 stages", &Plan::new(64))?;
 //! group.run(&mut client, |group, client, view| {
 //!     for stage in view.stage..10 {
 //!         for &partition in &view.partitions {

@@ -66,18 +66,33 @@ impl Group {
         values: &[T],
         operation: Operation,
     ) -> Result<Vec<T>> {
-        self.together(client, |session, client| session.reduce_numbers(client, values, operation))
+        self.all_reduce_shaped(client, values, &[], operation)
     }
 
-    /// For the bindings: as [`all_reduce`](Self::all_reduce), but if the members' calls differ, all get `None` and stay in step.
+    /// For the bindings: as [`all_reduce`](Self::all_reduce), and all members must give the same `shape`.
+    #[doc(hidden)]
+    pub fn all_reduce_shaped<T: Reducible>(
+        &mut self,
+        client: &mut Client,
+        values: &[T],
+        shape: &[u8],
+        operation: Operation,
+    ) -> Result<Vec<T>> {
+        self.together(client, |session, client| session.reduce_numbers(client, values, shape, operation))
+    }
+
+    /// For the bindings: as [`all_reduce_shaped`](Self::all_reduce_shaped), but if the members' calls differ, all get `None` and stay in step.
     #[doc(hidden)]
     pub fn all_reduce_if_alike<T: Reducible>(
         &mut self,
         client: &mut Client,
         values: &[T],
+        shape: &[u8],
         operation: Operation,
     ) -> Result<Option<Vec<T>>> {
-        self.together(client, |session, client| if_alike(session.reduce_numbers(client, values, operation)))
+        self.together(client, |session, client| {
+            if_alike(session.reduce_numbers(client, values, shape, operation))
+        })
     }
 
     /// For the bindings: has the others' [`all_reduce_if_alike`](Self::all_reduce_if_alike) return `None`.
@@ -122,9 +137,10 @@ impl Session {
         &mut self,
         client: &mut Client,
         values: &[T],
+        shape: &[u8],
         operation: Operation,
     ) -> Result<Vec<T>> {
-        let call = call("all_reduce", (T::NAME, values.len(), operation));
+        let call = call("all_reduce", (T::NAME, values.len(), shape, operation));
         let combine =
             |one: Vec<T>, other| one.into_iter().zip(other).map(|(a, b)| operation.combine(a, b)).collect();
         self.reduce(client, call, values.to_vec(), combine)

@@ -3,15 +3,18 @@
 use std::fmt;
 
 use farline::Comparison::{Equal, Unequal};
-use farline::{Client, Error, Field, Outcome, Records, Result, Schema, Table, Type, Update};
+use farline::{Client, Field, Outcome, Records, Result, Schema, Table, Type, Update};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::Key;
 use crate::pages;
 use crate::plan::Plan;
 use crate::tables::insist;
 
 const HEAD: u64 = 0;
 const PLAN: u64 = 1;
+/// The head's token, once the plan and the inputs are there. With 1, an earlier version has left only the plan.
+const SETTLED: u32 = 2;
 const FIRST_SEAT: u64 = 4;
 /// A newcomer tries so many seats by chance, before it looks at all.
 const RANDOM_TRIES: usize = 32;
@@ -114,21 +117,21 @@ impl Roster {
         })
     }
 
-    pub fn plan(&self, client: &mut Client) -> Result<Option<Plan>> {
-        pages::read_value(client, &self.table, PLAN)
+    /// The plan, and the digest of the inputs if the group knows them.
+    pub fn charter(&self, client: &mut Client) -> Result<Option<(Plan, Option<Key>)>> {
+        let Some(mut bytes) = pages::read_encoded(client, &self.table, PLAN)? else { return Ok(None) };
+        // Behind a plan that stands alone, this is read as `None`.
+        bytes.push(0);
+        pages::decode(&bytes).map(Some)
     }
 
-    /// The plan of whoever came first.
-    pub fn settle_plan(&self, client: &mut Client, plan: &Plan) -> Result<Plan> {
-        if let Some(held) = self.plan(client)? {
-            return Ok(held);
-        }
+    /// Writes these down, unless somebody else has come first.
+    pub fn settle(&self, client: &Client, plan: &Plan, inputs: Key) -> Result<()> {
         let mut update = Update::new();
-        update.require(HEAD, self.token, Equal, 0).set(HEAD, self.token, 1);
-        pages::set_value(&mut update, &self.table, PLAN, plan)?;
+        update.require(HEAD, self.token, Unequal, SETTLED).set(HEAD, self.token, SETTLED);
+        pages::set_value(&mut update, &self.table, PLAN, &(plan, Some(inputs)))?;
         // The caller's client may still have the guard of an earlier group.
-        let _first_or_not = insist(&mut Client::connect(&client.cluster())?, &update)?;
-        self.plan(client)?.ok_or_else(|| Error::Invalid(format!("{} is damaged", self.table.name())))
+        insist(&mut Client::connect(&client.cluster())?, &update).map(drop)
     }
 
     pub fn head(&self, client: &mut Client) -> Result<Head> {

@@ -2,7 +2,7 @@
 //!
 //! | name | holds | lasts |
 //! | --- | --- | --- |
-//! | `roster` | the plan, the phase, and a seat for each member | until the group is removed |
+//! | `roster` | the plan, the inputs' digest, the phase, and a seat for each member | until the group is removed |
 //! | `board` | the committed stage, and the latest generation's members and partitions | the same |
 //! | `guard-GENERATION-NONCE` | a counter for each member, and those of the barrier | one generation |
 //! | `mail-PAGES` | two windows for each member | until the group is closed |
@@ -14,6 +14,7 @@
 use farline::{Client, Error, Outcome, Result, Schema, Table, Update};
 
 use crate::generation::Layout;
+use crate::ledger::digest;
 use crate::ownership::{BOARD, Listing, ROSTER};
 use crate::pages::{self, PAGE_BYTES};
 use crate::plan::Plan;
@@ -124,8 +125,42 @@ fn provide_roster(client: &mut Client, name: &str, plan: &Plan) -> Result<Option
     Ok(roster)
 }
 
+/// Checks `inputs`, and the `wanted` plan if there is one, against the group's, and returns its plan. What the group lacks is written down.
+fn agree(
+    client: &mut Client,
+    name: &str,
+    roster: &Roster,
+    inputs: &[u8],
+    wanted: Option<&Plan>,
+) -> Result<Plan> {
+    let inputs = digest(inputs);
+    for _ in 0..2 {
+        let (plan, known) = match (roster.charter(client)?, wanted) {
+            (Some((held, _)), Some(plan)) if held != *plan => {
+                return Err(Error::Invalid(format!(
+                    "group {name:?} was made with {held:?}, not {plan:?}; use the same settings, or remove the group first"
+                )));
+            }
+            (Some(charter), _) => charter,
+            (None, Some(plan)) => (plan.clone(), None),
+            (None, None) => return Err(Error::NoSuchTable(roster.table.name().into())),
+        };
+        match known {
+            None => roster.settle(client, &plan, inputs)?,
+            Some(known) if known == inputs => return Ok(plan),
+            Some(_) => {
+                return Err(Error::Invalid(format!(
+                    "group {name:?} was made for other inputs; give the same ones to go on with its work, \
+                     or remove the group and its results to begin afresh, or take another name"
+                )));
+            }
+        }
+    }
+    Err(Error::Invalid(format!("{} is damaged", roster.table.name())))
+}
+
 impl Tables {
-    pub fn create(client: &mut Client, name: &str, plan: &Plan) -> Result<()> {
+    pub fn create(client: &mut Client, name: &str, inputs: &[u8], plan: &Plan) -> Result<()> {
         check_name("a group", name)?;
         plan.check()?;
         let roster = loop {
@@ -133,21 +168,16 @@ impl Tables {
                 break roster;
             }
         };
-        match Roster::new(roster)?.settle_plan(client, plan)? {
-            held if held == *plan => Ok(()),
-            held => Err(Error::Invalid(format!(
-                "group {name:?} was made with {held:?}, not {plan:?}; use the same settings, or remove the group first"
-            ))),
-        }
+        agree(client, name, &Roster::new(roster)?, inputs, Some(plan)).map(drop)
     }
 
-    pub fn open(client: &mut Client, name: &str) -> Result<Tables> {
+    pub fn open(client: &mut Client, name: &str, inputs: &[u8]) -> Result<Tables> {
         check_name("a group", name)?;
         let (listing, gone) =
             (Listing::take(client, name)?, || Error::NoSuchTable(format!("{name}/{ROSTER}")));
         let find = |purpose| listing.find(purpose).ok().flatten().ok_or_else(gone);
         let (roster, board) = (Roster::new(find(ROSTER)?)?, find(BOARD)?);
-        Ok(Tables { name: name.into(), plan: roster.plan(client)?.ok_or_else(gone)?, roster, board })
+        Ok(Tables { name: name.into(), plan: agree(client, name, &roster, inputs, None)?, roster, board })
     }
 
     pub fn names(client: &mut Client) -> Result<Vec<String>> {

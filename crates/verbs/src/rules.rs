@@ -82,7 +82,7 @@ pub enum Rule {
     G2,
     /// Work that was handed over under one guard gets no later one.
     G3,
-    /// Nor does a thread that was alive when the guard was replaced.
+    /// Nor does a call through the view of an earlier generation.
     G4,
 }
 
