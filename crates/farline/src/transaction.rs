@@ -169,6 +169,7 @@ impl Transaction<'_> {
             let read = |client: &mut Client| {
                 let token = client.awaited_token();
                 // So a transaction that changes nothing is fenced too.
+                client.guard.admit(None)?;
                 let guard = client.guard.place().map(RecordId);
                 client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
