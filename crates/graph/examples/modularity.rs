@@ -122,8 +122,9 @@ fn main() -> Result<()> {
     let client = &mut farline_workers::connect(&Client::from_environment()?.cluster())?;
     let (silence, window_bytes) = (Duration::from_secs(120), 4 << 20);
     let plan = Plan { min_members: processes, silence, window_bytes, ..Plan::new(processes) };
-    let mut group = Group::new(client, NAME, &plan)?;
+    let mut group = Group::new(client, NAME, "", &plan)?;
     let view = group.join(client)?.context("drop the tables modularity/* of the last check first")?;
+    let client = &mut *view.enter(client);
     let vertices = group.all_reduce(client, &[own.len() as u64], Sum)?[0];
     let schema = FIELDS.into_iter().fold(Schema::new(), |schema, name| schema.counter(name, Type::U64));
     let record_count = vertices.div_ceil(RECORD_LABELS.into());

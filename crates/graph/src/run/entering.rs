@@ -83,11 +83,12 @@ impl Applicant<'_> {
         );
 
         let group_name = run.group_name(nonce);
-        Group::create(client, &group_name, &plan(&charter)?)?;
+        // The run has checked its own inputs, and the group's name has the run's nonce.
+        Group::create(client, &group_name, "", &plan(&charter)?)?;
         if !is_current(client, name, nonce)? {
             Group::remove(client, &group_name)?;
         }
-        let group = Group::open(client, &group_name, None)?;
+        let group = Group::open(client, &group_name, "", None)?;
         let pulses = (0..settings.parts).filter(|_| files.is_some());
         let pulses =
             pulses.map(|part| Ok(run.place(client, part)?.1.map(|it| it.pulse))).collect::<Result<_>>()?;
@@ -115,7 +116,7 @@ impl Applicant<'_> {
         };
         let (holder, share) = run.place(client, self.part)?;
         let Some(share) = share.filter(|share| share.files.digest != files.digest) else { return Ok(false) };
-        let is_manned = match Group::open(client, &run.group_name(nonce), None) {
+        let is_manned = match Group::open(client, &run.group_name(nonce), "", None) {
             Err(Error::NoSuchTable(_)) => false,
             group => holder != FREE && is_manned(client, &group?, &numbers(self.part, settings))?,
         };
