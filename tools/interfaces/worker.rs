@@ -143,7 +143,7 @@ impl Worker {
                 assert_eq!(whole, MEMBERS);
             }
             ("tasks", Some(group)) => {
-                let task = group.claim(client, "tasks", TASKS)?.expect("there are plenty");
+                let task = group.claim(client, "tasks", "", TASKS)?.expect("there are plenty");
                 assert_eq!(group.finish(client, "tasks", task, &additions())?, Applied::Now);
             }
             ("apply", Some(group)) => {
@@ -188,8 +188,9 @@ fn main() -> anyhow::Result<()> {
     );
     let records = if feature == "load" { std::fs::read(format!("{folder}/records"))? } else { Vec::new() };
     let plan = Plan { min_members: MEMBERS, ..Plan::new(MEMBERS) };
-    let mut group = (manner == "group").then(|| Group::new(&mut client, "timed", &plan)).transpose()?;
-    group.iter_mut().try_for_each(|group| group.join(&mut client).map(drop))?;
+    let mut group = (manner == "group").then(|| Group::new(&mut client, "timed", "", &plan)).transpose()?;
+    let view = group.as_mut().map(|group| group.join(&mut client)).transpose()?.flatten();
+    client.call_as(view.map(|view| view.caller));
     let mut worker = Worker { client, graph, fields, size, pool, drawn: Cell::new(0), records, group };
     worker.call(feature)?;
     let (started, cpu_before) = (Instant::now(), cpu_seconds());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use farline::{Client, Error};
-use farline_group::{Group, Plan, Policy};
+use farline_group::{Group, Plan, Policy, View};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -20,7 +20,7 @@ const SEARCH_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Parts {
     /// `None` if the run has only one part.
-    member: Option<(Client, Group)>,
+    member: Option<(Client, Group, View)>,
     /// The parts that are still in the run, in order.
     pub numbers: Vec<usize>,
 }
@@ -32,7 +32,7 @@ fn groups(part: &Part, client: &mut Client) -> Result<Vec<(Group, String)>> {
     let open = |name: &String| {
         let run = name.strip_suffix(&suffix).filter(|run| run.starts_with(&prefix))?;
         // An error here means that its tables are being made or dropped.
-        let group = Group::open(client, name, Some(part.number as u32)).ok()?;
+        let group = Group::open(client, name, "", Some(part.number as u32)).ok()?;
         (part.number < group.plan().partitions as usize).then(|| (group, run.to_owned()))
     };
     Ok(names.iter().rev().filter_map(open).collect())
@@ -80,14 +80,11 @@ impl Parts {
             policy: Policy::Shrink,
             ..Plan::new(count)
         };
-        Group::create(&mut client, &name, &plan)?;
-        let mut group = Group::open(&mut client, &name, Some(0))?;
-        let view = group.join(&mut client)?;
-        ensure!(
-            view.is_some_and(|view| view.members.len() == numbers.len()),
-            "a part was lost before the run began"
-        );
-        Ok(Self { member: Some((client, group)), numbers })
+        Group::create(&mut client, &name, "", &plan)?;
+        let mut group = Group::open(&mut client, &name, "", Some(0))?;
+        let view = group.join(&mut client)?.filter(|view| view.members.len() == numbers.len());
+        let view = view.context("a part was lost before the run began")?;
+        Ok(Self { member: Some((client, group, view)), numbers })
     }
 
     /// Waits for a part 0 with the same seed, and joins it. Also returns the run's name.
@@ -103,7 +100,7 @@ impl Parts {
                     && view.members[0] == 0
                 {
                     let numbers = view.members.iter().map(|&number| number as usize).collect();
-                    return Ok((Self { member: Some((client, group)), numbers }, run));
+                    return Ok((Self { member: Some((client, group, view)), numbers }, run));
                 }
                 client.clear_guard();
             }
@@ -115,17 +112,17 @@ impl Parts {
 
     /// Gives each part the messages of all, in order. It is for before the run begins.
     pub fn gather<T: Serialize + DeserializeOwned>(&mut self, message: T) -> Result<Vec<T>> {
-        let Some((client, group)) = &mut self.member else { return Ok(vec![message]) };
-        group.gather(client, message).map_err(|error| explain(error, "before the run began"))
+        let Some((client, group, view)) = &mut self.member else { return Ok(vec![message]) };
+        group.gather(&mut view.enter(client), message).map_err(|error| explain(error, "before the run began"))
     }
 
     /// Waits until every living part has come this far.
     pub fn await_survivors(&mut self) -> Result<()> {
-        let Some((client, group)) = &mut self.member else { return Ok(()) };
-        if group.barrier(client).is_ok() {
+        let Some((client, group, view)) = &mut self.member else { return Ok(()) };
+        if group.barrier(&mut view.enter(client)).is_ok() {
             return Ok(());
         }
-        let view = group.join(client)?.context("the run has ended")?;
+        *view = group.join(client)?.context("the run has ended")?;
         ensure!(view.members[0] == 0, "part 0 has gone silent");
         view.lost
             .iter()
@@ -136,7 +133,8 @@ impl Parts {
 
     /// Ends the group. Part 0 gets the messages of all, in order, and the others `None`.
     pub fn report<T: Serialize + DeserializeOwned>(self, message: T) -> Result<Option<Vec<T>>> {
-        let Some((mut client, mut group)) = self.member else { return Ok(Some(vec![message])) };
+        let Some((mut client, mut group, view)) = self.member else { return Ok(Some(vec![message])) };
+        let mut client = view.enter(&mut client);
         // Part 0 has had partition 0 from the start.
         let parcel = [(0, postcard::to_stdvec(&message)?)];
         let delivery = group.exchange_step(&mut client, &parcel, false, None);

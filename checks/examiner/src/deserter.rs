@@ -7,7 +7,7 @@ use crate::member::{self, Member, STAGES};
 use crate::record::Recorder;
 use crate::store::is_passing;
 use farline::{Client, Error, Handover, Result, Update};
-use farline_group::Group;
+use farline_group::{Group, View};
 use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::{Scope, ScopedJoinHandle};
@@ -53,10 +53,10 @@ fn in_turn<T>(client: &Mutex<Client>, call: impl FnOnce(&mut Client) -> T) -> T 
     call(&mut client.lock().expect("no thread panics"))
 }
 
-fn straggle(client: &Mutex<Client>, update: &Update, end: &Receiver<()>) {
+fn straggle(client: &Mutex<Client>, view: &View, update: &Update, end: &Receiver<()>) {
     loop {
         let is_last = end.recv_timeout(Duration::from_millis(50)) != Err(RecvTimeoutError::Timeout);
-        if in_turn(client, |client| client.submit_update(0, update.clone())).is_err() || is_last {
+        if in_turn(client, |client| view.enter(client).submit_update(0, update.clone())).is_err() || is_last {
             return;
         }
     }
@@ -75,11 +75,12 @@ impl<'scope> Deserter<'scope, '_> {
         if let Some(Stragglers { update, handover, thread: (thread, end) }) = self.stragglers.take() {
             drop(end);
             thread.join().expect("no thread panics");
-            let _fenced_or_not = in_turn(client, |client| client.submit_part(handover, 0, update));
+            let _fenced_or_not =
+                in_turn(client, |client| view.enter(client).submit_part(handover, 0, update));
         }
         noted?;
-        let (update, (end, ending)) = (member.tally(view), channel());
-        let thread = (scope.spawn(move || straggle(client, &update, &ending)), end);
+        let (update, own, (end, ending)) = (member.tally(view), view.clone(), channel());
+        let thread = (scope.spawn(move || straggle(client, &own, &update, &ending)), end);
         self.stragglers = Some(Stragglers {
             update: member.tally(view),
             handover: in_turn(client, Client::hand_over),
@@ -87,13 +88,13 @@ impl<'scope> Deserter<'scope, '_> {
         });
 
         for stage in view.stage..STAGES {
-            in_turn(client, |client| member.take_stage(group, client, view, stage))?;
+            in_turn(client, |client| member.take_stage(group, &mut view.enter(client), view, stage))?;
             self.stages += 1;
             if self.stages.is_multiple_of(STAGES_PER_DESERTION) {
                 break;
             }
         }
         self.group = None;
-        (0..8).try_for_each(|_| in_turn(client, |client| member.pester(client, view)))
+        (0..8).try_for_each(|_| in_turn(client, |client| member.pester(&mut view.enter(client), view)))
     }
 }

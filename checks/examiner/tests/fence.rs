@@ -156,7 +156,7 @@ mod without {
     }
 
     #[test]
-    fn the_refusal_of_earlier_threads() {
+    fn the_refusal_of_earlier_views() {
         assert_is_missed("G4");
     }
 }

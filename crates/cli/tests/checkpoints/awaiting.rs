@@ -33,7 +33,7 @@ pub fn assert_due(mut client: Client, table: &str) {
     client.set_timeout(Duration::from_secs(1));
     let opened = client.open_table(table);
     assert!(matches!(opened, Err(Error::TimedOut(_))), "{opened:?}");
-    assert!(matches!(farline_group::Group::open(&mut client, table, None), Err(Error::TimedOut(_))));
+    assert!(matches!(farline_group::Group::open(&mut client, table, "", None), Err(Error::TimedOut(_))));
 }
 
 #[test]

@@ -67,8 +67,9 @@ fn so_does_an_array_of_updates() {
 #[test]
 fn an_update_with_a_key_shares_its_timeout_with_the_search_for_that_key() {
     let join = |client: &mut Client| {
-        let mut group = Group::new(client, "group", &Plan::new(1)).unwrap();
-        group.join(client).unwrap();
+        let mut group = Group::new(client, "group", "", &Plan::new(1)).unwrap();
+        let view = group.join(client).unwrap().unwrap();
+        client.call_as(Some(view.caller));
         group.apply(client, "first", &Update::new()).unwrap();
         group
     };

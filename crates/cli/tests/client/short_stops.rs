@@ -57,11 +57,12 @@ fn nor_does_a_keyed_update_in_pieces_begin() {
         return;
     }
     let (cluster, mut client, table, x) = start();
-    let mut group = farline_group::Group::new(&mut client, "g", &farline_group::Plan::new(1)).unwrap();
-    group.join(&mut client).unwrap();
+    let mut group = farline_group::Group::new(&mut client, "g", "", &farline_group::Plan::new(1)).unwrap();
+    let view = group.join(&mut client).unwrap().unwrap();
     let mut large = Update::new();
     (0..140_000).for_each(|row| _ = large.set(row % RECORDS, x, 1));
-    let ending = held_up_after_a_brief_stop(&cluster, || group.apply(&mut client, "key", &large));
+    let ending =
+        held_up_after_a_brief_stop(&cluster, || group.apply(&mut view.enter(&mut client), "key", &large));
     assert!(matches!(ending, Err(Error::Paused)), "{ending:?}");
     assert_eq!(connect(&cluster).read(&table, &[0]).unwrap().get(0, x), 0);
 }

@@ -142,7 +142,7 @@ impl Stepped {
 
     fn group(&mut self) -> Group {
         let name = self.group_name();
-        Group::open(&mut self.client, &name, None).unwrap()
+        Group::open(&mut self.client, &name, "", None).unwrap()
     }
 
     /// Keeps the part where it is held until the run has so many living workers.
