@@ -10,6 +10,7 @@ mod keyed;
 mod loops;
 mod membership;
 mod ownership;
+mod pools;
 mod released;
 mod resumed;
 mod shapes;
@@ -28,6 +29,18 @@ fn plan(partitions: u32, min_members: u32) -> Plan {
     Plan { min_members, silence: Duration::from_secs(2), window_bytes: 4096, ..Plan::new(partitions) }
 }
 
+trait JoinBound {
+    /// Joins, and leaves the client bound to the view.
+    fn join_bound(&mut self, client: &mut Client) -> farline::Result<Option<View>>;
+}
+
+impl JoinBound for Group {
+    fn join_bound(&mut self, client: &mut Client) -> farline::Result<Option<View>> {
+        client.call_as(None);
+        self.join(client).inspect(|view| _ = client.call_as(view.as_ref().map(|view| view.caller)))
+    }
+}
+
 /// Runs `member` on a thread for each of the plan's first members, once it has joined. The results are by rank.
 fn together<T: Send>(
     cluster: &LocalCluster,
@@ -38,9 +51,9 @@ fn together<T: Send>(
     let (cluster, member) = (cluster.name(), &member);
     let start = |number| {
         let mut client = Client::connect(cluster).unwrap();
-        Group::create(&mut client, name, plan).unwrap();
-        let mut group = Group::open(&mut client, name, Some(number)).unwrap();
-        let view = group.join(&mut client).unwrap().unwrap();
+        Group::create(&mut client, name, "", plan).unwrap();
+        let mut group = Group::open(&mut client, name, "", Some(number)).unwrap();
+        let view = group.join_bound(&mut client).unwrap().unwrap();
         // The group outlasts the thread, since to leave would fail those who are still in their last call.
         (member(&mut group, &mut client, view), group)
     };
@@ -67,14 +80,14 @@ fn table_names(client: &mut Client, prefix: &str) -> Vec<String> {
 }
 
 fn join(client: &mut Client, number: u32) -> (Group, View) {
-    let mut group = Group::open(client, "group", Some(number)).unwrap();
-    let view = group.join(client).unwrap().unwrap();
+    let mut group = Group::open(client, "group", "", Some(number)).unwrap();
+    let view = group.join_bound(client).unwrap().unwrap();
     (group, view)
 }
 
 /// The only member of a new group, which no test outwaits.
 fn join_alone(client: &mut Client) -> Group {
-    Group::create(client, "group", &Plan { silence: common::PATIENCE, ..plan(1, 1) }).unwrap();
+    Group::create(client, "group", "", &Plan { silence: common::PATIENCE, ..plan(1, 1) }).unwrap();
     join(client, 0).0
 }
 

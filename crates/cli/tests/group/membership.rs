@@ -8,7 +8,7 @@ use farline_group::{Cause, Group, Loss, Plan, Policy};
 use farline_transport::Disorder;
 use rustix::process::Signal;
 
-use super::{CLUSTER, common, counters, counts, join, plan, start_member, table_names, together};
+use super::{CLUSTER, JoinBound, common, counters, counts, join, plan, start_member, table_names, together};
 
 /// Member 1. It keeps additions in flight, sends them again after any pause, and ends when it is told of a change.
 #[test]
@@ -47,7 +47,7 @@ fn a_silent_member_is_fenced_and_the_survivor_gets_its_partitions() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let (table, _) = counters(client, "counts", 1);
-    Group::create(client, "group", &plan(4, 2)).unwrap();
+    Group::create(client, "group", "", &plan(4, 2)).unwrap();
     let mut adder = start_adder(cluster.name());
     let (mut group, view) = join(client, 0);
     assert_eq!((view.members, view.partitions), (vec![0, 1], vec![0, 2]));
@@ -60,7 +60,7 @@ fn a_silent_member_is_fenced_and_the_survivor_gets_its_partitions() {
     common::stop(adder.id());
     assert!(matches!(group.barrier(client), Err(Error::GroupChanged { .. })));
     assert!(stopped.elapsed() >= group.plan().silence * 9 / 10);
-    let view = group.join(client).unwrap().unwrap();
+    let view = group.join_bound(client).unwrap().unwrap();
     assert_eq!((view.members, view.lost, view.partitions), (vec![0], vec![1], vec![0, 1, 2, 3]));
     assert_eq!(group.last_loss(), Some(Loss { member: 1, cause: Cause::Silent }));
     let before = counts(client, &table);
@@ -74,14 +74,14 @@ fn a_fenced_member_is_told_so_and_not_that_a_table_has_gone_and_can_start_anothe
     let cluster = common::cluster(Disorder::Mild);
     let (client, other) = (&mut common::connect(&cluster), &mut common::connect(&cluster));
     let (table, count) = counters(client, "counts", 1);
-    Group::create(client, "group", &plan(1, 1)).unwrap();
+    Group::create(client, "group", "", &plan(1, 1)).unwrap();
     let (mut group, _) = join(client, 0);
     Group::remove(other, "group").unwrap();
     other.drop_table(&table).unwrap();
     assert!(matches!(client.update(Update::new().add(0, count, 1).clone()), Err(Error::GroupChanged { .. })));
     assert!(matches!(client.read(&table, &[0]), Err(Error::GroupChanged { .. })));
-    assert!(group.join(client).unwrap_err().to_string().contains("has been removed"));
-    Group::create(client, "group", &plan(1, 1)).unwrap();
+    assert!(group.join_bound(client).unwrap_err().to_string().contains("has been removed"));
+    Group::create(client, "group", "", &plan(1, 1)).unwrap();
     assert_eq!(join(client, 0).1.generation, 1);
 }
 
@@ -104,12 +104,12 @@ fn nobody_is_lost_while_the_store_stands_still() {
 fn a_newcomer_gets_a_share_and_the_stage_and_its_leaving_is_known_at_once() {
     let cluster = common::cluster(Disorder::Mild);
     let (client, mut other) = (&mut common::connect(&cluster), common::connect(&cluster));
-    Group::create(client, "group", &Plan { silence: common::PATIENCE * 2, ..plan(4, 1) }).unwrap();
+    Group::create(client, "group", "", &Plan { silence: common::PATIENCE * 2, ..plan(4, 1) }).unwrap();
     let (mut group, _) = join(client, 5);
     group.commit(client, 3, b"state").unwrap();
     let newcomer = thread::spawn(move || join(&mut other, 2));
     common::wait_until("it has been told", || group.check().is_err());
-    let view = group.join(client).unwrap().unwrap();
+    let view = group.join_bound(client).unwrap().unwrap();
     let (theirs, their_view) = newcomer.join().unwrap();
     assert_eq!((view.rank, view.partitions, view.lost), (1, vec![0, 1], vec![]));
     assert_eq!(
@@ -118,7 +118,7 @@ fn a_newcomer_gets_a_share_and_the_stage_and_its_leaving_is_known_at_once() {
     );
     drop(theirs);
     common::wait_until("it has been told", || group.check().is_err());
-    assert_eq!(group.join(client).unwrap().unwrap().lost, [2]);
+    assert_eq!(group.join_bound(client).unwrap().unwrap().lost, [2]);
 }
 
 #[test]
@@ -126,11 +126,11 @@ fn a_dead_members_number_is_taken_over_soon_and_a_living_ones_is_refused() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let (table, _) = counters(client, "counts", 1);
-    Group::create(client, "group", &Plan { silence: common::PATIENCE * 2, ..plan(2, 1) }).unwrap();
+    Group::create(client, "group", "", &Plan { silence: common::PATIENCE * 2, ..plan(2, 1) }).unwrap();
     let mut adder = start_adder(cluster.name());
     common::wait_until("it has joined", || counts(client, &table) != [0]);
-    let mut copy = Group::open(client, "group", Some(1)).unwrap();
-    assert!(copy.join(client).unwrap_err().to_string().contains("running already"));
+    let mut copy = Group::open(client, "group", "", Some(1)).unwrap();
+    assert!(copy.join_bound(client).unwrap_err().to_string().contains("running already"));
     assert_eq!(copy.living_members(client).unwrap(), Some(vec![1]));
     assert!(adder.try_wait().unwrap().is_none());
     adder.kill().unwrap();
@@ -151,7 +151,7 @@ fn a_policy_keeps_newcomers_out_and_may_end_the_group_at_a_loss() {
         let after = together(&cluster, "group", &Plan { policy, ..plan(2, 2) }, |group, client, view| {
             if view.rank == 1 {
                 let late = &mut Client::connect(name).unwrap();
-                let refusal = Group::open(late, "group", None).unwrap().join(late).unwrap_err();
+                let refusal = Group::open(late, "group", "", None).unwrap().join(late).unwrap_err();
                 assert!(refusal.to_string().contains("takes no further member"), "{refusal}");
                 group.barrier(client).unwrap();
                 both_have_met.wait();
@@ -162,7 +162,7 @@ fn a_policy_keeps_newcomers_out_and_may_end_the_group_at_a_loss() {
             both_have_met.wait();
             assert!(group.barrier(client).is_err());
             group
-                .join(client)
+                .join_bound(client)
                 .map_or_else(|error| error.to_string(), |view| format!("{:?}", view.unwrap().partitions))
         });
         assert_eq!(
@@ -179,7 +179,7 @@ fn a_closed_group_does_no_work_until_it_is_removed() {
     let client = &mut common::connect(&cluster);
     let (table, count) = counters(client, "counts", 1);
     let run = |client: &mut Client| {
-        let mut group = Group::new(client, "group", &plan(1, 1)).unwrap();
+        let mut group = Group::new(client, "group", "", &plan(1, 1)).unwrap();
         group
             .run(client, |group, client, _| group.apply(client, "key", Update::new().add(0, count, 1)))
             .unwrap()
@@ -194,12 +194,38 @@ fn a_closed_group_does_no_work_until_it_is_removed() {
 }
 
 #[test]
+fn other_inputs_are_refused_also_once_the_group_has_finished() {
+    let cluster = common::cluster(Disorder::Mild);
+    let client = &mut common::connect(&cluster);
+    let assert_refuses_others = |client: &mut Client| {
+        for other in [Group::new(client, "group", "b", &plan(1, 1)), Group::open(client, "group", "", None)] {
+            assert!(
+                matches!(&other, Err(Error::Invalid(said)) if said.contains("other inputs")),
+                "{other:?}"
+            );
+        }
+    };
+    for _stage in 0..2 {
+        let mut group = Group::new(client, "group", "a", &plan(1, 1)).unwrap();
+        assert_refuses_others(client);
+        let _cut_short_or_not = group.run(client, |group, client, view| match view.stage {
+            0 => group.commit(client, 1, &[]).and(Err(Error::Failed("cut short".into()))),
+            _ => Ok(()),
+        });
+        assert_refuses_others(client);
+    }
+    assert_eq!(Group::open(client, "group", "a", None).unwrap().join(client).unwrap(), None);
+    Group::remove(client, "group").unwrap();
+    Group::create(client, "group", "b", &plan(1, 1)).unwrap();
+}
+
+#[test]
 fn a_group_whose_members_do_not_come_says_so() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     let plan = Plan { start_timeout: Duration::from_secs(1), ..plan(2, 2) };
     for _ in 0..2 {
-        let error = Group::new(client, "group", &plan).unwrap().join(client).unwrap_err();
+        let error = Group::new(client, "group", "", &plan).unwrap().join_bound(client).unwrap_err();
         assert!(error.to_string().contains("only 1 of the 2 members"), "{error}");
     }
 }
@@ -210,11 +236,11 @@ fn before_the_start_a_dead_members_number_is_taken_over_and_a_living_ones_is_ref
     let client = &mut common::connect(&cluster);
     counters(client, "counts", 1);
     let plan = Plan { policy: Policy::End, silence: common::PATIENCE * 2, ..plan(2, 2) };
-    Group::create(client, "group", &Plan { start_timeout: common::PATIENCE / 2, ..plan }).unwrap();
+    Group::create(client, "group", "", &Plan { start_timeout: common::PATIENCE / 2, ..plan }).unwrap();
     let mut adder = start_adder(cluster.name());
     common::wait_until("it has its seat", || holder_of_seat(client, 1) != 0);
     let (dead, refusal) =
-        (holder_of_seat(client, 1), Group::open(client, "group", Some(1)).unwrap().join(client));
+        (holder_of_seat(client, 1), Group::open(client, "group", "", Some(1)).unwrap().join_bound(client));
     adder.kill().unwrap();
     adder.wait().unwrap();
     assert!(refusal.unwrap_err().to_string().contains("running already"));
@@ -231,7 +257,7 @@ fn a_member_that_has_died_before_the_start_does_not_count_towards_it() {
     let cluster = common::cluster(Disorder::Mild);
     let client = &mut common::connect(&cluster);
     counters(client, "counts", 1);
-    Group::create(client, "group", &Plan { policy: Policy::End, ..plan(2, 2) }).unwrap();
+    Group::create(client, "group", "", &Plan { policy: Policy::End, ..plan(2, 2) }).unwrap();
     let mut adder = start_adder(cluster.name());
     common::wait_until("it has its seat", || holder_of_seat(client, 1) != 0);
     adder.kill().unwrap();
