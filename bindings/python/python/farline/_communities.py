@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._arrays import are_whole
 from ._command import PROGRAM
+from ._forks import NO_FORK
 from ._given import unmasked
 from .errors import FailedError, InvalidError
 
@@ -56,14 +57,17 @@ def communities(
         return Communities(alone, alone[np.newaxis], 0.0)
     name = None if cluster is None else os.fspath(cluster)
     options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
-    with tempfile.TemporaryDirectory(prefix="farline-") as folder:
+    with NO_FORK:
+        temporary = tempfile.TemporaryDirectory(prefix="farline-")
+    with temporary as folder:
         source, printed = Path(folder, "edges.npy"), Path(folder, "printed")
         np.save(source, edges)
         # A path in that folder would make every call a run of its own, which the next could not resume.
         command = [str(PROGRAM), method, str(source), "--out=/dev/stdout", "--levels", "--json"]
         _run(command + [f"--{key}={value}" for key, value in options.items() if value is not None], printed)
-        rows = np.loadtxt(printed, np.int64, comments="{", ndmin=2)
         with printed.open("rb") as file:
+            # Given a path, NumPy would import its decompressors.
+            rows = np.loadtxt(file, np.int64, comments="{", ndmin=2)
             file.seek(max(0, printed.stat().st_size - 4096))
             modularity = json.loads(file.read().splitlines()[-1])["modularity"]
     # A vertex with no edge is in no line, and stays alone.
@@ -74,10 +78,9 @@ def communities(
 
 
 def _run(command: list[str], printed: Path) -> None:
-    with (
-        printed.open("wb") as output,
-        subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE) as run,
-    ):
+    with printed.open("wb") as output, NO_FORK:
+        run = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE)
+    with run:
         try:
             said = run.communicate()[1].decode(errors="replace")
         except BaseException:
