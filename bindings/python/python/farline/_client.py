@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import inspect
 import json
 import os
 from collections.abc import Callable, Iterable, Sequence
@@ -18,9 +17,10 @@ from ._command import cluster_name
 from ._given import Array, flat
 from ._greenlets import in_turn
 from ._local import LocalCluster
+from ._misuse import eager
 from ._outcomes import COMMITTED, Outcome, PendingUpdates, late_outcome_of, outcome_of
 from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
-from ._reports import Checkpoint, Counters, Status, Verification
+from ._reports import Checkpoint, Counters, Status, Verdict, Verification
 from ._table import Field, Table, declarations_of
 from ._transaction import Transaction
 from ._update import Update, lone_fetch
@@ -237,8 +237,7 @@ class Client(Reader):
 
         Otherwise it runs `body` again, until the deadline. An exception from `body` changes nothing.
         """
-        if inspect.iscoroutinefunction(body) or inspect.isgeneratorfunction(body):
-            raise InvalidError("the body of a transaction must be a plain function, or it would never run")
+        body = eager(body, "the body of a transaction", must_finish=True)
         return carry_out(
             lambda receipt: self._client.transact(receipt, in_turn(lambda native: body(Transaction(native)))),
             lambda value: cast(T, value),
@@ -296,7 +295,7 @@ class Client(Reader):
         self, table: Table, sink: Sink, *, ids: range | None = None, fields: Sequence[str] | None = None
     ) -> None:
         """As `export`, in order and in pieces: `sink` is given the first id of each, and its records."""
-        selected, dtype = table._select(fields)
+        (selected, dtype), sink = table._select(fields), eager(sink, "the sink")
         self._client.export(
             selected, _bounds(ids), in_turn(lambda _, first, rows: sink(first, rows.view(dtype)))
         )
@@ -314,14 +313,16 @@ class Client(Reader):
 
         The latest `keep` checkpoints stay, counting this one, as far as the disks have room.
         """
+        observe = eager(observe, "the observer")
         return carry_out(
             lambda receipt: self._client.checkpoint(receipt, keep, in_turn(observe)),
             lambda text: cast(Checkpoint, json.loads(text)),
         )
 
     def verify(self, observe: Observer = lambda *_: None) -> Verification:
-        """Compares the serving replicas at one committed state, while updates go on."""
-        return cast(Verification, json.loads(self._client.verify(in_turn(observe))))
+        """Compares the serving replicas at one committed state, while updates go on. True if all agree."""
+        report = json.loads(self._client.verify(in_turn(eager(observe, "the observer"))))
+        return cast(Verification, Verdict(report))
 
     def drain(self, address: str) -> None:
         """Has the member at `address` hand its shards over to the others, and then leave."""

@@ -5,11 +5,12 @@ from typing import Any
 import numpy as np
 
 from . import _native
+from ._misuse import Unique
 from ._table import Field
 from .errors import InvalidError
 
 
-class Receipt:
+class Receipt(Unique):
     """Where `fetch_add` leaves what its counter held just before each addition.
 
     It is blank until the update is reported as committed, and again whenever that is submitted anew.

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 from . import _native
 from ._command import PROGRAM
+from ._misuse import Unique
 
 # Whoever has been given a cluster's name may be using it, in any process.
 _named: set[_native.LocalCluster] = set()
 
 
-class LocalCluster:
+class LocalCluster(Unique):
     """Starts nodes on this machine, each of which counts as a machine, and returns once they serve.
 
     Its processes and files go at the end of its `with` block, on `close`, or when this process dies,

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import numpy as np
 
@@ -19,8 +19,43 @@ if TYPE_CHECKING:
 # As in src/flights.rs. A code from 0 up is the condition that refused the update.
 COMMITTED, DID_NOT_HAPPEN, UNKNOWN = -1, -2, -3
 
-OUTCOME = np.dtype([("committed", "?"), ("refused", "?"), ("unknown", "?"), ("condition", "i4")], align=True)
-"""The dtype of an array of outcomes. `condition` is as in Outcome, and -1 unless the update was refused."""
+
+class Row(np.void):  # type: ignore[misc]
+    """NumPy would call it true if any field is not zero."""
+
+    def __bool__(self) -> bool:
+        return bool(self["committed"])
+
+
+class Outcomes(np.ndarray[Any, Any]):
+    """An array of them. Wherever NumPy takes the truth of its rows, that is whether they were committed."""
+
+    def _truth(self) -> Array:
+        return np.asarray(self["committed"] if self.dtype.names else self)
+
+    def __bool__(self) -> bool:
+        return bool(self._truth())
+
+    def nonzero(self) -> Any:
+        return self._truth().nonzero()
+
+    def __getitem__(self, key: Any) -> Any:
+        item = super().__getitem__(key)
+        return np.asarray(item) if isinstance(item, Outcomes) and not item.dtype.names else item
+
+    def __array_function__(self, function: Any, types: Any, arguments: Any, named: Any) -> Any:
+        if function in (np.count_nonzero, np.where) and arguments and arguments[0] is self:
+            return function(self._truth(), *arguments[1:], **named)
+        result = super().__array_function__(function, types, arguments, named)
+        is_rows = isinstance(result, np.ndarray) and result.dtype == OUTCOME
+        return result.view(OUTCOME, Outcomes) if is_rows else result
+
+
+FIELDS = np.dtype([("committed", "?"), ("refused", "?"), ("unknown", "?"), ("condition", "i4")], align=True)
+OUTCOME = np.dtype((Row, FIELDS))
+"""The dtype of an array of outcomes. A row is true if it was committed. `condition` is as in Outcome, and -1
+unless the update was refused.
+"""
 
 
 @dataclass(frozen=True)
@@ -44,7 +79,7 @@ def late_outcome_of(code: int) -> Outcome | None:
 
 
 def outcomes_of(codes: Array) -> Array:
-    outcomes = np.zeros(len(codes), OUTCOME)
+    outcomes = np.zeros(len(codes), OUTCOME).view(Outcomes)
     outcomes["committed"] = codes == COMMITTED
     outcomes["refused"] = codes >= 0
     outcomes["unknown"] = codes == UNKNOWN

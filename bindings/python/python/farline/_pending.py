@@ -3,9 +3,10 @@
 from abc import ABC, abstractmethod
 
 from . import _native
+from ._misuse import Unique
 
 
-class Pending(ABC):
+class Pending(Unique, ABC):
     _client: _native.Client
 
     def is_over(self) -> bool:
@@ -13,7 +14,7 @@ class Pending(ABC):
         self._client.collect()
         return self._has_ended()
 
-    def _call_off(self) -> None:  # noqa: B027
+    def _call_off(self) -> None:
         """Begins no more of it, since nobody waits for it."""
 
     @abstractmethod

@@ -1,5 +1,6 @@
 """Combines the numbers of a group's members, which may have brought different types."""
 
+from hashlib import blake2b
 from typing import Any
 
 import numpy as np
@@ -13,21 +14,28 @@ from .errors import InvalidError
 def reduce(group: _native.Group, values: ArrayLike, operation: str) -> Any:
     given = numbers(values, "the values")
     own, result = widened(given, given.dtype.kind == "f", given.dtype.str[1:] == "u8"), None
-    if np.ma.is_masked(given):
+    # The library compares lengths and types, but knows no masks or shapes.
+    if np.ma.is_masked(given) or given.ndim > 1:
         group.differ()
     else:
         result = group.all_reduce_if_alike(own, operation)
     if result is None:
-        result = reduce_unlike(group, own, np.ma.getmaskarray(given).reshape(-1), operation)
+        result = reduce_unlike(group, own, np.ma.getmaskarray(given), operation)
     return result.reshape(given.shape) if given.ndim else result.tolist()[0]
 
 
 def reduce_unlike(group: _native.Group, own: Array, mask: Array, operation: str) -> Array:
     """A member with no partition has the sum 0 where the others have floats."""
-    kind, present = own.dtype.kind, own[~mask]
+    shape, mask = mask.shape or (1,), mask.reshape(-1)
+    kind, present, digest = own.dtype.kind, own[~mask], blake2b(repr(shape).encode(), digest_size=7)
+    mark = int(digest.hexdigest(), 16)
     is_huge = kind == "u" and (present.view(np.int64) < 0).any()
-    traits = np.array([kind == "f", kind == "u", is_huge, (present < 0).any(), mask.any()], np.int64)
-    has_floats, has_unsigned, has_huge, has_negatives, has_masks = group.all_reduce(traits, "max")
+    traits = np.array([mark, -mark, kind == "f", kind == "u", is_huge, (present < 0).any(), mask.any()], "i8")
+    most, least, has_floats, has_unsigned, has_huge, has_negatives, has_masks = group.all_reduce(
+        traits, "max"
+    )
+    if most != -least:
+        raise InvalidError(f"the members have brought arrays of different shapes, and this one's is {shape}")
     if has_negatives and has_huge and not has_floats:
         raise InvalidError("no type of 64 bits holds both negative integers and ones from 2**63 on")
     common = widened(own, has_floats, has_unsigned and not has_negatives)

@@ -104,6 +104,13 @@ class Verification(TypedDict):
     lost_records: dict[str, int]
 
 
+class Verdict(dict[str, object]):
+    """A Verification that is false if it has differences."""
+
+    def __bool__(self) -> bool:
+        return not self["differences"]
+
+
 class Restored(TypedDict):
     """Other copies made up for the `damage`."""
 

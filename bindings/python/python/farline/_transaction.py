@@ -7,11 +7,12 @@ from numpy.typing import ArrayLike
 from . import _native
 from ._fetch import Receipt
 from ._greenlets import check_turn
+from ._misuse import Unique
 from ._table import Field, Table
 from ._update import step
 
 
-class Transaction:
+class Transaction(Unique):
     """Reads show one committed state, with the transaction's own changes on top.
 
     Ids and values are single ones or arrays. A single id gives a Python number, or all the field's bytes.

@@ -46,6 +46,17 @@ class Update:
         self._lengths: list[tuple[Field, int | None]] = []
         self._steps_of_last_call = 0
 
+    def __getstate__(self) -> tuple[Any, ...]:
+        """A copy or a pickle has steps of its own."""
+        if not all(isinstance(action, str) for action, *_ in self._steps):
+            raise InvalidError("copy an Update before its `fetch_add`, or both would fill the same receipt")
+        return [(action, *rest) for action, _, *rest in self._steps], self._lengths, self._steps_of_last_call
+
+    def __setstate__(self, state: tuple[Any, ...]) -> None:
+        steps, lengths, self._steps_of_last_call = state
+        self._lengths, pairs = list(lengths), zip(steps, lengths, strict=True)
+        self._steps = [(action, field._native, *rest) for (action, *rest), (field, _) in pairs]
+
     def require(self, ids: ArrayLike, field: Field, comparison: Comparison, values: ArrayLike) -> Update:
         """Refuses the update unless the field compares with the value as given. A counter must be bounded."""
         return self._push(f"require {comparison}", ids, field, values)
