@@ -2,7 +2,7 @@
 
 use crate::board::SideDoor;
 use crate::callback::{call, call_back};
-use crate::errands::{Asking, Call, Errand, Errands, NoTurn, Step, carried};
+use crate::errands::{Asking, Call, Errand, Errands, NoTurn, Step, awaiting_caller, carried};
 use crate::error::{InvalidError, Knowledge, UpdateId, exception};
 use crate::feeding::{SetFeed, UpdateFeed};
 use crate::flights::{Flights, Read, UpdateArray, code};
@@ -16,8 +16,7 @@ use crate::signals::listening;
 use crate::steps::{ArrayStep, Given, rows, whole};
 use crate::table::{Declarations, Fields, Table, schema};
 use crate::transaction;
-use crate::work::{Beginning, Works};
-use farline::{Carried, Error, Options, Origin, Result};
+use farline::{Caller, Carried, Error, Options, Result};
 use farline_admin::{Admin, Progress};
 use numpy::{PyArray1, PyReadonlyArray1};
 use parking_lot::Mutex;
@@ -41,24 +40,43 @@ impl Snapshot {
     }
 }
 
+/// A handle on a connection: the plain one, or that of a group's view.
 #[pyclass(frozen, module = "farline._native")]
 pub struct Client {
+    connection: Arc<Connection>,
+    view: Option<Caller>,
+}
+
+pub struct Connection {
     flights: Guarded<Flights>,
     side_door: SideDoor,
     interruption: Interruption,
-    works: Works,
     /// The client's, for a task that has no turn.
     timeout: Mutex<Duration>,
     errands: Mutex<Errands>,
     answers: Answers,
     /// What named the cluster, which may end it when it is collected. Snapshots and pending results keep it alive too.
-    #[pyo3(get)]
     owner: Py<PyAny>,
-    #[pyo3(get)]
     cluster: String,
 }
 
+impl std::ops::Deref for Client {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.connection
+    }
+}
+
 impl Client {
+    pub fn bound_to(&self, caller: Caller) -> Client {
+        Client { connection: Arc::clone(&self.connection), view: Some(caller) }
+    }
+
+    fn caller(&self) -> Option<Caller> {
+        self.view.or_else(awaiting_caller)
+    }
+
     fn in_turn<R: Send>(
         &self,
         python: Python<'_>,
@@ -85,12 +103,11 @@ impl Client {
         is_needless: impl Fn() -> bool + Send,
         work: impl FnOnce(&mut Flights) -> PyResult<R> + Send,
     ) -> PyResult<Option<R>> {
-        let origin = self.works.origin(python)?;
         listening(python, || {
             self.flights.with_unless(python, is_needless, |flights, waited| {
                 flights.client.count_calls_from(waited);
                 flights.client.carry(carried());
-                flights.client.take_calls_from(origin);
+                flights.client.call_as(self.caller());
                 work(flights)
             })
         })
@@ -196,12 +213,20 @@ impl Client {
         let side_door = SideDoor { board: Arc::default(), submitted: client.submitted() };
         let (cluster, timeout) = (client.cluster(), Mutex::new(client.timeout()));
         let flights = Guarded::new("client", Flights::new(client, Arc::clone(&side_door.board)));
-        let (works, errands, answers) = Default::default();
-        Ok(Client { flights, side_door, interruption, works, timeout, errands, answers, owner, cluster })
+        let (errands, answers) = Default::default();
+        let connection =
+            Connection { flights, side_door, interruption, timeout, errands, answers, owner, cluster };
+        Ok(Client { connection: Arc::new(connection), view: None })
     }
 
-    fn begin_work(&self, variable: Py<PyAny>) -> (u64, Beginning) {
-        self.works.begin(variable)
+    #[getter]
+    fn owner(&self) -> &Py<PyAny> {
+        &self.connection.owner
+    }
+
+    #[getter]
+    fn cluster(&self) -> &str {
+        &self.connection.cluster
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
@@ -228,12 +253,12 @@ impl Client {
 
     /// For a task, as it makes the call.
     fn begin_call(&self) -> Call {
-        Call(Carried { made_at: Instant::now(), timeout: *self.timeout.lock() })
+        Call(Carried { made_at: Instant::now(), timeout: *self.timeout.lock() }, Caller::plain())
     }
 
     /// An awaited `outcome`. It needs no turn.
     fn inquire(&self, python: Python<'_>, update: &UpdateId) -> PyResult<Inquiry> {
-        let inquiry = Inquiry::new(&update.0, self.works.origin(python)?, self.answers.clone());
+        let inquiry = Inquiry::new(&update.0, self.caller(), self.answers.clone());
         python.detach(|| self.leave(Step::Waits, || inquiry.clone()));
         Ok(inquiry)
     }
@@ -419,17 +444,19 @@ impl Client {
         is_whole: bool,
     ) -> PyResult<()> {
         let steps = steps(&given)?;
-        let origin = self.works.origin(python)?.unwrap_or(Origin::Thread(preparation.thread));
         self.fly(python, |flights| {
             flights.client.count_calls_from(preparation.handover());
-            flights.client.take_calls_from(Some(origin));
             if is_whole {
                 return flights.submit_whole(array, &steps);
             }
             let updates = rows(&steps);
             let mut feed = flights.begin_array(array, &updates)?;
             let step = flights.feed(array, &mut feed)?;
-            self.leave(step, || UpdateFeed { array: array.clone(), feed: feed.into_owned(), origin });
+            self.leave(step, || UpdateFeed {
+                array: array.clone(),
+                feed: feed.into_owned(),
+                caller: self.caller(),
+            });
             Ok(())
         })
     }

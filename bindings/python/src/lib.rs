@@ -25,7 +25,6 @@ mod steps;
 mod table;
 mod transaction;
 mod turn;
-mod work;
 
 use pyo3::prelude::*;
 
@@ -48,7 +47,6 @@ mod _native {
         table::{Field, Fields, Table},
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
-        work::Beginning,
     };
 
     #[pymodule_init]

@@ -57,8 +57,8 @@ def test_work_that_has_not_run_neither_commits_nor_closes_its_group(client, name
     with pytest.raises(farline.InvalidError, match="plain function"):
         client.transact(lazy)
     with pytest.raises(farline.InvalidError, match="plain function"):
-        farline.Group(client, name).run(lazy)
-    assert farline.Group(client, name).run(lambda _: "done") == "done"
+        farline.Group(client, name, inputs=()).run(lazy)
+    assert farline.Group(client, name, inputs=()).run(lambda _: "done") == "done"
 
 
 @pytest.mark.parametrize("lazy", LAZY)
@@ -66,7 +66,7 @@ def test_a_callback_that_would_never_run_is_refused(cluster, client, graph, name
     for call in [
         lambda: client.export_to(graph, lazy),
         lambda: client.verify(lazy),
-        lambda: together(cluster, name, 1, lambda group, _, view: group.exchange({0: b"x"}, lazy)),
+        lambda: together(cluster, name, 1, lambda _, view: view.exchange({0: b"x"}, lazy)),
     ]:
         with pytest.raises(farline.InvalidError, match="plain function"):
             call()
@@ -87,8 +87,8 @@ def test_a_copy_shares_nothing_or_is_refused(cluster, client, graph, twin):
 
 @pytest.mark.parametrize("shapes", [[(2, 3), (3, 2)], [(6,), (2, 3)], [(1, 6), (6, 1)], [(6,), (5,)]])
 def test_arrays_of_different_shapes_are_not_combined(cluster, name, shapes):
-    def work(group, _client, view):
-        group.all_reduce(np.ones(shapes[view.rank]))
+    def work(_, view):
+        view.all_reduce(np.ones(shapes[view.rank]))
         pytest.fail("they were combined")
 
     with pytest.raises((farline.InvalidError, farline.FailedError)):

@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 from numpy.typing import ArrayLike
 
-from . import _native, _work
+from . import _native
 from ._carrier import POLL_SECONDS, Carrier
 from ._client import Client
 from ._given import Array
@@ -84,7 +84,7 @@ class AsyncClient:
 
     async def outcome(self, update: _native.UpdateId) -> Outcome | None:
         """As `Client.outcome`. If this is cancelled, the next call still gets the answer."""
-        pending = await self._carrier.carry(_work.bound(lambda: PendingInquiry(self._native, update)))
+        pending = await self._carrier.carry(lambda: PendingInquiry(self._native, update))
         return late_outcome_of(pending.inquiry.take())
 
     def _end_cancelled(self) -> None:
@@ -125,7 +125,7 @@ class AsyncClient:
         # A stop of the process counts from now, and not from when the thread comes to the update.
         with closing(_native.Preparation()) as call:
             try:
-                return await self._carrier.carry(_work.bound(submit))
+                return await self._carrier.carry(submit)
             except asyncio.CancelledError as cancelled:
                 pending._array.call_off()
                 self._cancelled.append(pending._array)

@@ -75,6 +75,12 @@ class Client(Reader):
         name = cluster._native.name if isinstance(cluster, LocalCluster) else cluster_name(cluster)
         self._client = _native.Client(name, cluster, timeout_seconds, resend_after_pause)
 
+    @classmethod
+    def _of(cls, native: _native.Client) -> Client:
+        client = cls.__new__(cls)
+        client._client = native
+        return client
+
     def close(self) -> None:
         """Closes the connections. What is in flight ends as at its deadline, and its `result` says how."""
         self._client.close()

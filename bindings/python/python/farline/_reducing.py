@@ -1,6 +1,5 @@
 """Combines the numbers of a group's members, which may have brought different types."""
 
-from hashlib import blake2b
 from typing import Any
 
 import numpy as np
@@ -14,33 +13,28 @@ from .errors import InvalidError
 def reduce(group: _native.Group, values: ArrayLike, operation: str) -> Any:
     given = numbers(values, "the values")
     own, result = widened(given, given.dtype.kind == "f", given.dtype.str[1:] == "u8"), None
-    # The library compares lengths and types, but knows no masks or shapes.
-    if np.ma.is_masked(given) or given.ndim > 1:
+    # A number or a row has the shape of Rust's and C's arrays.
+    shape = repr(given.shape).encode() if given.ndim > 1 else b""
+    if np.ma.is_masked(given):
         group.differ()
     else:
-        result = group.all_reduce_if_alike(own, operation)
+        result = group.all_reduce_if_alike(own, shape, operation)
     if result is None:
-        result = reduce_unlike(group, own, np.ma.getmaskarray(given), operation)
+        result = reduce_unlike(group, own, np.ma.getmaskarray(given).reshape(-1), shape, operation)
     return result.reshape(given.shape) if given.ndim else result.tolist()[0]
 
 
-def reduce_unlike(group: _native.Group, own: Array, mask: Array, operation: str) -> Array:
+def reduce_unlike(group: _native.Group, own: Array, mask: Array, shape: bytes, operation: str) -> Array:
     """A member with no partition has the sum 0 where the others have floats."""
-    shape, mask = mask.shape or (1,), mask.reshape(-1)
-    kind, present, digest = own.dtype.kind, own[~mask], blake2b(repr(shape).encode(), digest_size=7)
-    mark = int(digest.hexdigest(), 16)
+    kind, present = own.dtype.kind, own[~mask]
     is_huge = kind == "u" and (present.view(np.int64) < 0).any()
-    traits = np.array([mark, -mark, kind == "f", kind == "u", is_huge, (present < 0).any(), mask.any()], "i8")
-    most, least, has_floats, has_unsigned, has_huge, has_negatives, has_masks = group.all_reduce(
-        traits, "max"
-    )
-    if most != -least:
-        raise InvalidError(f"the members have brought arrays of different shapes, and this one's is {shape}")
+    traits = np.array([kind == "f", kind == "u", is_huge, (present < 0).any(), mask.any()], np.int64)
+    has_floats, has_unsigned, has_huge, has_negatives, has_masks = group.all_reduce(traits, "max")
     if has_negatives and has_huge and not has_floats:
         raise InvalidError("no type of 64 bits holds both negative integers and ones from 2**63 on")
     common = widened(own, has_floats, has_unsigned and not has_negatives)
     common[mask] = neutral(common.dtype, operation)
-    result = group.all_reduce(common, operation)
+    result = group.all_reduce(common, operation, shape)
     return np.ma.MaskedArray(result, group.all_reduce(mask.astype(np.int64), "min")) if has_masks else result
 
 
