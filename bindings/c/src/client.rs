@@ -3,13 +3,17 @@
 use crate::arguments::{chosen, duration, given, invalid, text};
 use crate::error::{FarlineError, give, guard};
 use crate::turn::Turn;
-use farline::{Client, Options, Result, Route};
+use farline::{Caller, Client, Options, Result, Route};
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::sync::{MutexGuard, TryLockError};
+use std::sync::{Arc, MutexGuard, TryLockError};
 
 /// A connection to a cluster. While the program is away, a thread of the library carries its operations on.
-pub struct FarlineClient(pub(crate) Turn<Client>);
+pub struct FarlineClient {
+    pub(crate) connection: Arc<Turn<Client>>,
+    /// That of the group's view whose handle this is.
+    pub(crate) caller: Option<Caller>,
+}
 
 /// How a client's requests reach the nodes.
 pub type FarlineRoute = u32;
@@ -76,16 +80,19 @@ pub struct FarlineCounters {
 
 /// The client, for the length of one call.
 pub(crate) fn enter(client: Option<&FarlineClient>) -> Result<MutexGuard<'_, Client>> {
-    given("client", client)?.0.try_lock().or_else(|error| match error {
+    let handle = given("client", client)?;
+    let mut client = handle.connection.try_lock().or_else(|error| match error {
         TryLockError::WouldBlock => {
             invalid("the client is in another call, on this thread or another".into())
         }
         TryLockError::Poisoned(_) => invalid("the client has met a bug, and can only be freed".into()),
-    })
+    })?;
+    client.call_as(handle.caller);
+    Ok(client)
 }
 
 fn boxed(client: Client) -> Box<FarlineClient> {
-    Box::new(FarlineClient(Turn::new(client)))
+    Box::new(FarlineClient { connection: Arc::new(Turn::new(client)), caller: None })
 }
 
 /// The options that farline_connect uses.
@@ -149,10 +156,15 @@ pub unsafe extern "C" fn farline_connect_with(
 }
 
 /// Ends a client, which must be in no call. Updates in flight happen whole or not at all.
+/// If it has joined a group, its connection lasts until that is freed too.
 #[unsafe(no_mangle)]
 pub extern "C" fn farline_client_free(client: Option<Box<FarlineClient>>) {
     guard(|| {
-        drop(client);
+        // That of a view is its group's to free.
+        match client {
+            Some(client) if client.caller.is_some() => std::mem::forget(client),
+            client => drop(client),
+        }
         Ok(())
     });
 }

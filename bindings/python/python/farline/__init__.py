@@ -9,7 +9,7 @@ from ._client import Client
 from ._command import restore
 from ._communities import Communities, communities
 from ._fetch import Receipt
-from ._group import Applied, Group, Parcel, View
+from ._group import Group
 from ._local import LocalCluster
 from ._native import UpdateId, __version__
 from ._outcomes import OUTCOME, Outcome, PendingUpdates
@@ -18,6 +18,7 @@ from ._reports import Checkpoint, Counters, Difference, NodeStatus, Restored, St
 from ._table import Field, Table
 from ._transaction import Transaction
 from ._update import Comparison, Update
+from ._view import Applied, Parcel, View
 from .errors import (
     BusyError,
     ConnectError,
