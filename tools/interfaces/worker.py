@@ -43,8 +43,9 @@ class Worker:
         self.pending: farline.PendingUpdates | None = None
         self.records = np.fromfile("records", RECORD) if feature == "load" else np.empty(0, RECORD)
         if manner == "group":
-            self.group = farline.Group(client, "timed", MEMBERS, min_members=MEMBERS)
-            self.group.join()
+            view = farline.Group(client, "timed", MEMBERS, inputs=feature, min_members=MEMBERS).join()
+            assert view is not None
+            self.view = view
 
     def additions(self, ids: Ids) -> farline.Update:
         return farline.Update().add(ids, self.total, 1)
@@ -134,22 +135,22 @@ class Worker:
         farline.restore(checkpoint="newest", force=True)
 
     def barrier(self, _: Ids) -> None:
-        self.group.barrier()
+        self.view.barrier()
 
     def all_reduce(self, ids: Ids) -> None:
-        assert (self.group.all_reduce(ids) == MEMBERS * ids).all()
+        assert (self.view.all_reduce(ids) == MEMBERS * ids).all()
 
     def exchange(self, ids: Ids) -> None:
         sent = ids.tobytes()
-        received = self.group.exchange(dict.fromkeys(range(MEMBERS), sent))
+        received = self.view.exchange(dict.fromkeys(range(MEMBERS), sent))
         assert [parcel.bytes for parcel in received] == MEMBERS * [sent]
 
     def tasks(self, ids: Ids) -> None:
-        task = self.group.claim("tasks", TASKS)
-        assert task is not None and self.group.finish("tasks", task, self.additions(ids)).now
+        task = self.view.claim("tasks", TASKS, round=0)
+        assert task is not None and self.view.finish("tasks", task, self.additions(ids)).now
 
     def apply(self, ids: Ids) -> None:
-        assert self.group.apply((os.getpid(), self.pool.drawn), self.additions(ids)).now
+        assert self.view.apply((os.getpid(), self.pool.drawn), self.additions(ids)).now
 
     async def await_all(self, feature: str, calls: Callable[[], Iterator[Ids]]) -> int:
         client = farline.AsyncClient(self.client)
@@ -193,7 +194,7 @@ def main(folder: str, feature: str, size: str, seconds: str, least_calls: str, m
     if first.pending:
         first.pending.result()
     if manner == "group":
-        first.group.close()
+        first.view.close()
 
 
 if __name__ == "__main__":

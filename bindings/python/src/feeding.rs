@@ -3,7 +3,7 @@
 use crate::errands::{Errand, Step, carried};
 use crate::flights::{Flights, UpdateArray};
 use crate::read_array::ReadArray;
-use farline::{Deadline, Error, Feed, Origin, Result, Table};
+use farline::{Caller, Deadline, Error, Feed, Result, Table};
 use std::borrow::Cow;
 use std::time::Duration;
 
@@ -16,12 +16,12 @@ const AWAITED_SETS_MAX: usize = 16 * SETS_AT_ONCE;
 pub struct UpdateFeed {
     pub array: UpdateArray,
     pub feed: Feed<'static>,
-    pub origin: Origin,
+    pub caller: Option<Caller>,
 }
 
 impl Errand for UpdateFeed {
     fn step(&mut self, flights: &mut Flights) -> Result<Step> {
-        flights.client.take_calls_from(Some(self.origin));
+        flights.client.call_as(self.caller);
         flights.feed(&self.array, &mut self.feed)
     }
 

@@ -6,7 +6,7 @@
 use crate::errands::{Errand, Step};
 use crate::error::{Knowledge, exception_like};
 use crate::flights::{Flights, code};
-use farline::{Error, Origin, Result, UpdateId};
+use farline::{Caller, Error, Result, UpdateId};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use std::collections::BTreeMap;
@@ -36,18 +36,18 @@ pub struct Inquiry {
     /// `None` if the answer was known from the start.
     update: Option<UpdateId>,
     /// For a group's update in pieces, which is completed when it is asked about.
-    origin: Option<Origin>,
+    caller: Option<Caller>,
     answers: Answers,
     ending: Arc<OnceLock<Result<i32>>>,
 }
 
 impl Inquiry {
-    pub fn new(knowledge: &Knowledge, origin: Option<Origin>, answers: Answers) -> Inquiry {
+    pub fn new(knowledge: &Knowledge, caller: Option<Caller>, answers: Answers) -> Inquiry {
         let (update, ending) = match *knowledge {
             Knowledge::Lacking(update) => (Some(update), OnceLock::new()),
             Knowledge::Ended(code) => (None, OnceLock::from(Ok(code))),
         };
-        Inquiry { update, origin, answers, ending: Arc::new(ending) }
+        Inquiry { update, caller, answers, ending: Arc::new(ending) }
     }
 }
 
@@ -82,7 +82,7 @@ impl Errand for Inquiry {
             None => {
                 // To complete an update cannot be put off, so it goes as in a blocking call.
                 client.carry(None);
-                client.take_calls_from(self.origin);
+                client.call_as(self.caller);
                 let answer = client.outcome(update).map(code);
                 if !matches!(answer, Err(Error::Unknown { .. })) {
                     self.answers.0.lock().insert(update, copy(&answer));
