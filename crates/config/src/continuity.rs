@@ -28,10 +28,8 @@ pub enum Break {
     None,
     /// None had been seen before.
     Unknown,
-    /// Some have run on, but the others could outvote them.
-    Partial,
-    /// None has run on.
-    Whole,
+    /// Those that have been started anew could outvote the rest.
+    Found,
 }
 
 /// One life of one part of the store: a process of a member of etcd, or a directory's head.
@@ -65,15 +63,16 @@ impl Known {
     fn note(&mut self, lives: Vec<Life>, origin: Option<(u64, u64)>) {
         let is_rewritten = self.origin.zip(origin).is_some_and(|(old, new)| old != new);
         self.origin = origin.or(self.origin);
-        let found = match self.tally(&lives) {
-            _ if self.lives.is_empty() => Break::Unknown,
-            _ if is_rewritten => Break::Whole,
-            (0, _) => Break::Whole,
-            (same, other) if same <= other => Break::Partial,
-            _ => Break::None,
+        let (same, other) = self.tally(&lives);
+        let found = if self.lives.is_empty() {
+            Break::Unknown
+        } else if is_rewritten || same <= other {
+            Break::Found
+        } else {
+            Break::None
         };
         // The parts of the old store may still run somewhere.
-        if found == Break::Whole {
+        if is_rewritten || same == 0 {
             self.lives.clear();
         }
         self.lives.extend(lives.into_iter().map(|life| (life.part, (life.began, Instant::now()))));

@@ -97,8 +97,7 @@ fn as_check(found: Break) -> StoreCheck {
     match found {
         Break::None => StoreCheck::Unbroken,
         Break::Unknown => StoreCheck::First,
-        Break::Partial => StoreCheck::PartlyBroken,
-        Break::Whole => StoreCheck::Broken,
+        Break::Found => StoreCheck::Broken,
     }
 }
 

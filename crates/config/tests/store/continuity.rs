@@ -46,7 +46,7 @@ fn a_restore_is_a_break_that_is_reported_once_and_a_pause_is_none() {
     etcd.restore(&snapshot);
     check(&Continuity::default(), &mut store);
     assert!(continuity.follow(&mut store));
-    assert_eq!(check(&continuity, &mut store), Break::Whole);
+    assert_eq!(check(&continuity, &mut store), Break::Found);
     assert_eq!(check(&continuity, &mut store), Break::None);
 }
 
@@ -61,7 +61,7 @@ fn members_may_be_restarted_in_turn_and_the_leader_may_go_but_a_majority_must_ru
     }
     restart(&mut members[1..]);
     assert!(continuity.follow(&mut store));
-    assert_eq!(check(&continuity, &mut store), Break::Partial);
+    assert_eq!(check(&continuity, &mut store), Break::Found);
     put_leader_first(&mut members);
     members[0].silence();
     assert_eq!(check(&continuity, &mut store), Break::None);
@@ -86,7 +86,7 @@ fn old_values_that_are_written_into_a_running_etcd_are_a_break_and_swaps_are_non
         for (key, value) in keys.iter().zip(&backup).take(count) {
             etcd.control(&["put", key, str::from_utf8(value).unwrap().trim()]);
         }
-        assert_eq!(check(&continuity, &mut store), Break::Whole);
+        assert_eq!(check(&continuity, &mut store), Break::Found);
     }
 }
 
@@ -101,5 +101,5 @@ fn a_directory_has_a_break_only_if_its_files_are_put_back_from_a_copy() {
     let [register, copy] = ["register", "copy"].map(|it| folder.path().join(it));
     assert!(Command::new("cp").arg("-a").args([&register, &copy]).status().unwrap().success());
     fs::remove_dir_all(&register).and_then(|()| fs::rename(copy, register)).unwrap();
-    assert_eq!(check(&continuity, &mut store), Break::Whole);
+    assert_eq!(check(&continuity, &mut store), Break::Found);
 }

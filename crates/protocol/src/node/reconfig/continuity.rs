@@ -3,7 +3,6 @@
 //! A store cannot go back while it runs. So the host finds out whether it has run without a *break*. After one, a node
 //! believes it again only on the members' answers. If it cannot wait for those, it puts the map in doubt (C10).
 
-use super::custody::Successors;
 use super::selection::View;
 use crate::Time;
 use crate::map::{COPIES, Configuration, Map};
@@ -17,9 +16,7 @@ pub enum StoreCheck {
     Unbroken,
     /// There has been no check before.
     First,
-    /// Some of its processes have run throughout, but too few to rule out that it has forgotten something.
-    PartlyBroken,
-    /// It has been started anew, perhaps from a backup.
+    /// So much of it has been started anew that it may have gone back. A reboot looks just like a boot from an old disk.
     Broken,
 }
 
@@ -35,8 +32,6 @@ pub struct Continuity {
     broken_at: Option<Time>,
     /// Whether the request under way puts the map in doubt.
     pub has_sent_doubt: bool,
-    /// For whom they speak, until the next map opens.
-    pub successors: Successors,
     /// The epoch of a map that this node has sent to the store, and that leaves out members which could go on alone.
     venture: Option<Epoch>,
     /// Since when it has kept from opening that, since the store may have gone back before it took the map.
@@ -60,15 +55,11 @@ impl Continuity {
         self.is_checked = check.is_some();
         self.has_older_response = std::mem::take(&mut self.has_older_request);
         self.is_check_due &= !self.is_checked;
-        let successors = match check.filter(|_| Rule::C10.holds() && Rule::C11.holds()) {
-            Some(StoreCheck::PartlyBroken) if self.broken_at.is_some() => Some(self.successors),
-            Some(StoreCheck::PartlyBroken) => Some(Successors::OfAnyBoot),
-            Some(StoreCheck::Broken) => Some(Successors::Proven),
-            Some(StoreCheck::First) if has_map => Some(Successors::Proven),
-            _ => None,
-        };
-        if let Some(successors) = successors {
-            (self.broken_at, self.successors) = (Some(now), successors);
+        let is_break = Rule::C10.holds()
+            && Rule::C11.holds()
+            && (check == Some(StoreCheck::Broken) || (check == Some(StoreCheck::First) && has_map));
+        if is_break {
+            self.broken_at = Some(now);
         } else if found.is_in_doubt && self.has_sent_doubt {
             // Only fresh answers or an operator's word end that. A doubt that came with a backup could be ended by a
             // swap that has been on its way since then.
@@ -78,7 +69,7 @@ impl Continuity {
         let has_venture = found.map().is_some_and(|map| Some(map.epoch) == self.venture);
         self.withheld_since =
             self.broken_at.or(self.withheld_since.filter(|_| found.is_in_doubt)).filter(|_| has_venture);
-        successors.is_some() && check != Some(StoreCheck::First)
+        is_break && check != Some(StoreCheck::First)
     }
 
     pub fn awaits_answers(&self) -> bool {
@@ -87,7 +78,7 @@ impl Continuity {
 
     /// An answer counts from when its probe was sent, since it may have waited while this node was stopped.
     pub fn note_answers(&mut self, view: &View) {
-        if self.broken_at.is_some_and(|moment| !view.since(moment).may_be_left_behind(self.successors)) {
+        if self.broken_at.is_some_and(|moment| !view.since(moment).may_be_left_behind()) {
             self.forget_break();
         }
         let Some(since) = self.withheld_since else { return };
@@ -104,14 +95,11 @@ impl Continuity {
 
     pub fn note_map(&mut self) {
         (self.venture, self.withheld_since) = (None, None);
-        if self.broken_at.is_none() {
-            self.successors = Successors::default();
-        }
     }
 
     /// A node that is no member proposes nothing, and becomes one only through a coordinator that is sure of the store.
     pub fn forget_break(&mut self) {
-        (self.broken_at, self.successors) = (None, Successors::default());
+        self.broken_at = None;
     }
 
     pub fn is_broken(&self) -> bool {
@@ -181,14 +169,14 @@ impl Map {
 
 impl<'a> View<'a> {
     /// Whether the members that do not vouch for this map could have gone on without the others.
-    pub fn may_be_left_behind(&self, successors: Successors) -> bool {
-        self.map().have_every_shard(|it| !self.vouches(it, successors)) && self.may_be_outdated(successors)
+    pub fn may_be_left_behind(&self) -> bool {
+        self.map().have_every_shard(|it| !self.vouches(it)) && self.may_be_outdated()
     }
 
     /// The same, once no more answers are to be expected.
-    pub fn misses_those_who_may_have_gone_on(&self, successors: Successors) -> bool {
+    pub fn misses_those_who_may_have_gone_on(&self) -> bool {
         let is_missing = |it: MemberIndex| self.detector.nodes[it.index()].is_missing();
-        self.map().have_every_shard(is_missing) && self.may_be_left_behind(successors)
+        self.map().have_every_shard(is_missing) && self.may_be_left_behind()
     }
 
     /// This view with only the answers to probes that were sent from that `moment` on.

@@ -21,16 +21,6 @@ pub fn has_had_tables(replica: &Replica) -> bool {
     replica.metadata().is_some_and(|metadata| metadata.table_changes > 0)
 }
 
-/// Which processes may speak for the members whose addresses and last words they have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Successors {
-    /// Only those that prove the member's end. Any other may run on an image of its disk, as old as the store's backup.
-    #[default]
-    Proven,
-    /// A part of the store has run on, so nobody has restored it. Its other machines have been rebooted, with their nodes.
-    OfAnyBoot,
-}
-
 #[derive(Debug, Default)]
 struct Knowledge {
     opened: Option<Arc<Opened>>,
@@ -147,11 +137,10 @@ impl Custody {
     }
 
     /// Whether the doubt is over, by a `view` that has been taken since it began.
-    pub fn can_end_doubt(&self, now: Time, view: &View, successors: Successors) -> bool {
+    pub fn can_end_doubt(&self, now: Time, view: &View) -> bool {
         let Some((since, _)) = self.doubt else { return false };
-        let is_whole = view.map().indexes().all(|member| view.vouches(member, successors));
-        !view.shows_later_map()
-            && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated(successors)))
+        let is_whole = view.map().indexes().all(|member| view.vouches(member));
+        !view.shows_later_map() && (is_whole || (now >= since + PUTTING_BACK_TIME && !view.may_be_outdated()))
     }
 }
 
@@ -163,14 +152,13 @@ impl View<'_> {
     }
 
     /// Whether a member has served under no later map. If it has been restarted, its successor may have its word for that.
-    pub fn vouches(&self, member: MemberIndex, successors: Successors) -> bool {
+    /// That counts only if it proves the member's end. Any other process may run on an old image of the member's disk.
+    pub fn vouches(&self, member: MemberIndex) -> bool {
         let (map, observed) = (self.map(), &self.detector.nodes[member.index()]);
         let answer = |node: usize| self.statuses[node].filter(|_| self.is_heard(node));
         let has_its_word = |status: &Status| {
-            let is_rebooted =
-                successors == Successors::OfAnyBoot && status.member.machine == observed.member.machine;
             status.predecessor.is_some_and(|it| it.vouches_for(observed.member.id, map))
-                && (status.succeeds(&observed.member) || is_rebooted)
+                && status.succeeds(&observed.member)
         };
         answer(member.index()).is_some_and(|it| !it.cannot_vouch)
             || (map.members.len()..self.statuses.len()).filter_map(answer).any(has_its_word)
@@ -180,15 +168,13 @@ impl View<'_> {
     /// one made no cuts (C2, C9), and a replica of every shard (C4). Its reads need its witnesses to have opened it,
     /// and its cuts all its active members. So a member that may be sealed counts only if too few others are left to be
     /// its witnesses.
-    pub fn may_be_outdated(&self, successors: Successors) -> bool {
+    pub fn may_be_outdated(&self) -> bool {
         let map = self.map();
-        let are_few_missed =
-            map.machines_of(map.indexes().filter(|&it| !self.vouches(it, successors))) < COPIES;
+        let are_few_missed = map.machines_of(map.indexes().filter(|&it| !self.vouches(it))) < COPIES;
         let may_be_sealed = |it: MemberIndex| {
             !self.is_heard(it.index()) || self.statuses[it.index()].is_some_and(|it| it.sealed > map.epoch)
         };
-        let took_no_part =
-            |it: MemberIndex| self.vouches(it, successors) && (are_few_missed || !may_be_sealed(it));
+        let took_no_part = |it: MemberIndex| self.vouches(it) && (are_few_missed || !may_be_sealed(it));
         let witnesses_vouch = map.makes_cuts() && map.witnesses().iter().copied().all(took_no_part);
         !witnesses_vouch && !map.shards.iter().any(|placement| placement.replicas().all(took_no_part))
     }
@@ -196,10 +182,7 @@ impl View<'_> {
     /// Whether the store may have gone back to this very map while it was out of reach, which nothing in it would show.
     /// The members that are missed may then have gone on, by themselves or, given the time, through a salvage.
     pub fn suspects(&self, store: &ConfigStore) -> bool {
-        let successors = Successors::Proven;
-        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member, successors));
-        store.outage.is_some_and(|it| {
-            self.may_be_outdated(successors) || (it >= LONG_STORE_OUTAGE && is_any_missed())
-        })
+        let is_any_missed = || !self.map().indexes().all(|member| self.vouches(member));
+        store.outage.is_some_and(|it| self.may_be_outdated() || (it >= LONG_STORE_OUTAGE && is_any_missed()))
     }
 }

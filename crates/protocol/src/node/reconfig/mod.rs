@@ -189,7 +189,7 @@ impl Reconfiguration {
         let may_need_it = |detector: &FailureDetector| {
             let view = View::new(shared.clock.now, detector, replica.floor);
             ((self.intent.is_some() || self.proposal.is_some()) && detector.map.has_few_machines())
-                || view.may_be_left_behind(self.continuity.successors)
+                || view.may_be_left_behind()
         };
         self.continuity.wants_check()
             || shared.vouchers.are_awaited()

@@ -53,7 +53,7 @@ impl Reconfiguration {
         }
         let cannot_wait = (reason.is_some() || shared.vouchers.are_awaited())
             && self.continuity.is_broken()
-            && view.misses_those_who_may_have_gone_on(self.continuity.successors)
+            && view.misses_those_who_may_have_gone_on()
             && self.store.known.map() == replica.map()
             && !is_behind;
         self.wanting_since = reason.map(|_| self.wanting_since.unwrap_or(now));
@@ -249,8 +249,7 @@ impl Reconfiguration {
             detector.rest(shared.clock.now);
         }
         let view = View::new(shared.clock.now, detector, replica.floor);
-        if can_coordinate(view.map(), shared.me.id, replica)
-            && self.custody.can_end_doubt(shared.now, &view, self.continuity.successors)
+        if can_coordinate(view.map(), shared.me.id, replica) && self.custody.can_end_doubt(shared.now, &view)
         {
             let (machines, trusted) =
                 (view.map().machines_of(view.map().active()), known.trusted(shared.random.u32(..)));

@@ -316,12 +316,16 @@ fn no_snapshot_of_a_history_that_a_repair_has_abandoned_is_read_in_the_other() {
 }
 
 #[test]
-fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_no_operator() {
+fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_one_command() {
     for crashed in pairs(3) {
-        let (mut rig, table) = crash_with_the_store(3, &crashed, StoreCheck::PartlyBroken);
+        let (mut rig, table) = crash_with_the_store(3, &crashed, StoreCheck::Broken);
         rig.run(FAILOVER_MS);
         assert!(rig.configuration.is_in_doubt);
         crashed.iter().for_each(|&node| rig.start_as(node, |it| it.network = 2));
+        rig.run(2 * FAILOVER_MS);
+        let left = (1..=3).find(|node| !crashed.contains(node)).unwrap();
+        assert!(rig.activity(left).store_trouble.is_some_and(|it| it.contains("repair --confirm-ended")));
+        rig.configuration = rig.configuration.trusted(0);
         rig.assert_reads(table, 1);
         rig.add(table);
     }
@@ -334,13 +338,10 @@ fn a_successor_does_not_speak_for_a_member_that_had_handed_over_to_new_nodes() {
 
 #[test]
 fn nor_does_a_successor_that_has_lost_its_disk() {
-    for found in [StoreCheck::Broken, StoreCheck::PartlyBroken] {
-        restart_after_a_handover(|rig, _| {
-            rig.store_break = found;
-            rig.last_words.clear();
-            rig.start(3);
-        });
-    }
+    restart_after_a_handover(|rig, _| {
+        rig.last_words.clear();
+        rig.start(3);
+    });
 }
 
 #[test]
@@ -353,14 +354,12 @@ fn nor_does_one_that_has_booted_from_an_old_image_of_its_disk() {
 
 /// They take most of the store back with them, and its member on the third machine runs on.
 #[test]
-#[ignore = "it is a known issue: this looks just like their loss of power"]
 fn nor_do_two_that_have_booted_from_old_images_beside_a_member_of_the_store_that_has_run_on() {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
     let old_words = [2, 3].map(|node| (node, Predecessor::under(rig.map(), rig.hosts[&node].id).unwrap()));
     go_on_with(&mut rig, table, &[2, 3, 4]);
     [2, 3].into_iter().for_each(|node| rig.crash(node));
     restore(&mut rig, backup);
-    rig.store_break = StoreCheck::PartlyBroken;
     stay_with(&mut rig, &[1, 2, 3]);
     give_the_store_to(&mut rig, &[1, 2, 3]);
     rig.last_words.extend(old_words);
