@@ -85,12 +85,20 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
     wait_until(lambda: previews.append(command("salvage")) or previews[-1].returncode == 0)
     only_trailing_are_left = json.loads(previews[-1].stdout)["only_trailing_are_left"]
     order = ["salvage", "--confirm-ended", "--give-up", *(node["address"] for node in gone)]
+    assert only_trailing_are_left or not is_survivor_paused
+    if only_trailing_are_left:
+        refusal = command(*order, "--keep-in", str(tmp_path))
+        assert refusal.returncode != 0 and b"restore --force" in refusal.stdout + refusal.stderr
+        assert list(tmp_path.glob("farline-salvage-*/*.perhaps-old.csv"))
+        client.timeout = 1
+        with pytest.raises(farline.TimedOutError):
+            client.read(graph, EVERY_ID)
+        return idle.close()
     wait_until(lambda: command(*order, "--keep-in", str(tmp_path)).returncode == 0)
     lost = json.loads(command("table", "lost", graph.name).stdout)
     assert client.lost_ids(graph).tolist() == lost
     kept = np.setdiff1d(EVERY_ID, lost)
-    assert (len(kept) == 0) == only_trailing_are_left
-    assert only_trailing_are_left or not is_survivor_paused
+    assert len(kept) > 0
     assert np.array_equal(client.read(graph, kept), before[kept])
     for call in [
         lambda: client.read(graph, EVERY_ID),

@@ -69,7 +69,7 @@ impl World {
             let active = map.witnesses().iter().copied().chain(map.active());
             let mut monitors = active.chain(map.indexes().filter(has_every_cut));
             let Some(coordinator) = monitors.find(|&member| !self.is_dead(&map, member)) else {
-                // A salvage would give up every record, and every writer's session.
+                // Nobody knows the last cut, so a salvage is refused, and only a restore is left.
                 return self.audit_losses(|_| true).map(|()| false);
             };
             if map.witnesses().iter().all(|&member| self.is_dead(&map, member)) {

@@ -18,7 +18,6 @@ use farline_protocol::client::{ClientEngine, CommitStep, Done, Failure, Token};
 use farline_protocol::map::Map;
 use farline_protocol::model::bounded::Receipt;
 use farline_protocol::model::ids::MemberIndex;
-use farline_protocol::model::metadata::CUTS_LEAPT;
 use farline_protocol::model::table::{Place, Shape};
 use farline_protocol::model::update::{Action, Outcome, Step};
 use farline_protocol::timing::CORE_WAIT_MAX;
@@ -150,7 +149,6 @@ pub struct Worker {
     absences: Absences,
     /// When it last went on after a pause.
     woke: Time,
-    saw_a_leap: Option<Time>,
     /// Whether the engine has asked for no turn for longer than a client with work may. That is no absence.
     has_chosen_to_sleep: bool,
 }
@@ -185,7 +183,6 @@ impl Worker {
             last_turn: stage.now,
             absences: Absences::default(),
             woke: Time::ZERO,
-            saw_a_leap: None,
             hidden_pause: None,
             has_chosen_to_sleep: false,
         }
@@ -205,14 +202,9 @@ impl Worker {
         self.awaited().next().is_none() && self.queued.is_empty()
     }
 
-    /// The open operations, but for the updates that have ended as unknown and must stay so.
+    /// The open operations.
     pub fn awaited(&self) -> impl Iterator<Item = &Open> {
-        self.open.values().filter(|open| open.deadline.is_some() || !self.is_forgotten(open))
-    }
-
-    /// After a salvage that has passed over unknown cuts, nobody can say what became of the updates under way.
-    fn is_forgotten(&self, open: &Open) -> bool {
-        self.saw_a_leap.is_some_and(|seen| open.sent <= seen)
+        self.open.values()
     }
 
     /// Takes one turn. What it has to send is left in its outbox.
@@ -262,9 +254,6 @@ impl Worker {
         }
         let mut wake = self.engine.drive(stage.clock(self.id), &mut self.outbox);
         self.steps_begun = self.engine.steps_begun().collect();
-        if self.engine.description().is_some_and(|known| known.map.began.0 >= CUTS_LEAPT) {
-            self.saw_a_leap.get_or_insert(stage.now);
-        }
         while let Some(done) = self.engine.next_done() {
             if self.has_read_across_a_return(workload, maps, &done) {
                 stage.diary.count("read: of a pinned snapshot, on a replica that has trailed since");
@@ -507,7 +496,7 @@ impl Worker {
             (_, Done::Update(_, Err(Failure::Paused))) if has_salvage_left_none(maps, open.sent) => {
                 ("update: lapsed in a salvage that left no node of its time", Reply::Nothing)
             }
-            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue || self.is_forgotten(&open) => {
+            (_, Done::Update(_, Err(Failure::Unknown(_)))) if is_overdue => {
                 self.open.insert(token.serial, Open { deadline: None, ..open });
                 return Ok(());
             }

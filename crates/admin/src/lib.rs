@@ -47,7 +47,6 @@ pub use checksum::verify_perhaps_old;
 pub use etcd::{active_nodes, await_handover, is_draining, nodes_known_here};
 pub use farline_protocol::model::activity::{Activity, BusyRecord, Eviction, Totals, Waits};
 pub use farline_protocol::model::damaged::is_copy as is_damaged_copy;
-pub use farline_protocol::model::metadata::UNKNOWN_TABLES;
 pub use jobs::Progress;
 pub use remnants::PerhapsOld;
 pub use repair::{Repair, StoreState, repair};
@@ -56,7 +55,9 @@ pub use restore::{Restore, Restored, begin_empty, restore};
 pub use resume::{Awaited, Stage, awaited, stage};
 pub use resumer::Resumer;
 pub use safety::{CheckpointStatus, Outage};
-pub use salvage::{Fate, Shortfall, StrandedShard, salvage, salvage_into, shortfall, why_updates_wait};
+pub use salvage::{
+    Fate, Shortfall, StrandedShard, WAY_ON, salvage, salvage_into, shortfall, why_updates_wait,
+};
 pub use saved::{Restorable, has_nothing_to_restore, restorable};
 pub use schedule::take_scheduled_checkpoint;
 pub use status::{NodeStatus, Status, has_served, status};

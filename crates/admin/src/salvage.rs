@@ -10,7 +10,7 @@ use farline_protocol::map::{Map, Member};
 use farline_protocol::model::ids::{MemberIndex, NodeId, ShardId};
 use farline_protocol::timing::PROMISED_FAILOVER;
 use farline_protocol::wire::message::{
-    ClientMetadata, Command, MAP_IS_CHANGING, Rejection, Request, Response,
+    ClientMetadata, Command, LAST_CUT_IS_UNKNOWN, MAP_IS_CHANGING, Rejection, Request, Response,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// A command starts one proposal at most, and that may fail.
 const ORDER_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What an operator can do where no salvage is possible.
+pub const WAY_ON: &str = "If none of the missing nodes can be brought back, start new ones and run \
+    `farline restore --force --checkpoint newest`. With no checkpoint, run `farline restore --force --empty`, \
+    create the tables, and load the files with `farline load --by-id`.";
 
 /// What a cluster is waiting for, when some shard has no complete replica within reach.
 #[derive(Clone, Debug, Serialize)]
@@ -34,7 +39,7 @@ pub struct Shortfall {
     /// records to the clients that reach them, if they are only cut off or paused. So a salvage needs
     /// [`Fate::Ended`].
     pub missing_may_serve: bool,
-    /// Whether all that are left trail. Unless the map made no cuts, they cannot tell which updates they have missed.
+    /// Whether all that are left trail, and cannot tell which updates they have missed. A salvage then only writes its files.
     pub only_trailing_are_left: bool,
 }
 
@@ -61,6 +66,7 @@ struct Survey {
     map: Map,
     missing: Vec<NodeId>,
     stranded: Vec<ShardId>,
+    knows_last_cut: bool,
     /// A member that can propose the next map.
     coordinator: Member,
 }
@@ -90,7 +96,9 @@ impl Survey {
         let (mut missing, mut opinions, mut denial) = (Vec::new(), Vec::new(), None);
         for (member, response) in map.members.iter().zip(responses) {
             match response {
-                Ok(Response::Missing { members, stranded }) => opinions.push((member, members, stranded)),
+                Ok(Response::Missing { members, stranded, knows_last_cut }) => {
+                    opinions.push((member, members, stranded, knows_last_cut))
+                }
                 // It is there, but does not watch the others.
                 Ok(Response::NoNews) => {}
                 Ok(Response::Rejected(Rejection::Invalid(reason))) if reason == MAP_IS_CHANGING => {
@@ -111,13 +119,13 @@ impl Survey {
             }
             return Err(Error::Invalid(format!("there is nothing to salvage, says {address}: {reason}")));
         }
-        let Some((coordinator, _, stranded)) = opinions.first() else {
+        let Some(&(coordinator, _, ref stranded, knows_last_cut)) = opinions.first() else {
             return Err(Error::Failed("no member responds, so only a checkpoint is left to restore".into()));
         };
-        let (coordinator, stranded) = ((*coordinator).clone(), stranded.clone());
+        let (coordinator, stranded) = (coordinator.clone(), stranded.clone());
         // A member that some can still reach may be brought back with all that it holds.
         if let Some((Member { address, .. }, ..)) =
-            opinions.iter().find(|(_, members, _)| *members != missing)
+            opinions.iter().find(|(_, members, ..)| *members != missing)
         {
             if may_yet_notice() {
                 return Ok(None);
@@ -126,7 +134,7 @@ impl Survey {
                 "{address} and this machine do not miss the same members: mend the network, or try again"
             )));
         }
-        Ok(Some(Survey { map, missing, stranded, coordinator }))
+        Ok(Some(Survey { map, missing, stranded, knows_last_cut, coordinator }))
     }
 
     /// Whether a salvage would give up only what it would have when `first` was taken.
@@ -173,7 +181,7 @@ impl Survey {
             shard_count: map.shards.len(),
             missing_may_serve: !map.witnesses().iter().any(|&member| is_left(member))
                 || !map.unsealed.is_empty(),
-            only_trailing_are_left: !map.active().any(is_left),
+            only_trailing_are_left: !self.knows_last_cut,
         }
     }
 }
@@ -219,6 +227,7 @@ pub fn shortfall(cluster: &str) -> Result<Shortfall> {
 /// is [`Fate::Ended`]. Should that be untrue, clients beside them may read stale records.
 ///
 /// Whatever a survivor still has of the lost records is first written to files, in a new folder in the working directory.
+/// If [only nodes that trail are left](Shortfall::only_trailing_are_left), that is all: it then fails, and names those files.
 pub fn salvage(cluster: &str, given_up: &[SocketAddr], fate: Fate) -> Result<Vec<PerhapsOld>> {
     salvage_into(cluster, given_up, fate, Path::new("."))
 }
@@ -239,6 +248,9 @@ pub fn salvage_into(
     let since_1970 = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     let folder = std::path::absolute(directory)?.join(format!("farline-salvage-{}", since_1970.as_millis()));
     let files = Files::write(&mut client, &survivors, &survey.stranded, folder)?;
+    if !survey.knows_last_cut {
+        return Err(refusal(&files.trimmed(None)));
+    }
     match give_up(&mut client, survey, given_up, fate) {
         Ok(()) => Ok(files.trimmed(Client::connect(cluster).ok().as_ref().map(Rpc::description))),
         Err(error) if error.may_have_happened() => Err(error),
@@ -247,6 +259,17 @@ pub fn salvage_into(
             Err(error)
         }
     }
+}
+
+/// The survivors lose their memory on either way on, so it says what has been kept of that.
+fn refusal(kept: &[PerhapsOld]) -> Error {
+    let describe = |PerhapsOld { table, file, records }: &PerhapsOld| {
+        format!("\n{table}: {records} records are kept, perhaps old, in {}", file.display())
+    };
+    Error::Failed(format!(
+        "nothing was given up, since {LAST_CUT_IS_UNKNOWN}{}\n{WAY_ON}",
+        String::from_iter(kept.iter().map(describe))
+    ))
 }
 
 /// Waits for the replicas that have to catch up after a salvage, and says why any updates still wait.
@@ -275,11 +298,11 @@ fn give_up(client: &mut Client, mut survey: Survey, given_up: &[SocketAddr], fat
 
 /// This cannot go out of date: a node obeys the command only under the surveyed map, and for these very members.
 fn check_consent(shortfall: Shortfall, given_up: &[SocketAddr], fate: Fate) -> Result<()> {
-    let Shortfall { missing: addresses, missing_may_serve, .. } = shortfall;
+    let Shortfall { missing: addresses, missing_may_serve, only_trailing_are_left, .. } = shortfall;
     if BTreeSet::from_iter(given_up) != BTreeSet::from_iter(&addresses) {
         return Err(Error::Invalid(format!("the missing members are {addresses:?}, and not {given_up:?}")));
     }
-    if missing_may_serve && fate != Fate::Ended {
+    if missing_may_serve && !only_trailing_are_left && fate != Fate::Ended {
         return Err(Error::Invalid(format!(
             "{addresses:?} hold every replica of the witnesses' shard, so they may serve old records if they are only cut \
              off or paused: make sure that they have ended, and say so (--confirm-ended, or Fate::Ended)"

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use farline::{Client, Error};
-use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard, UNKNOWN_TABLES};
+use farline_admin::{Admin, Fate, PerhapsOld, Shortfall, Status, StrandedShard, WAY_ON};
 use farline_workers::println;
 use serde::Serialize;
 
@@ -94,32 +94,26 @@ fn count_losses(cluster: &str, perhaps_old: Vec<PerhapsOld>) -> farline::Result<
 
 pub fn print_losses(lost_records: &BTreeMap<String, u64>) {
     lost_records.iter().for_each(|(table, count)| println!("{table}: {count} records are lost"));
-    if lost_records.contains_key(UNKNOWN_TABLES) {
-        println!(
-            "more may be lost: the survivors cannot tell whether tables were made or grown without them"
-        );
-    }
 }
 
 fn print_shortfall(shortfall: &Shortfall) {
     let Shortfall { missing, shards, shard_count, missing_may_serve, only_trailing_are_left, .. } = shortfall;
-    let is_total = *only_trailing_are_left && shards.len() == *shard_count;
     let list = |nodes: &[SocketAddr]| nodes.iter().map(SocketAddr::to_string).collect::<Vec<_>>().join(" ");
-    if shards.is_empty() {
+    if *only_trailing_are_left {
+        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
+        println!("So no salvage is possible. To write what they have to files, as perhaps old, run");
+        println!("  farline salvage --give-up {}", list(missing));
+        return println!("{WAY_ON}");
+    } else if shards.is_empty() {
         println!(
             "No record would be lost, but the cluster cannot tell whether the missing nodes still serve."
         );
         println!("It takes updates again by itself if one comes back, or is restarted where it ran.");
         println!("A restart does not count after a reboot, in a new container, or on another machine.");
-    } else if is_total {
-        println!("Only nodes that trail are left, and they cannot tell which updates they have missed.");
-        println!(
-            "EVERY record would be lost, and so would the tables that were created since they fell behind."
-        );
     } else {
         println!("{} of {shard_count} shards have no complete replica within reach:", shards.len());
     }
-    for StrandedShard { shard, partial } in shards.iter().filter(|_| !is_total) {
+    for StrandedShard { shard, partial } in shards {
         if partial.is_empty() {
             println!("  shard {shard}: all its records would be lost");
         } else {

@@ -543,11 +543,12 @@ fn only_an_operator_gives_shards_up_and_nothing_then_takes_their_records_for_zer
 }
 
 #[test]
-fn a_salvage_goes_on_from_a_node_that_trails_and_says_first_that_every_record_would_be_lost() {
+fn a_salvage_from_a_node_that_trails_writes_what_that_has_and_names_a_way_on_that_works() {
     let mut cluster = cluster_with(Plan::default());
     let mut client = patient_client(&cluster);
     let mut tally = Tally::create(&mut client, 1000);
-    let mut gone = wait_until_whole(cluster.name(), 5).members;
+    let whole = wait_until_whole(cluster.name(), 5);
+    let (shards, mut gone) = (BTreeSet::from_iter(whole.shards_of(MemberIndex(4))), whole.members);
     let survivor = gone.pop().unwrap().pid;
     stop(survivor);
     (0..100).for_each(|number| tally.submit(&mut client, number));
@@ -557,10 +558,28 @@ fn a_salvage_goes_on_from_a_node_that_trails_and_says_first_that_every_record_wo
 
     wait_until_missed(&cluster, 4);
     let preview = succeed(farline(&cluster).arg("salvage"));
-    assert!(preview.contains("EVERY record would be lost"), "{preview}");
-    assert_eq!(give_up(&cluster, &gone, &["--confirm-ended"])["lost_records"]["tally"], 1000);
-    assert_eq!(tally.check(&mut client).len(), 1000);
-    replenish(&mut cluster, 3);
+    assert!(preview.contains("no salvage is possible"), "{preview}");
+    let (before, folder) = (map(cluster.name()), tempfile::tempdir().unwrap());
+    let way_on = "farline restore --force --empty";
+    fail(order_to_give_up(&cluster, &gone).arg("--keep-in").arg(folder.path()), way_on);
+    assert_eq!(map(cluster.name()), before);
+
+    let kept = std::fs::read_dir(folder.path()).unwrap().next().unwrap().unwrap().path();
+    let file = kept.join("tally.perhaps-old.csv");
+    let rows = std::fs::read_to_string(&file).unwrap();
+    let rows = Vec::from_iter(rows.lines().skip(1).map(|row| row.split(',').map(str::parse::<u64>)));
+    let ids = BTreeSet::from_iter(rows.into_iter().map(|mut row| {
+        let id = row.next().unwrap().unwrap();
+        assert_eq!(row.next(), Some(Ok(!id)));
+        id
+    }));
+    let held = (0..1000).filter(|&id| shards.contains(&tally.table.shape().place(id).shard()));
+    assert_eq!(ids, BTreeSet::from_iter(held));
+
+    (0..4).for_each(|_| _ = cluster.add_node().unwrap());
+    succeed(farline(&cluster).args(way_on.split(' ').skip(1)).arg("--confirm-ended"));
+    connect(&cluster).create_table("tally", tally.table.schema(), 1000).unwrap();
+    succeed(farline(&cluster).args(["load", "--by-id", "tally"]).arg(file));
     assert_serves(cluster.name());
 }
 

@@ -77,9 +77,7 @@ impl View {
             let Some(entry) = self.metadata.table(place.table) else {
                 return Some(Failure::NoSuchTable(place.table));
             };
-            // A salvage may have lost the growth that made it.
-            let is_lost = self.has_losses
-                && (self.metadata.losses().is_lost(place) || !entry.shape.has_record_at(place));
+            let is_lost = self.has_losses && self.metadata.losses().is_lost(place);
             is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
         })
     }

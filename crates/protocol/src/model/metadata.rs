@@ -7,20 +7,14 @@ use crate::model::job::{Present, ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
 use crate::model::orders::RecentOrders;
 use crate::model::rescued::{Rescued, SlotId};
-use crate::model::schema::{Schema, Type};
 use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::slot::Ring;
 use crate::model::stop::Stop;
-use crate::model::table::{Shape, TableEntry, TableSpec};
+use crate::model::table::TableEntry;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// After a salvage from members that trail, a table of this name stands for those that they never heard of. Its one
-/// record is lost, so it shows among the losses, and no checkpoint replaces an earlier one until it has been dropped.
-pub const UNKNOWN_TABLES: &str = "unknown-tables-lost-in-salvage";
-/// More cuts than months of work could make.
-pub const CUTS_LEAPT: u64 = 1 << 44;
 /// How many table ids and incarnations are left out for each era that the epochs have passed.
 const TABLES_PER_ERA: u32 = 1 << 14;
 const INCARNATIONS_PER_ERA: u64 = 1 << 20;
@@ -276,36 +270,6 @@ impl Metadata {
         while let Some((&writer_id, _)) = self.sessions.first_key_value() {
             self.record(&Event::Evict(writer_id));
         }
-    }
-
-    /// What can be said after any number of unknown cuts that followed `known`, unless the counts are used up. Each leaps
-    /// further than months of work could take it, so that no snapshot, table or writer is taken for one of that time.
-    pub(crate) fn after_unknown_cuts(&self, known: CutNumber, shard_bits: u8) -> Option<Metadata> {
-        let cut = CutNumber(known.0 + CUTS_LEAPT);
-        let mut metadata = Metadata {
-            cut,
-            last_change: cut,
-            // Nobody can say any more what became of a writer's updates.
-            sessions: BTreeMap::new(),
-            departed: Departed::default(),
-            table_changes: self.table_changes + CUTS_LEAPT,
-            next_table: TableId(self.next_table.0.checked_add(1 << 26)?),
-            next_incarnation: Incarnation(self.next_incarnation.0 + (1 << 33)),
-            pinned: BTreeMap::new(),
-            stop: None,
-            ..self.clone()
-        };
-        // An empty table may have grown, and would pass for whole. One lost record stands for all that it may have had.
-        for (&table, _) in self.tables.iter().filter(|(_, entry)| entry.shape.record_count == 0) {
-            metadata.record(&Event::Grow(table, 1));
-        }
-        if self.tables.values().all(|entry| entry.spec.name != UNKNOWN_TABLES) {
-            let schema = Schema::new().plain("unknown", Type::U8);
-            let spec = TableSpec { name: UNKNOWN_TABLES.into(), schema, record_count: 1, nonce: cut.0 };
-            let shape = Shape::new(TableId(metadata.next_table.0 - 1), 1, shard_bits, 1);
-            metadata.tables.insert(shape.table, Arc::new(TableEntry { spec, shape, since: metadata.cut }));
-        }
-        (!metadata.next_incarnation.is_combiner()).then_some(metadata)
     }
 
     /// C10: the epochs leap to a later era when the configuration store has been in doubt. A history that an operator has

@@ -27,6 +27,9 @@ pub(crate) const TOO_FEW_MACHINES: &str =
 const UNSEALED_WITNESSES: &str =
     "updates wait for nodes that may still serve reads under an earlier map; see `farline salvage`";
 pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
+/// Why a salvage could vouch for no record, nor even for the list of tables.
+pub const LAST_CUT_IS_UNKNOWN: &str =
+    "only nodes that trail are left, and they cannot tell which updates and tables they have missed";
 /// Why the updates of some shards wait, while the others go on.
 pub const SHARDS_ARE_CLOSED: &str =
     "a member's log is full, and no node has room for the shards that it is a spare of: add a node";
@@ -346,6 +349,8 @@ pub enum Response {
         members: Vec<NodeId>,
         /// The shards that the others cannot bring up to date.
         stranded: Vec<ShardId>,
+        /// Whether those others can tell with which cut the epoch has ended. If not, there can be no salvage.
+        knows_last_cut: bool,
     },
     /// Too many orders are waiting, so this one was not taken and nothing has happened. Ask again.
     Busy(String),

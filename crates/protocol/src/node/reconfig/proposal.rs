@@ -132,7 +132,7 @@ impl Proposal {
         let pass = Pass { epoch, base, replica, casting, view, chosen, participants };
         let mut stage = Stage::Waiting;
         if pass.seal(&mut self.last, &mut requests) {
-            self.last = self.last.take().or_else(|| pass.find_last());
+            self.last = self.last.take().or_else(|| pass.last_reported());
             let Some(last) = &self.last else { return Stage::Failed };
             if pass.settle(last, &mut requests) {
                 match pass.finish(shared, outbox, last, &mut self.rescue, &mut requests) {
@@ -272,24 +272,14 @@ impl Pass<'_> {
         self.replica.metadata_after(cut).map(|metadata| Last { cut: cut.cloned(), metadata })
     }
 
-    fn find_last(&self) -> Option<Last> {
-        if !self.view.knows_tables(&self.chosen) {
-            // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
-            let map = &self.base.map;
-            let metadata = self.replica.metadata()?.after_unknown_cuts(map.began, map.shard_bits())?;
-            return Some(Last { cut: None, metadata });
-        }
-        self.last_reported()
-    }
-
     /// The second phase. Returns whether all who are chosen have the last cut, or else the metadata after it.
     fn settle(&self, Last { cut, metadata }: &Last, requests: &mut Requests) -> bool {
-        let (epoch, knows_tables) = (self.epoch, self.view.knows_tables(&self.chosen));
+        let epoch = self.epoch;
         let mut are_all_settled = true;
         for node in self.chosen() {
             let participant = self.participants[node];
             let report = participant.sealed.as_ref().expect("all that are chosen have been sealed");
-            let has_metadata = self.view.is_active(node) && report.status.has_metadata && knows_tables;
+            let has_metadata = self.view.is_active(node) && report.status.has_metadata;
             if participant.is_settled || (has_metadata && report.last >= cut.as_ref().map(|cut| cut.number)) {
                 continue;
             }

@@ -199,12 +199,7 @@ impl Reconfiguration {
             }
             // The swap succeeds only if no other proposal has been made since.
             Stage::Drawn(opened) if self.store.can_swap(shared.now) => {
-                // A salvage may make up a table, and a sequencer takes any table for proof that this has been recorded.
-                let is_unused = self.store.known.is_unused && !proposal.is_salvage();
-                self.store.swap(
-                    shared,
-                    Configuration { opened: Some(opened), is_unused, ..self.store.known.clone() },
-                );
+                self.store.swap(shared, Configuration { opened: Some(opened), ..self.store.known.clone() });
             }
             Stage::Drawn(_) => {}
         }

@@ -7,7 +7,7 @@ use super::turns::can_coordinate;
 use crate::model::ids::{Epoch, NodeId};
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
-use crate::wire::message::{MAP_IS_CHANGING, Rejection, Response};
+use crate::wire::message::{LAST_CUT_IS_UNKNOWN, MAP_IS_CHANGING, Rejection, Response};
 
 impl Reconfiguration {
     /// The one way past C4. It says which members this node waits for, and proposes an epoch without them if they
@@ -41,14 +41,18 @@ impl Reconfiguration {
         let view = View::new(shared.clock.now, detector, replica.floor);
         let missing: Vec<_> = view.missing().map(|member| member.id).collect();
         let present: Vec<_> = detector.nodes.iter().map(|observed| !observed.is_missing()).collect();
-        // If only members that trail are left, any of them will do.
-        let is_as_good_as_any = replica.metadata().is_some() && !view.knows_tables(&present);
+        let knows_last_cut = view.knows_tables(&present);
+        // If only members that trail are left, any of them can say so.
+        let is_as_good_as_any = replica.metadata().is_some() && !knows_last_cut;
         if !self.is_monitor || !(can_coordinate(&detector.map, shared.me.id, replica) || is_as_good_as_any) {
             return Response::NoNews;
         }
         // A member that has just woken has yet to say what it has, and its records would be reported as lost.
         if (0..detector.map.members.len()).any(|node| present[node] && view.statuses[node].is_none()) {
             return refuse(MAP_IS_CHANGING);
+        }
+        if given_up.is_some() && !knows_last_cut {
+            return Response::Rejected(Rejection::TooLarge(LAST_CUT_IS_UNKNOWN.into()));
         }
         let stranded = view.survey(&present).stranded().collect();
         if given_up.as_ref() == Some(&missing) && !self.proposal.as_ref().is_some_and(Proposal::is_salvage) {
@@ -62,6 +66,6 @@ impl Reconfiguration {
                 missing.clone(),
             );
         }
-        Response::Missing { members: missing, stranded }
+        Response::Missing { members: missing, stranded, knows_last_cut }
     }
 }

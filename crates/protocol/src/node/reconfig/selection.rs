@@ -184,7 +184,11 @@ impl<'a> View<'a> {
         // A salvage takes all who are left, so that it loses no more than it must.
         if !self.will_do(&chosen) {
             let has_all = (0..self.map().members.len()).all(|node| chosen[node] || self.has_ended(node));
-            if !self.given_up.is_empty() && has_all && self.can_end_epoch(&chosen) {
+            if !self.given_up.is_empty()
+                && has_all
+                && self.can_end_epoch(&chosen)
+                && self.knows_tables(&chosen)
+            {
                 return Ok(chosen);
             }
             return Err(self.obstacle(&chosen));

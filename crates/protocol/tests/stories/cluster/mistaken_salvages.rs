@@ -1,6 +1,7 @@
 //! C12: an operator gives up witnesses that are only cut off.
 
-use super::unseen_restores::{assert_no_read_ends, stay_with};
+use super::trailing_takes_over::assert_no_salvage;
+use super::unseen_restores::stay_with;
 use super::*;
 use farline_protocol::Time;
 use farline_protocol::client::{ClientEngine, Token};
@@ -38,19 +39,18 @@ fn witnesses_that_were_given_up_serve_no_read_once_the_others_have_gone_on() {
     assert!(!rig.client.has_done(), "a read has ended");
 }
 
+/// A member that trails grants no lease, so nothing would stop their reads.
 #[test]
-#[ignore = "it is a known issue: a member that trails grants no lease"]
-fn nor_do_they_serve_after_a_salvage_from_a_member_that_trails() {
+fn a_member_that_trails_cannot_give_them_up() {
     let mut rig = Rig::new(4);
     let table = rig.create(4);
     stay_with(&mut rig, &[4]);
     rig.run_until(FAILOVER_MS, |rig| !rig.is_active(4));
     rig.cut_off_from_store = vec![1, 2, 3];
     rig.run(FAILOVER_MS);
-    rig.run_until(FAILOVER_MS, |rig| {
-        rig.give_up_the_missing(4);
-        rig.map().members.len() == 1
-    });
+    assert_no_salvage(&mut rig, 4);
     stay_with(&mut rig, &[1, 2, 3]);
-    assert_no_read_ends(&mut rig, table);
+    rig.describe();
+    rig.add(table);
+    rig.assert_reads(table, 1);
 }

@@ -74,10 +74,17 @@ impl Rig {
 
     /// Does what `farline salvage --give-up ... --confirm-ended` does, if `coordinator` waits for somebody.
     pub fn give_up_the_missing(&mut self, coordinator: u16) {
+        self.order_a_salvage(coordinator);
+    }
+
+    /// The response to the order, or to the question if that has led to no order.
+    pub fn order_a_salvage(&mut self, coordinator: u16) -> Response {
         let (node, epoch) = (self.host(coordinator).id, self.map().epoch);
-        let survey = self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: None });
-        if let Response::Missing { members, .. } = survey {
-            self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: Some(members) });
+        match self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: None }) {
+            Response::Missing { members, .. } => {
+                self.ask(Some(coordinator), &Request::Salvage { node, epoch, given_up: Some(members) })
+            }
+            other => other,
         }
     }
 

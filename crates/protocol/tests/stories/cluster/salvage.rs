@@ -29,7 +29,7 @@ fn salvage(rig: &mut Rig, given_up: Option<Vec<NodeId>>) -> Response {
 
 fn missing(rig: &mut Rig) -> Vec<NodeId> {
     match salvage(rig, None) {
-        Response::Missing { members, stranded } if stranded.len() == 1 => members,
+        Response::Missing { members, stranded, .. } if stranded.len() == 1 => members,
         other => panic!("the response is {other:?}"),
     }
 }

@@ -1,12 +1,10 @@
 //! Every active member crashes, and only members that trail are left.
 
 use super::*;
-use farline_protocol::client::Done;
-use farline_protocol::model::ids::TableId;
-use farline_protocol::model::job::ScanCommand;
+use farline_protocol::map::Position;
 use farline_protocol::model::schema::{NAME_BYTES_MAX, Schema, Type};
 use farline_protocol::model::table::TableSpec;
-use farline_protocol::wire::message::{self, Command};
+use farline_protocol::wire::message::{self, Command, Rejection};
 
 fn restart(rig: &mut Rig, nodes: [u16; 2]) {
     for node in nodes {
@@ -184,91 +182,73 @@ fn a_salvage_keeps_the_shards_of_a_member_that_trails_only_if_it_has_missed_no_u
     }
 }
 
-/// Node 3 cannot tell whether it has missed an update, so it can vouch for no record.
+/// Orders a salvage for as long as a failover may take, and no map follows.
+#[track_caller]
+pub fn assert_no_salvage(rig: &mut Rig, coordinator: u16) {
+    let maps = rig.maps.len();
+    for _ in 0..FAILOVER_MS / 500 {
+        let refusal = Rejection::TooLarge(message::LAST_CUT_IS_UNKNOWN.into());
+        assert_eq!(rig.order_a_salvage(coordinator), Response::Rejected(refusal));
+        rig.run(500);
+    }
+    assert_eq!(rig.maps.len(), maps, "a map has opened");
+}
+
+/// Node 3 cannot tell whether it has missed an update, so it can vouch for no record. It keeps them all for the files.
 #[test]
-fn a_salvage_goes_on_from_members_that_trail_and_serves_nothing_that_may_be_stale() {
+fn a_salvage_from_members_that_trail_is_refused_and_nothing_is_served_that_may_be_stale() {
     for coordinator in [3, 5] {
         let mut rig = Rig::new(5);
         let table = rig.create(4);
         rig.add(table);
         [3, 5].into_iter().for_each(|node| rig.freeze(node));
         rig.add(table);
-        let unseen = rig.create(4);
-        rig.hold(|message| message.from == rig::CLIENT);
-        rig.begin_adding(unseen, 0..4);
-        rig.run(1);
         [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
-        rig.release();
         [3, 5].into_iter().for_each(|node| rig.thaw(node));
         rig.run(4000);
-        rig.give_up_the_missing(coordinator);
         rig.start(6);
-        rig.run_until(FAILOVER_MS, |rig| rig.client.has_done());
-        let update = rig.client.next_done();
-        assert!(matches!(update, Some(Done::Update(_, Err(_)))), "it ended as {update:?}");
-        for id in 0..4 {
-            assert_eq!(rig.read_at(table, [id], None), Err(Failure::Lost(table.table, id)));
-        }
-
-        let new = rig.create(4);
-        assert_ne!(new.table, unseen.table);
-        rig.add(new);
-        rig.run_until_calm();
-        rig.assert_reads(new, 1);
+        assert_no_salvage(&mut rig, coordinator);
+        let from = Position::start_of(table.place(0).shard());
+        let remnants = rig.ask(Some(3), &Request::Remnants(from));
+        assert!(matches!(remnants, Response::Remnants(it) if it.found.iter().any(|it| it.id == 0)));
+        super::unseen_restores::assert_no_read_ends(&mut rig, table);
     }
 }
 
-/// A checkpoint with a damaged table replaces none from before the damage.
+/// What a salvage listed as lost would fall short of it, and the next checkpoint would pass for whole.
 #[test]
-fn a_checkpoint_counts_as_damaged_after_a_salvage_that_may_have_lost_tables_of_which_nobody_knows() {
+fn so_it_is_where_they_have_missed_only_a_new_table_or_a_growth() {
+    for is_growth in [false, true] {
+        let mut rig = Rig::new(4);
+        let table = rig.create(0).table;
+        rig.run(200);
+        rig.freeze(3);
+        rig.run_until(2000, |rig| !rig.is_active(3));
+        if is_growth {
+            rig.command(Command::Grow(table, 1000));
+        } else {
+            rig.create(4);
+        }
+        [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+        rig.thaw(3);
+        rig.run(4000);
+        assert_no_salvage(&mut rig, 3);
+    }
+}
+
+/// The refusal gives nothing up, so one active member that comes back still brings every update.
+#[test]
+fn a_refused_salvage_loses_nothing_if_the_missing_members_come_back() {
     let mut rig = Rig::new(4);
+    let table = rig.create(4);
     rig.freeze(3);
-    rig.run_until(2000, |rig| !rig.is_active(3));
-    rig.create(4);
-    [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+    rig.add(table);
+    [1, 2, 4].into_iter().for_each(|node| rig.freeze(node));
     rig.thaw(3);
     rig.run(4000);
-    rig.give_up_the_missing(3);
-    rig.run(1000);
-    let Command::Scan(scan) = super::scans::SCAN else { unreachable!("it scans") };
-    rig.command(Command::Scan(ScanCommand { save: true, ..scan }));
-    let [scan] = &rig.host(3).scans[..] else { panic!("one scan was ordered") };
-    let damaged = Vec::from_iter(scan.damaged.iter().map(|(entry, _)| &entry.spec.name));
-    assert_eq!(damaged, [farline_protocol::model::metadata::UNKNOWN_TABLES]);
-}
-
-/// An empty table is grown to 1,000 records while node 3 trails, and only that node survives.
-fn salvaged_after_an_unseen_growth() -> (Rig, TableId) {
-    let mut rig = Rig::new(4);
-    let table = rig.create(0).table;
-    rig.run(200);
-    rig.freeze(3);
-    rig.run_until(2000, |rig| !rig.is_active(3));
-    rig.command(Command::Grow(table, 1000));
-    [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
-    rig.thaw(3);
-    rig.run(4000);
-    rig.give_up_the_missing(3);
-    [5, 6].into_iter().for_each(|node| rig.start(node));
-    rig.run_until_calm();
-    (rig, table)
-}
-
-#[test]
-#[ignore = "an open bug: no survivor knows the table's last size"]
-fn all_the_records_of_a_growth_that_the_survivors_have_missed_are_listed_as_lost() {
-    let description = salvaged_after_an_unseen_growth().0.describe();
-    assert_eq!(description.losses().lost_count(description.tables[0].shape), 1000);
-}
-
-#[test]
-fn a_table_that_may_have_grown_unseen_does_not_pass_for_whole_after_a_salvage() {
-    let (mut rig, table) = salvaged_after_an_unseen_growth();
-    let shape = rig.describe().tables[0].shape;
-    assert_eq!(shape.record_count, 1);
-    assert_eq!(rig.read_at(shape, [0], None), Err(Failure::Lost(table, 0)));
-    let growth = rig.command(Command::Grow(table, 1000));
-    assert!(matches!(growth, Response::Rejected(_)), "{growth:?}");
+    assert_no_salvage(&mut rig, 3);
+    [1, 2, 4].into_iter().for_each(|node| rig.thaw(node));
+    rig.assert_reads(table, 1);
 }
 
 /// Every operation waits for the shards that it has to serve alone, and for no others.
