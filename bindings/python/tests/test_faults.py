@@ -90,7 +90,7 @@ def test_records_that_an_operator_has_given_up_raise_lost_error(
         refusal = command(*order, "--keep-in", str(tmp_path))
         assert refusal.returncode != 0 and b"restore --force" in refusal.stdout + refusal.stderr
         assert list(tmp_path.glob("farline-salvage-*/*.perhaps-old.csv"))
-        client.timeout = 1
+        client.set_timeout(1)
         with pytest.raises(farline.TimedOutError):
             client.read(graph, EVERY_ID)
         return idle.close()

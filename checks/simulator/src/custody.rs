@@ -55,7 +55,7 @@ impl World {
             self.stage.diary.count("register: put right by the members");
             return Ok(());
         }
-        if let Some(displaced) = self.config_store.value().displaced.clone() {
+        if let Some(displaced) = self.config_store.value().displaced.first().cloned() {
             return self.end_dead_branch(&displaced);
         }
         let value = self.config_store.value();
@@ -63,7 +63,7 @@ impl World {
         if !value.is_in_doubt || !has_crashed {
             return Err(format!("the members have not put the store right: {:?}", value.trouble()));
         }
-        let trusted = value.trusted(self.stage.dice.u32(..));
+        let trusted = value.confirmed(self.stage.dice.u64(..));
         self.overrule_store(trusted);
         self.stage.diary.count("operator: repairs the store");
         Ok(())
@@ -103,10 +103,8 @@ impl World {
         }
         self.require("healing", |world| world.remedies_due == 0)?;
         let value = self.config_store.value().clone();
-        self.config_store.replace(match kept {
-            Some(kept) => value.put_back(kept, value.proposed),
-            None => Configuration { displaced: None, ..value },
-        });
+        let kept = kept.or(value.opened.as_ref()).ok_or("the store has no map")?;
+        self.config_store.replace(value.keeping(kept, self.stage.dice.u64(..)));
         self.stage.diary.count("operator: restarts the nodes of a map that never served");
         self.repair_store()
     }

@@ -7,12 +7,13 @@ use farline::rpc::{self, Rpc, draw_random};
 use farline::{Error, Options, Result};
 use farline_config::{ClusterName, ConfigStore};
 use farline_protocol::map::{Configuration, Opened};
-use farline_protocol::model::ids::{Epoch, NodeId};
+use farline_protocol::model::ids::NodeId;
+use farline_protocol::timing::{POLL_INTERVAL, PROMISED_FAILOVER};
 use farline_protocol::wire::message::{Request, Response};
 use serde::Serialize;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 
@@ -37,7 +38,8 @@ pub struct StoreState {
 }
 
 /// Does what `repair` says, if the store needs that, and returns how it stands then. The default changes nothing.
-/// No node gives up a record for it.
+/// No node gives up a record for it. If other nodes of the cluster may have gone on, it begins a new history. Every client
+/// must then connect anew, and the tables, fields and snapshots from before are refused.
 pub fn repair(cluster: &str, repair: Repair) -> Result<StoreState> {
     let name = cluster.parse::<ClusterName>().map_err(|error| Error::Invalid(error.to_string()))?;
     let repaired = repair_in(&mut name.config_store(), repair, |node| id_at(cluster, node))?;
@@ -63,12 +65,24 @@ fn repair_in(
         let mut repaired =
             repair.keep.map_or(Ok(found.clone()), |node| keeping(&found, node, || id_at(node)))?;
         if repair.confirm_ended && repaired.is_in_doubt {
-            repaired = repaired.trusted(draw_random() as u32);
+            repaired = repaired.confirmed(draw_random());
         }
         let in_doubt = |error: Error| Error::Unknown { reason: error.to_string(), update: None };
         if repaired == found || swap(store, version, &repaired).map_err(in_doubt)? {
+            if repaired.history != found.history {
+                await_history(store);
+            }
             return Ok(repaired);
         }
+    }
+}
+
+/// So that a client which connects afterwards is not left behind at once. A cluster that needs a salvage opens no map.
+fn await_history(store: &mut ConfigStore) {
+    let is_due = |it: Configuration| it.map().is_some_and(|map| map.history < it.history);
+    let deadline = Instant::now() + PROMISED_FAILOVER;
+    while Instant::now() < deadline && read_configuration(store).is_ok_and(|(_, it)| is_due(it)) {
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -83,35 +97,24 @@ fn keeping(
     let mut named = Vec::from_iter(found.opened.iter().chain(&found.displaced).filter(has_node));
     // Two clusters may have had the same address, and only the process that is there can say which it is of.
     let id_in = |opened: &Opened| opened.map.members.iter().find(|it| it.address == node).map(|it| it.id);
-    if matches!(named[..], [first, second] if id_in(first) != id_in(second)) {
+    if named.iter().any(|it| id_in(it) != id_in(named[0])) {
         let id = ask_id();
         named.retain(|opened| id_in(opened) == id);
         if named.is_empty() {
             return Err(Error::Invalid(format!(
-                "both maps have a node at {node}, and neither answers: name another"
+                "several maps have a node at {node}, and none of those answers: name another"
             )));
         }
     }
-    // Two histories of one cluster list the same members, but each has its own active.
-    let kept = match named[..] {
-        [only] => only,
-        [first, second] if is_active(first) != is_active(second) => {
-            if is_active(first) {
-                first
-            } else {
-                second
-            }
-        }
-        [] => return Err(Error::Invalid(format!("no map in the configuration store has a node at {node}"))),
-        _ => {
-            return Err(Error::Invalid(format!(
-                "both maps have a node at {node}: name another, or see their logs"
-            )));
-        }
-    };
-    Ok(if found.opened.as_ref() == Some(kept) {
-        Configuration { displaced: None, ..found.clone() }
-    } else {
-        found.put_back(kept, Epoch(0))
-    })
+    // Rival maps of one cluster list the same members, but each has its own active.
+    if named.len() > 1 && named.iter().any(|it| is_active(it)) {
+        named.retain(|it| is_active(it));
+    }
+    match named[..] {
+        [kept] => Ok(found.keeping(kept, draw_random())),
+        [] => Err(Error::Invalid(format!("no map in the configuration store has a node at {node}"))),
+        _ => Err(Error::Invalid(format!(
+            "several maps have a node at {node}: name another, or see their logs"
+        ))),
+    }
 }

@@ -8,7 +8,7 @@ use crate::uncounted::{self, Listing};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
 use farline_protocol::map::COPIES;
-use farline_protocol::model::ids::JobId;
+use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::model::job::{self, Job, JobResult, NO_TABLES, RESTORING, StateId};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::timing::{PROBE_INTERVAL, SILENCE_LIMIT, STANDSTILL_MAX};
@@ -23,12 +23,21 @@ const KEPT_FOR_TABLES_MAX: usize = 32;
 /// A node keeps a hold for [`STANDSTILL_MAX`] at least.
 const RENEWAL_INTERVAL: Duration = STANDSTILL_MAX.checked_div(4).unwrap();
 
+const DISPLACED: &str =
+    "the cluster's name leads to a map in which this node is not active; see `farline repair`";
+
 /// Takes a checkpoint that replaces only others which were taken so. It is no error if there is nothing to save,
-/// or no node has a disk.
-pub fn take_scheduled_checkpoint(cluster: &str) -> Result<(), String> {
-    let take = |mut client| match uncounted::list(&mut client)?.diskless_node() {
-        Some(_) => Ok(()),
-        None => checkpoint::checkpoint(&mut client, Kind::Scheduled, KEEP, |_| {}).map(drop),
+/// or no node has a disk. It fails if the name now leads to other nodes than those of which `own` is one.
+pub fn take_scheduled_checkpoint(cluster: &str, own: NodeId) -> Result<(), String> {
+    let take = |mut client: Client| {
+        let map = &client.description().map;
+        if !map.index_of(own).is_some_and(|member| map.is_active(member)) {
+            return Err(Error::Failed(DISPLACED.into()));
+        }
+        match uncounted::list(&mut client)?.diskless_node() {
+            Some(_) => Ok(()),
+            None => checkpoint::checkpoint(&mut client, Kind::Scheduled, KEEP, |_| {}).map(drop),
+        }
     };
     match Client::connect(cluster).and_then(take).map_err(|error| error.to_string()) {
         Err(reason) if !reason.contains(NO_TABLES) && !reason.contains(RESTORING) => Err(reason),

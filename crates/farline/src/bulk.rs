@@ -56,7 +56,7 @@ impl Client {
             )));
         }
         let has_room = |limit: u64| first_id.checked_add(count).is_some_and(|end| end <= limit);
-        let known = client.live_table(table.shape().table)?.record_count();
+        let known = client.known_table(table)?.record_count();
         let limit = if has_room(known) { known } else { client.reopen_table(table)?.record_count() };
         if !has_room(limit) {
             return Err(Error::Invalid(format!(
@@ -92,6 +92,7 @@ impl Client {
     ) -> Result<()> {
         let mut client = self.in_one_call();
         let (table, records, record_bytes) = (fields.table(), rows.into_iter(), fields.row_bytes());
+        client.id_of(table)?;
         // This may take longer than any timeout, so it comes before the question, which fixes the deadline.
         let (mut highest, mut may_repeat) = (None, false);
         for (id, record) in records.clone() {

@@ -127,8 +127,9 @@ impl Client {
     }
 
     fn table_after(&mut self, table: &Table, command: Command) -> Result<Table> {
-        let id = table.shape().table;
+        let id = self.id_of(table)?;
         let found = self.command(command)?.into_iter().find(|table| table.shape().table == id);
+        self.check_histories(found.iter().map(|table| table.1))?;
         found.ok_or_else(|| self.connection.driver().no_such_table(id))
     }
 
@@ -145,6 +146,7 @@ impl Client {
 
     /// Fails unless `ids` runs forwards, and the table has them all.
     pub fn check_range(&mut self, table: &Table, ids: &Range<u64>) -> Result<()> {
+        self.id_of(table)?;
         if ids.start > ids.end {
             return Err(Error::Invalid(format!("the range {ids:?} ends before it starts")));
         }
@@ -158,7 +160,7 @@ impl Client {
 
     /// Drops a table and frees its memory. A table that is gone already is no error.
     pub fn drop_table(&mut self, table: &Table) -> Result<()> {
-        self.command(Command::Drop(table.shape().table)).map(drop)
+        self.command(Command::Drop(self.id_of(table)?)).map(drop)
     }
 
     /// Whether any node has yet to back all of a new table with real memory.
@@ -182,6 +184,11 @@ impl Client {
         self.description().table(table).is_some()
     }
 
+    /// A `table` as this client knows it now.
+    pub(crate) fn known_table(&mut self, table: &Table) -> Result<Table> {
+        self.live_table(self.id_of(table)?)
+    }
+
     /// The table with this id. One that another client opened may be news to this one.
     #[cold]
     pub(crate) fn live_table(&mut self, table: TableId) -> Result<Table> {
@@ -195,7 +202,7 @@ impl Client {
         self.description()
             .table(table)
             .cloned()
-            .map(Table)
+            .map(|entry| Table(entry, self.history()))
             .ok_or_else(|| self.connection.driver().no_such_table(table))
     }
 }

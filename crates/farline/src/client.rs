@@ -90,7 +90,11 @@ impl Client {
                 }
                 Err(Error::Connect { cluster: cluster.into(), reason })
             }
-            other => other.map(|_| client),
+            other => other.map(|_| {
+                client.connection.driver().engine.keep_to_history();
+                client.connection.copy_description();
+                client
+            }),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Typed handles on fields.
 
+use farline_protocol::model::history::History;
 use farline_protocol::model::schema::Type;
 use farline_protocol::model::table::Shape;
 use farline_protocol::model::update::{Change, Collation};
@@ -9,6 +10,7 @@ use std::marker::PhantomData;
 #[derive(Debug)]
 pub struct Field<T> {
     pub(crate) shape: Shape,
+    pub(crate) history: History,
     pub(crate) offset: u16,
     pub(crate) bytes: u16,
     pub(crate) counter: bool,
@@ -27,7 +29,7 @@ impl<T> Copy for Field<T> {}
 
 impl<T> PartialEq for Field<T> {
     fn eq(&self, other: &Self) -> bool {
-        (self.shape, self.offset) == (other.shape, other.offset)
+        (self.shape, self.history, self.offset) == (other.shape, other.history, other.offset)
     }
 }
 
@@ -40,6 +42,7 @@ impl<T> Field<T> {
     pub(crate) fn seen_as<Other>(self) -> Field<Other> {
         Field {
             shape: self.shape,
+            history: self.history,
             offset: self.offset,
             bytes: self.bytes,
             counter: self.counter,

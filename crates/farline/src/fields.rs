@@ -85,7 +85,9 @@ impl Fields {
         rows.reserve(indexes.len() * self.row_bytes);
         for index in indexes {
             let lacking = || Error::Invalid(format!("record {index} was not read with these fields"));
-            if records.0.table(index) != self.table.shape().table {
+            if records.0.table(index) != self.table.shape().table
+                || records.0.snapshot().history != self.table.1
+            {
                 return Err(lacking());
             }
             let start = rows.len();

@@ -99,6 +99,7 @@ impl Client {
     /// Once anybody has dropped that table, none of them happens any more, however long it has been under way. They end with
     /// [`Error::GroupChanged`]. A group of workers (the crate `farline-group`) sets the guard by itself.
     pub fn set_guard(&mut self, counter: Field<u64>, id: u64) -> Result<()> {
+        self.check_histories([counter.history])?;
         self.connection.driver().results.guard_tables.insert(counter.shape.table);
         self.check_place(counter.shape.place(id))?;
         self.guard.step = Some(Update::new().add(id, counter, 1).steps[0]);

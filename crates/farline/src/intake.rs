@@ -111,7 +111,8 @@ impl Client {
     ) -> Result<()> {
         let mut client = self.in_one_call();
         let sets = Sets { selection: selection.cloned(), ..client.check_sets([(token.tag, records)])? };
-        if at.is_some() {
+        if let Some(at) = at {
+            client.check_histories([at.0.history])?;
             client.learn_of_restores(&sets.places)?;
         }
         client.start_reads(token.serial, at, &sets, 0..1);
@@ -131,12 +132,27 @@ impl Client {
         sets.selection = None;
         for (tag, records) in given {
             let start = sets.places.len();
-            sets.places.extend(records.into_iter().map(|record| record.0));
+            self.add_places(records, &mut sets.places)?;
             sets.rows.push((tag, start..sets.places.len()));
             check_read_words(sets.places[start..].iter().map(|place| place.record_words()).sum())?;
         }
         self.check_places(sets.places.iter().copied())?;
         Ok(sets)
+    }
+
+    /// Adds the places of `records`, unless any is of another history.
+    #[inline]
+    pub(crate) fn add_places(
+        &self,
+        records: impl IntoIterator<Item = RecordId>,
+        places: &mut Vec<Place>,
+    ) -> Result<()> {
+        let (own, mut other) = (self.history(), None);
+        places.extend(records.into_iter().map(|RecordId(place, history)| {
+            other = if history == own { other } else { Some(history) };
+            place
+        }));
+        self.check_histories(other)
     }
 
     /// A row's serial is `first_serial` plus its number.
@@ -245,6 +261,7 @@ impl Client {
 
     #[inline]
     pub(crate) fn check_for_mistake(&mut self, update: &Update) -> Result<()> {
+        self.check_histories(update.histories.iter())?;
         update.mistake.as_ref().map_or(Ok(()), |mistake| self.report(mistake))
     }
 

@@ -27,7 +27,7 @@ impl Client {
 
     /// Refuses work in many steps before the first, if one of them is known to need a lost record.
     pub fn check_not_lost(&self, table: &Table, mut ids: impl Iterator<Item = u64>) -> Result<()> {
-        let (losses, entry) = (self.description().losses(), self.description().table(table.shape().table));
+        let (losses, entry) = (self.description().losses(), self.description().table(self.id_of(table)?));
         let Some(shape) = entry.map(|entry| entry.shape).filter(|&shape| losses.affect(shape)) else {
             return Ok(());
         };

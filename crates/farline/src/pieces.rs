@@ -53,6 +53,7 @@ impl Update {
     pub fn append(&mut self, other: &Update) -> &mut Self {
         self.steps.extend_from_slice(&other.steps);
         self.receipts.extend_from_slice(&other.receipts);
+        other.histories.iter().for_each(|history| self.histories.add(history));
         self.mistake = self.mistake.take().or_else(|| other.mistake.clone());
         self
     }
@@ -89,12 +90,14 @@ impl Client {
         };
         let mut updates = share_out(&changes);
         let mut first = update_of(&conditions);
-        let tests = if conditions.len() <= STEPS_MAX / 2 && first.append(&updates[0]).fits_with(0) {
+        let mut tests = if conditions.len() <= STEPS_MAX / 2 && first.append(&updates[0]).fits_with(0) {
             updates[0] = first;
             Vec::new()
         } else {
             tests_of(&conditions)
         };
+        let pieces = updates.iter_mut().chain(tests.iter_mut().map(|(_, test)| test));
+        pieces.for_each(|piece| piece.histories = update.histories);
         Ok(Cut { tests, pieces: Pieces { updates, fingerprint } })
     }
 

@@ -32,13 +32,13 @@ impl Records {
     /// Whether the record at `index` is in the table of `field`, and was read with that field.
     #[inline]
     pub fn has_field<T>(&self, index: usize, field: Field<T>) -> bool {
-        self.0.table(index) == field.shape.table && self.0.field(index, field.range()).is_some()
+        self.is_in_table_of(index, field) && self.0.field(index, field.range()).is_some()
     }
 
     /// One field of the record at `index`. It panics if the field belongs to another table, or was not read.
     #[inline]
     pub fn get<T: FieldType>(&self, index: usize, field: Field<T>) -> T::Value<'_> {
-        assert!(self.0.table(index) == field.shape.table, "record {index} is not in the table of this field");
+        assert!(self.is_in_table_of(index, field), "record {index} is not in the table of this field");
         T::decode(self.0.field(index, field.range()).expect("this field is not among those that were read"))
     }
 
@@ -57,5 +57,10 @@ impl Records {
     #[inline]
     pub fn words(&self, index: usize) -> &[u64] {
         self.0.words(index)
+    }
+
+    #[inline]
+    fn is_in_table_of<T>(&self, index: usize, field: Field<T>) -> bool {
+        self.0.table(index) == field.shape.table && self.0.snapshot().history == field.history
     }
 }

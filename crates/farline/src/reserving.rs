@@ -18,7 +18,8 @@ impl Client {
     ///
     /// It fails only as a read of these records would before sending anything: for an id out of range, or a table that has gone.
     pub fn reserve(&mut self, records: impl IntoIterator<Item = RecordId>) -> Result<()> {
-        let places = Vec::from_iter(records.into_iter().map(|record| record.0));
+        let mut places = Vec::new();
+        self.add_places(records, &mut places)?;
         self.check_places(places.iter().copied())?;
         let mut driver = self.connection.driver_at(self.lifetime(false).start);
         places.into_iter().for_each(|place| driver.engine.reserve(place, Lines::all(place)));

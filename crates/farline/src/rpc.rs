@@ -75,7 +75,8 @@ impl Client {
 
     pub(crate) fn tables_in(&mut self, response: Response) -> Result<Vec<Table>> {
         let Response::Described(description) = response else { return Err(Error::unexpected(response)) };
-        let tables: Vec<_> = description.tables.into_iter().map(Table).collect();
+        let history = description.map.history;
+        let tables: Vec<_> = description.tables.into_iter().map(|it| Table(it, history)).collect();
         let known = tables.iter().map(|table| (table.shape().table, table.clone()));
         self.connection.driver().results.known_tables.extend(known);
         Ok(tables)

@@ -27,7 +27,7 @@ impl Client {
     /// do not use the room up.
     pub fn snapshot_of(&mut self, table: &Table) -> Result<Snapshot> {
         let mut client = self.in_one_call();
-        client.live_table(table.shape().table)?;
+        client.known_table(table)?;
         client.keep(Pin::Table(table.shape().table).lasting())
     }
 
@@ -35,7 +35,7 @@ impl Client {
     pub(crate) fn pin(&mut self, table: Option<&Table>) -> Result<Snapshot> {
         let mut client = self.in_one_call();
         let Some(table) = table else { return client.keep(Pin::ALL) };
-        client.live_table(table.shape().table)?;
+        client.known_table(table)?;
         client.keep(Pin::Table(table.shape().table))
     }
 

@@ -1,18 +1,19 @@
 //! Handles on tables and records.
 
 use crate::{Error, Field, FieldType, Result, Schema};
+use farline_protocol::model::history::History;
 use farline_protocol::model::table::{Place, Shape, TableEntry};
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 /// A table of fixed-size records with dense ids. Any client of the same cluster may use the handle, which can be
-/// serialized for another process of the same build.
+/// serialized for another process of the same build. It ends when the cluster is repaired.
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-pub struct Table(pub(crate) Arc<TableEntry>);
+pub struct Table(pub(crate) Arc<TableEntry>, pub(crate) History);
 
 /// One record of one table. Get it from [`Table::record`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct RecordId(pub(crate) Place);
+pub struct RecordId(pub(crate) Place, pub(crate) History);
 
 impl Table {
     /// Its name when this handle was made.
@@ -43,7 +44,7 @@ impl Table {
     /// Names record `id`. An id that is out of range is an error when it is used.
     #[inline]
     pub fn record(&self, id: u64) -> RecordId {
-        RecordId(self.shape().fully_grown().place(id))
+        RecordId(self.shape().fully_grown().place(id), self.1)
     }
 
     /// The field called `name`, which must have type `T`. Any field is [`Untyped`](crate::Untyped).
@@ -66,6 +67,7 @@ impl Table {
         let (offset, bytes) = (offset as u16, spec.kind.bytes() as u16);
         Ok(Field {
             shape: self.shape().fully_grown(),
+            history: self.1,
             offset,
             bytes,
             counter: spec.counter,

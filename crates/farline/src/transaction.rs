@@ -124,12 +124,13 @@ impl Transaction<'_> {
     /// [`get_unchecked`](Self::get_unchecked) if a value that has changed since will do.
     pub fn get<T: FieldType>(&mut self, id: u64, field: Field<T>) -> Result<T::Value<'_>> {
         if field.counter && !field.is_bounded {
+            self.client.check_histories([field.history])?;
             let field = self.client.live_table(field.shape.table)?.describe_field(field.offset);
             return Err(Error::Invalid(format!(
                 "{field} is a counter, which a transaction can only read unchecked"
             )));
         }
-        let record = RecordId(field.shape.place(id));
+        let record = RecordId(field.shape.place(id), field.history);
         self.fetch([record])?;
         if self.required.insert((record, field.offset)) {
             let (records, index) = &self.fetched[&record];
@@ -142,13 +143,13 @@ impl Transaction<'_> {
     /// Reads any `field` of record `id` from the transaction's state. The transaction commits even if
     /// it has changed since.
     pub fn get_unchecked<T: FieldType>(&mut self, id: u64, field: Field<T>) -> Result<T::Value<'_>> {
-        let record = RecordId(field.shape.place(id));
+        let record = RecordId(field.shape.place(id), field.history);
         self.fetch([record])?;
         let (records, index) = &self.fetched[&record];
         let new_steps =
             &self.update.steps[std::mem::replace(&mut self.sorted_steps, self.update.steps.len())..];
         for step in new_steps.iter().filter(|step| step.change().is_some()) {
-            self.changed.entry(RecordId(step.place)).or_default().steps.push(*step);
+            self.changed.entry(RecordId(step.place, field.history)).or_default().steps.push(*step);
         }
         let mut words = records.words(*index);
         if let Some(changed) = self.changed.get_mut(&record) {
@@ -169,7 +170,7 @@ impl Transaction<'_> {
             let read = |client: &mut Client| {
                 let token = client.awaited_token();
                 // So a transaction that changes nothing is fenced too.
-                let guard = client.guard.place().map(RecordId);
+                let guard = client.guard.place().map(|place| RecordId(place, client.history()));
                 client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
             };

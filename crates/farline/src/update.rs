@@ -1,5 +1,6 @@
 //! Building an update.
 
+use crate::history::Histories;
 use crate::{Comparison, Field, FieldType, Number, Receipt, Table, Untyped};
 use farline_protocol::model::bounded;
 use farline_protocol::model::ids::TableId;
@@ -17,6 +18,7 @@ pub struct Update {
     /// One for each step that fetches.
     pub(crate) receipts: Vec<bounded::Receipt>,
     pub(crate) mistake: Option<Box<Mistake>>,
+    pub(crate) histories: Histories,
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +133,7 @@ impl Update {
 
     /// Overwrites the whole of record `id`.
     pub fn set_record(&mut self, table: &Table, id: u64, record: &[u8]) -> &mut Self {
+        self.histories.add(table.1);
         if record.len() != table.record_bytes() {
             let complaint =
                 format!("starts a record of {} bytes, not {}", table.record_bytes(), record.len());
@@ -158,6 +161,7 @@ impl Update {
         value: T::Value<'_>,
         action: impl Fn(bool) -> Action,
     ) -> &mut Self {
+        self.histories.add(field.history);
         T::encode(
             value,
             #[inline(always)]
@@ -201,6 +205,7 @@ impl Update {
 
     #[cold]
     pub(crate) fn complain<T>(&mut self, field: Field<T>, complaint: String) -> &mut Self {
+        self.histories.add(field.history);
         self.mistake.get_or_insert(Box::new(Mistake {
             table: field.shape.table,
             field_offset: field.offset,

@@ -174,7 +174,11 @@ impl<'a> Updates<'a> {
     /// One update with all the conditions and changes of all the rows. For this, the columns of different ones need not
     /// be equally long.
     pub fn as_one(&self) -> Update {
-        let mut update = Update { mistake: self.sample.mistake.clone(), ..Update::new() };
+        let mut update = Update {
+            mistake: self.sample.mistake.clone(),
+            histories: self.sample.histories,
+            ..Update::new()
+        };
         for clause in self.clauses.iter().filter(|_| self.sample.mistake.is_none()) {
             let items = clause.items.unwrap_or(1);
             (0..items).for_each(|item| update.steps.extend(self.steps(clause, item)));

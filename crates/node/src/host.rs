@@ -95,8 +95,9 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         .with_cluster(options.cluster.name_on_links())
         .with_tls(options.cluster.uses_tls()?);
     let cluster = Whereabouts::of(&options.cluster)?;
+    let id = NodeId(getrandom::u64().map_err(anyhow::Error::msg)?);
     let checkpoint_store =
-        CheckpointStore::new(cluster.clone(), options.data.as_deref(), options.scheduling)?;
+        CheckpointStore::new(cluster.clone(), id, options.data.as_deref(), options.scheduling)?;
     let listener = predecessor::listen(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let address = options.advertise.unwrap_or(listener.local_addr()?);
@@ -106,7 +107,7 @@ pub fn run(options: Options) -> anyhow::Result<()> {
         tracing::warn!("another node here may advertise {address}; end it, and restart this one: {error}");
     });
     let me = Member {
-        id: NodeId(getrandom::u64().map_err(anyhow::Error::msg)?),
+        id,
         address,
         machine: options.machine.unwrap_or_else(host_name),
         pid: std::process::id(),

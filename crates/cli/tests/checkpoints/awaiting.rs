@@ -7,7 +7,7 @@ use std::time::Duration;
 use farline::{Client, Error, Schema, Type};
 use farline_admin::{Resumer, Stage};
 use farline_config::ClusterName;
-use farline_protocol::map::{Configuration, Opened};
+use farline_protocol::map::{Configuration, Map, Opened};
 use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::Saved;
 
@@ -104,7 +104,7 @@ fn a_stop_saves_a_users_table_that_is_named_like_a_restores() {
     assert!(json(&mut lab.farline("stop"))["checkpoint"]["name"].is_string());
 }
 
-fn amend_the_store(lab: &Lab, change: impl Fn(&mut Configuration)) {
+pub fn amend_the_store(lab: &Lab, change: impl Fn(&mut Configuration)) {
     let mut store = lab.name().parse::<ClusterName>().unwrap().config_store();
     wait_until("it is written", || {
         let (version, bytes) = store.read_proven().unwrap();
@@ -217,13 +217,24 @@ fn with_rivals(ports_apart: u16) -> (Lab, Vec<Child>) {
         member.address.set_port(member.address.port() + ports_apart);
     }
     let displaced = Arc::new(Opened::first(Arc::new(rivals)));
-    amend_the_store(&lab, |stored| stored.displaced = Some(Arc::clone(&displaced)));
+    amend_the_store(&lab, |stored| stored.displaced = vec![Arc::clone(&displaced)]);
     (lab, nodes)
 }
 
 #[test]
 fn a_stop_ends_no_node_while_another_set_of_nodes_claims_the_name() {
     let (lab, _nodes) = with_rivals(1);
+    fail_midway(&mut lab.farline("stop"), "farline repair --keep");
+    succeed(&mut lab.farline(UPDATE));
+}
+
+#[test]
+fn nor_does_it_if_only_the_losers_of_an_earlier_dispute_have_ended() {
+    let (lab, _nodes) = with_rivals(0);
+    let mut rivals = Map { cluster: 7, ..lab.map() };
+    rivals.members.iter_mut().for_each(|member| member.address.set_port(member.address.port() + 1));
+    let displaced = Arc::new(Opened::first(Arc::new(rivals)));
+    amend_the_store(&lab, |stored| stored.displaced.push(Arc::clone(&displaced)));
     fail_midway(&mut lab.farline("stop"), "farline repair --keep");
     succeed(&mut lab.farline(UPDATE));
 }

@@ -12,6 +12,7 @@ mod etcd_server;
 mod firewalls;
 mod formats;
 mod giving_up;
+mod histories;
 mod keeping;
 mod lab;
 mod lineage;

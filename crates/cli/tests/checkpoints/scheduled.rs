@@ -23,8 +23,14 @@ fn listed(lab: &Lab) -> Vec<String> {
     catalogue.checkpoints.into_iter().rev().map(|it| it.name).collect()
 }
 
+/// As the sequencer's process does.
+fn take_scheduled(lab: &Lab) -> Result<(), String> {
+    let map = lab.map();
+    farline_admin::take_scheduled_checkpoint(&lab.name(), map.members[map.sequencer().index()].id)
+}
+
 fn scheduled(lab: &Lab) -> String {
-    farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap();
+    take_scheduled(lab).unwrap();
     listed(lab).pop().unwrap()
 }
 
@@ -53,7 +59,7 @@ fn each_kind_replaces_only_its_own_and_the_last_with_a_dropped_table_stays() {
 fn a_full_disk_fails_a_scheduled_one_and_costs_none_that_was_asked_for() {
     with_room_for(2.5, true, |lab| {
         let kept = [take(lab, ""), scheduled(lab)];
-        let failure = farline_admin::take_scheduled_checkpoint(&lab.name()).unwrap_err();
+        let failure = take_scheduled(lab).unwrap_err();
         assert!(failure.contains("its disk has no room"), "{failure}");
         assert!(checkpoint_status(lab)["failure"].as_str().unwrap().contains("its disk has no room"));
         assert_eq!(listed(lab), kept);

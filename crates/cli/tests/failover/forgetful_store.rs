@@ -260,6 +260,33 @@ fn one_command_keeps_the_records_where_a_second_cluster_has_taken_the_store() {
 }
 
 #[test]
+fn nodes_that_a_second_cluster_has_displaced_report_that_their_scheduled_checkpoints_fail() {
+    let etcd = EtcdServer::start();
+    let mut lab =
+        Lab { name: etcd.cluster("lab").to_string(), etcd, sandbox: Sandbox::new(), nodes: Vec::new() };
+    succeed(&mut lab.farline("secret"));
+    let logs = [0, 1, 2].map(|node| lab.sandbox.path(&format!("log-{node}")));
+    for (node, log) in logs.iter().enumerate() {
+        let saving = format!("--data disk-{node} --checkpoint-every 1s");
+        let mut command =
+            lab.farline(&format!("node --agent-threads 1 --nodes 3 --machine m{node} {saving}"));
+        lab.nodes.push(command.stderr(File::create(log).unwrap()).spawn().unwrap());
+    }
+    succeed(&mut lab.farline("table create t --records 1 x:u64"));
+    let first = pids(&map(&lab.name));
+    first.iter().copied().for_each(stop);
+    lab.etcd.empty();
+    lab.add_nodes(3);
+    wait_until("the second serves", || {
+        lab.farline("table create other --records 1 x:u64").output().unwrap().status.success()
+    });
+    first.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    wait_until("the first says why it takes none", || {
+        logs.iter().any(|log| fs::read_to_string(log).unwrap().contains("this node is not active"))
+    });
+}
+
+#[test]
 fn nodes_keep_their_records_when_etcd_goes_back_to_an_earlier_cluster_at_their_addresses() {
     let mut lab = Lab::start(3);
     let (earlier, snapshot) = (map(&lab.name), lab.outdated_snapshot());

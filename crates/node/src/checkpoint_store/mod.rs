@@ -21,6 +21,7 @@ pub use schedule::Scheduling;
 use crate::whereabouts::Whereabouts;
 use anyhow::{Context, Result, bail, ensure};
 use farline_protocol::model::ids::JobId;
+use farline_protocol::model::ids::NodeId;
 use farline_protocol::model::job::{
     AT_A_LIMIT, Job, JobResult, NO_DATA_DIRECTORY, Present, Progress, Saved, Saving, ScanCommand, StateId,
     UNKNOWN_JOB,
@@ -93,11 +94,12 @@ fn required(data: Option<Arc<DataDirectory>>) -> Result<Arc<DataDirectory>> {
 impl CheckpointStore {
     pub fn new(
         cluster: Whereabouts,
+        own: NodeId,
         data: Option<&Path>,
         scheduling: Option<Scheduling>,
     ) -> Result<CheckpointStore> {
         let data = data.map(|path| DataDirectory::open(path, &cluster)).transpose()?.map(Arc::new);
-        let schedule = Schedule::start(scheduling, cluster.clone())?;
+        let schedule = Schedule::start(scheduling, cluster.clone(), own)?;
         let inherited = data.as_ref().and_then(|data| *data.newest());
         Ok(CheckpointStore { cluster, data, jobs: VecDeque::new(), last_save: None, schedule, inherited })
     }

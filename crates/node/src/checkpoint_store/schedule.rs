@@ -6,7 +6,7 @@
 use crate::whereabouts::Whereabouts;
 use farline::rpc::{self, Rpc};
 use farline::{Options, Route};
-use farline_protocol::model::ids::JobId;
+use farline_protocol::model::ids::{JobId, NodeId};
 use farline_protocol::timing::{SILENCE_LIMIT, STANDSTILL_MAX};
 use farline_protocol::wire::message::{Request, Response};
 use std::collections::BTreeMap;
@@ -27,8 +27,8 @@ const ASKING_TRIES: u32 = 8;
 pub struct Scheduling {
     /// From the end of one to the start of the next.
     pub interval: Duration,
-    /// Takes one of the cluster with this name, if that has anything to save, or says why it could not.
-    pub take: fn(&str) -> Result<(), String>,
+    /// Takes one of the cluster with this name, which must have this node, if that has anything to save. Or it says why it could not.
+    pub take: fn(&str, NodeId) -> Result<(), String>,
 }
 
 pub struct Schedule {
@@ -105,7 +105,11 @@ impl Timetable {
 }
 
 impl Schedule {
-    pub fn start(scheduling: Option<Scheduling>, cluster: Whereabouts) -> io::Result<Arc<Schedule>> {
+    pub fn start(
+        scheduling: Option<Scheduling>,
+        cluster: Whereabouts,
+        own: NodeId,
+    ) -> io::Result<Arc<Schedule>> {
         let schedule = Arc::new(Schedule {
             interval: scheduling.map(|it| it.interval),
             is_sequencer: AtomicBool::new(false),
@@ -116,7 +120,7 @@ impl Schedule {
             let schedule = Arc::clone(&schedule);
             std::thread::Builder::new()
                 .name("schedule".into())
-                .spawn(move || schedule.keep(scheduling, &cluster))?;
+                .spawn(move || schedule.keep(scheduling, &cluster, own))?;
         }
         Ok(schedule)
     }
@@ -126,7 +130,7 @@ impl Schedule {
         self.timetable.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn keep(&self, Scheduling { interval, take }: Scheduling, cluster: &Whereabouts) {
+    fn keep(&self, Scheduling { interval, take }: Scheduling, cluster: &Whereabouts, own: NodeId) {
         let mut tries_left = ASKING_TRIES;
         loop {
             std::thread::sleep(LOOK_INTERVAL);
@@ -139,7 +143,7 @@ impl Schedule {
                 }
             }
             if self.timetable().begin_if_due(interval, self.is_sequencer.load(Relaxed), Instant::now()) {
-                let failure = take(&cluster.name().to_string()).err();
+                let failure = take(&cluster.name().to_string(), own).err();
                 failure.iter().for_each(|reason| tracing::warn!(reason, "a scheduled checkpoint has failed"));
                 self.timetable().end(failure, Instant::now());
             }

@@ -86,7 +86,8 @@ impl View {
     pub fn had_tables_at(&self, at: Snapshot, places: &[Place]) -> bool {
         let runs = places.chunk_by(|one, next| one.table == next.table);
         let mut entries = runs.filter_map(|run| self.metadata.table(run[0].table));
-        at.cluster == self.map().cluster && entries.all(|entry| entry.since <= at.cut)
+        (at.cluster, at.history) == (self.map().cluster, self.map().history)
+            && entries.all(|entry| entry.since <= at.cut)
     }
 }
 

@@ -35,7 +35,7 @@ use crate::model::stages::{Census, Stage, StageTimes};
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
-use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
+use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, REPAIRED, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
 use context::{Shared, View, purpose};
@@ -67,6 +67,10 @@ pub struct ClientEngine {
     resends_after_pause: bool,
     /// The time that has not counted against deadlines. Each is kept less what this was when it was set.
     excused: Time,
+    /// Whether it stays in the history of its view.
+    is_bound: bool,
+    /// Whether the cluster has left that for another. Nothing is sent from then on.
+    is_left_behind: bool,
 }
 
 impl ClientEngine {
@@ -104,6 +108,8 @@ impl ClientEngine {
             hidden_pause_found_at: None,
             resends_after_pause: false,
             excused: Time::ZERO,
+            is_bound: false,
+            is_left_behind: false,
         }
     }
 
@@ -155,6 +161,12 @@ impl ClientEngine {
         self.writer.hidden_pauses = Default::default();
         self.rpcs.take_learnt();
         self.rpcs.restart();
+    }
+
+    /// Has it stay in the history of its view, whose tables the caller is about to name. After a repair the same ids may be
+    /// others'. So all operations then end, and all later ones are [denied](Failure::Denied).
+    pub fn keep_to_history(&mut self) {
+        self.is_bound = true;
     }
 
     /// Whether it has asked for the view in vain for a while. The nodes that did answer may have been left behind.
@@ -266,12 +278,20 @@ impl ClientEngine {
     /// gone or records are lost has every waiting operation looked at again.
     #[inline]
     fn refusal(&self, places: impl Iterator<Item = Place>) -> Option<Failure> {
-        self.view.as_ref()?.unusable(places)
+        self.denial().or_else(|| self.view.as_ref()?.unusable(places))
+    }
+
+    #[inline]
+    fn denial(&self) -> Option<Failure> {
+        self.is_left_behind.then(|| Failure::Denied(REPAIRED.into()))
     }
 
     /// Asks one node until it takes the RPC, or with no address the sequencer, until it answers.
     pub fn ask(&mut self, token: Token, deadline: Time, node: Option<SocketAddr>, request: &Request) {
-        self.rpcs.submit(token, deadline.saturating_sub(self.excused), node, request);
+        match self.denial() {
+            Some(failure) => self.shared.done.push_back(Done::Asked(token, Err(failure))),
+            None => self.rpcs.submit(token, deadline.saturating_sub(self.excused), node, request),
+        }
     }
 
     /// The next operation that is over.
@@ -373,6 +393,9 @@ impl ClientEngine {
         if let Some(metadata) = self.rpcs.take_learnt() {
             self.adopt(metadata, outbox);
         }
+        if self.is_left_behind {
+            return Time::MAX;
+        }
         match self.writer.hidden_pauses.find(now).filter(|_| !self.resends_after_pause) {
             Some(commit::Finding::Halt) => self.writer.end_session(),
             Some(commit::Finding::Report) => {
@@ -468,10 +491,15 @@ impl ClientEngine {
         if old.is_some_and(|old| old.version >= metadata.version) {
             return;
         }
+        let is_other_history = old.is_some_and(|old| old.map.history != metadata.map.history);
+        if is_other_history && self.is_bound {
+            (self.is_left_behind, self.shared.trouble) = (true, REPAIRED.into());
+            return self.expire(Time::MAX);
+        }
         self.rpcs.first_contact.expect(metadata.map.cluster);
         self.rpcs.first_contact.is_over = true;
         self.rpcs.crowd.iter_mut().for_each(|crowd| crowd.leave(old, self.shared.now));
-        if old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
+        if is_other_history || old.is_some_and(|old| old.map.epoch < metadata.map.epoch) {
             (self.shared.calls_directly, self.shared.stuck_until) = (false, Time::ZERO);
             self.rpcs.restart();
             self.reader.restart();

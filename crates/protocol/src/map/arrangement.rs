@@ -1,6 +1,7 @@
 //! The members of one epoch, and where each shard is among them.
 
 use super::loss::Loss;
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::sizes::{SMALL_MAX, crowd};
 use serde::{Deserialize, Serialize};
@@ -180,6 +181,8 @@ impl Placement {
 pub struct Map {
     /// Drawn when the cluster was bootstrapped, so that no key of another cluster fits.
     pub cluster: u64,
+    /// The history that it is in. Only the first map after a repair is in another than the map before.
+    pub history: History,
     /// Its number.
     pub epoch: Epoch,
     /// The last cut before this epoch.

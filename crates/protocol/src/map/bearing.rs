@@ -59,7 +59,10 @@ impl Configuration {
 
     /// Whether a witness with the map `own` has to act on this value, although its cluster is healthy.
     pub fn calls_for(&self, own: &Opened) -> bool {
-        self.bearing_on(own, true) != Bearing::Follows || self.is_in_doubt || self.displaced.is_some()
+        self.bearing_on(own, true) != Bearing::Follows
+            || self.is_in_doubt
+            || !self.displaced.is_empty()
+            || self.history > own.map.history
     }
 
     /// The clusters that have been given up, with that of its map.
@@ -83,6 +86,7 @@ impl Configuration {
             opened: Some(Arc::clone(own)),
             is_for_restore: self.is_for_restore && is_own_cluster,
             saved: self.saved.filter(|_| is_own_cluster),
+            history: if is_own_cluster { self.history.max(own.map.history) } else { own.map.history },
             is_in_doubt: Rule::C10.holds(),
             given_up: [&own.lineage.given_up[..], &given_up].concat(),
             ..Configuration::default()
@@ -96,13 +100,52 @@ impl Configuration {
         Configuration { proposed, is_in_doubt: false, ..self.clone() }
     }
 
+    /// The same after an operator's word has abandoned any maps that its own does not descend from. The next map begins a
+    /// history, which is later than any that the store knows of.
+    pub fn parted(&self, random: u64) -> Configuration {
+        let known = self.opened.iter().chain(&self.displaced).map(|it| it.map.history);
+        let history = known.fold(self.history, Ord::max).next(random);
+        Configuration { history, is_in_doubt: self.is_in_doubt, ..self.trusted((random >> 44) as u32) }
+    }
+
+    /// The same after an operator has said that the members which do not answer have ended.
+    pub fn confirmed(&self, random: u64) -> Configuration {
+        Configuration { is_in_doubt: false, ..self.parted(random) }
+    }
+
+    /// The same after an operator has chosen among its maps. A rival of the same cluster and history has to be told from
+    /// that one, whereas another cluster's handles and checkpoints are refused anyway.
+    pub fn keeping(&self, kept: &Arc<Opened>, random: u64) -> Configuration {
+        let is_twin = |it: &&Arc<Opened>| *it != kept && it.map.cluster == kept.map.cluster;
+        let twins = Vec::from_iter(self.opened.iter().chain(&self.displaced).filter(is_twin).cloned());
+        let mut chosen =
+            if self.opened.as_ref() == Some(kept) { self.clone() } else { self.put_back(kept, Epoch(0)) };
+        if twins.iter().any(|it| it.map.history >= kept.map.history.max(chosen.history)) {
+            chosen = Configuration { displaced: twins, ..chosen }.parted(random);
+        }
+        Configuration { displaced: Vec::new(), ..chosen }
+    }
+
+    /// The same with the map `own` among those that it has displaced, in place of any earlier map of those nodes.
+    pub(crate) fn displacing(&self, own: &Arc<Opened>) -> Configuration {
+        let mut displaced = self.displaced.clone();
+        if !displaced.iter().any(|it| it.descends_from(&own.map)) {
+            displaced.retain(|it| !own.descends_from(&it.map));
+            displaced.push(Arc::clone(own));
+        }
+        Configuration { displaced, ..self.clone() }
+    }
+
     /// What an operator should know of it, if anything is wrong.
     pub fn trouble(&self) -> Option<String> {
-        if let Some(displaced) = &self.displaced {
-            let nodes = Vec::from_iter(displaced.map.members.iter().map(|member| member.address));
+        if !self.displaced.is_empty() {
+            let list = |it: &Arc<Opened>| {
+                format!("{:?}", Vec::from_iter(it.map.members.iter().map(|it| it.address)))
+            };
+            let nodes = Vec::from_iter(self.displaced.iter().map(list)).join(" and of ");
             return Some(format!(
                 "the configuration store went back or was emptied, and now names the nodes {:?} in place of \
-                 {nodes:?}, whose records differ; the latter can survive no failure until `farline repair --keep` \
+                 {nodes}, whose records differ; the latter can survive no failure until `farline repair --keep` \
                  says whose records count",
                 self.addresses()
             ));

@@ -2,6 +2,7 @@
 
 use super::arrangement::{Map, Member};
 use super::lineage::{GivenUp, Lineage};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, NodeId, ShardId};
 use crate::model::job::Saved;
 use crate::model::metadata::Cut;
@@ -160,8 +161,10 @@ pub struct Configuration {
     pub given_up: Vec<GivenUp>,
     /// Whether a node has put the map back after the store had lost it. It may then not be the last, so none may follow.
     pub is_in_doubt: bool,
-    /// The map of nodes that have found the store taken by another cluster, or by another history of their own.
-    pub displaced: Option<Arc<Opened>>,
+    /// The history that the last repair has begun. Every map from then on is in it, even if the cluster is bootstrapped anew.
+    pub history: History,
+    /// The map of each set of nodes that has found the store taken by another cluster, or by a rival map of its own.
+    pub displaced: Vec<Arc<Opened>>,
 }
 
 impl Configuration {
@@ -216,6 +219,7 @@ impl Configuration {
             (None, Some(shards)) => Map::first_with_shards(cluster, self.proposed, shards, founders),
             (None, None) => Map::first(cluster, self.proposed, founders),
         };
+        let map = Map { history: self.history, ..map };
         let lineage = Lineage::after(&self.given_up);
         self.opened = Some(Arc::new(Opened { lineage, ..Opened::first(Arc::new(map)) }));
         self.is_unused = true;

@@ -3,6 +3,7 @@
 use super::arrangement::{COPIES, Cause, Follower, Map, Member, Placement, Standing, Trailing, machines};
 use super::shares;
 use super::survey::{Base, Survey};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId, ShardId};
 use farline_verbs::rules::Rule;
 use std::cmp::Reverse;
@@ -54,6 +55,7 @@ impl Succession<'_> {
             self.witnesses.unwrap_or((old.witness_shard, old.members[old.sequencer().index()].id));
         let mut map = Map {
             cluster,
+            history: old.history,
             epoch: self.epoch,
             began,
             members,
@@ -190,6 +192,7 @@ impl Map {
             cluster,
             epoch,
             began: CutNumber(0),
+            history: History::FIRST,
             most_machines: machines(&members),
             witness_shard: ShardId(0),
             sequencer_rank: 0,

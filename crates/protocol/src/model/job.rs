@@ -2,6 +2,7 @@
 //!
 //! An RPC must get its response at once, so a client starts a job and then asks how it is going.
 
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, JobId, NodeId, ShardId, TableId};
 use crate::model::table::TableSpec;
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,7 @@ pub struct StateId {
     /// When it was asked for, by the asker's clock. But whatever that says, it is later than every checkpoint on the
     /// members' disks, and than the one that the cluster was restored from. So it ranks the states of different clusters.
     pub unix_milliseconds: u64,
-    /// The unbroken run of states that it is in. That has the cluster's number, and each restore begins another.
+    /// The unbroken run of states that it is in. That has the cluster's number, and each restore or repair begins another.
     pub history: u64,
     /// The map in force.
     pub epoch: Epoch,
@@ -56,10 +57,10 @@ pub struct StateId {
 const CLUSTER_BITS: u32 = 40;
 
 impl StateId {
-    /// The [history](Self::history) of a restore that made the cluster's count of `table_changes` what it is given as.
-    /// With a count of zero it is the cluster's first.
-    pub(crate) fn history_of(cluster: u64, table_changes: u64) -> u64 {
-        cluster ^ (table_changes << CLUSTER_BITS)
+    /// The [run](Self::history) that a cluster is in, given its `history`, and the count of `table_changes` that its last
+    /// restore has left. With neither a repair nor a restore, it is the cluster's number.
+    pub(crate) fn history_of(cluster: u64, history: History, table_changes: u64) -> u64 {
+        cluster ^ ((table_changes ^ history.mark(u64::BITS - CLUSTER_BITS)) << CLUSTER_BITS)
     }
 
     /// Whether this is a state of the cluster that has that number, or that history.
@@ -498,7 +499,7 @@ mod tests {
     fn a_state_that_a_restore_gave_up_ranks_before_the_next_whatever_the_clock_said_but_is_no_ancestor() {
         let state = |unix_milliseconds, table_changes, cut| StateId {
             unix_milliseconds,
-            history: StateId::history_of(0xfedc_ba98_7654_3210, table_changes),
+            history: StateId::history_of(0xfedc_ba98_7654_3210, History::FIRST, table_changes),
             epoch: Epoch(1),
             cut: CutNumber(cut),
         };

@@ -2,6 +2,7 @@
 
 use crate::model::bounded::Ruling;
 use crate::model::departed::Departed;
+use crate::model::history::History;
 use crate::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, JobId, OrderId, TableId, WriterId};
 use crate::model::job::{Present, ScanCommand, StateId};
 use crate::model::limits::{COMBINER_ID, FIRST_TABLE};
@@ -15,8 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// How many table ids and incarnations are left out for each era that the epochs have passed.
-const TABLES_PER_ERA: u32 = 1 << 14;
+/// How many incarnations are left out for each era that the epochs have passed.
 const INCARNATIONS_PER_ERA: u64 = 1 << 20;
 
 /// Which tables a snapshot's older versions are kept for, and in which ring.
@@ -130,8 +130,8 @@ pub enum Event {
     RulingsTaken(WriterId, BatchNumber),
     /// The batches of this cut change no record, as when all their updates were refused. Nor has any since that cut.
     UnchangedSince(CutNumber),
-    /// The epochs have come to this era, and the ids of tables and writers go on from these. It is a cut's first event.
-    Leap(u32, TableId, Incarnation),
+    /// The epochs have come to this era, and the writers' incarnations go on from this one. It is a cut's first event.
+    Leap(u32, Incarnation),
 }
 
 impl Event {
@@ -211,7 +211,7 @@ pub struct Metadata {
     pub sessions: BTreeMap<WriterId, (Incarnation, SessionOutcome)>,
     /// The number of the next writer to join.
     pub next_incarnation: Incarnation,
-    /// The era for which those two have last leapt.
+    /// The era for which that has last leapt.
     pub era: u32,
     /// Evicted writers, which may wake and ask.
     pub departed: Departed,
@@ -273,12 +273,11 @@ impl Metadata {
     }
 
     /// C10: the epochs leap to a later era when the configuration store has been in doubt. A history that an operator has
-    /// then abandoned may have given out the next ids, and its clients may still hold them. So those leap too.
+    /// then abandoned may have given out the next incarnations, and its writers may still hold them. So those leap too.
     pub(crate) fn leap_to(&self, era: u32) -> Option<Event> {
         let eras = era.checked_sub(self.era).filter(|&eras| eras > 0)?;
-        let table = TableId(self.next_table.0.checked_add(eras.checked_mul(TABLES_PER_ERA)?)?);
         let writer = Incarnation(self.next_incarnation.0 + u64::from(eras) * INCARNATIONS_PER_ERA);
-        (writer < Incarnation::combiner(Epoch(0))).then_some(Event::Leap(era, table, writer))
+        (writer < Incarnation::combiner(Epoch(0))).then_some(Event::Leap(era, writer))
     }
 
     /// The memory that one replica of one shard takes, over all tables.
@@ -297,11 +296,15 @@ impl Metadata {
         unfinished.flat_map(|it| &it.tables).any(|table| self.tables.contains_key(table))
     }
 
-    /// The state after its last cut, in this cluster and epoch, as asked for at this time.
-    pub fn present(&self, cluster: u64, epoch: Epoch, unix_milliseconds: u64) -> Present {
+    /// The state after its last cut, under a map with this cluster, history and epoch, as asked for at this time.
+    pub fn present(
+        &self,
+        (cluster, history, epoch): (u64, History, Epoch),
+        unix_milliseconds: u64,
+    ) -> Present {
         let earliest = self.restored_from.map_or(0, |it| it.unix_milliseconds.saturating_add(1));
         let (restore, unix_milliseconds) = (self.last_restore.as_ref(), unix_milliseconds.max(earliest));
-        let history = StateId::history_of(cluster, restore.map_or(0, |it| it.began));
+        let history = StateId::history_of(cluster, history, restore.map_or(0, |it| it.began));
         Present {
             state: StateId { unix_milliseconds, history, epoch, cut: self.cut },
             // A restore that was given up has dropped what the one before it had brought.
@@ -437,9 +440,7 @@ impl Metadata {
                 }
             }
             Event::PinSlots(_) => {}
-            &Event::Leap(era, table, writer) => {
-                (self.era, self.next_table, self.next_incarnation) = (era, table, writer)
-            }
+            &Event::Leap(era, writer) => (self.era, self.next_incarnation) = (era, writer),
             Event::UnchangedSince(cut) => self.last_change = *cut,
             &Event::RulingsTaken(writer_id, batch) => {
                 self.sessions

@@ -7,6 +7,7 @@ pub mod departed;
 mod float;
 pub mod form;
 pub mod forms;
+pub mod history;
 pub mod ids;
 pub mod job;
 pub mod limits;

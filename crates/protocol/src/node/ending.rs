@@ -25,7 +25,7 @@ impl Ending {
         // Those that trail apply no cuts, and the command may be gone.
         if !self.has_told && shared.is_due(since + STOP_LINGER / 2) {
             self.has_told = true;
-            let saved = metadata.present(map.cluster, map.epoch, 0).state;
+            let saved = metadata.present((map.cluster, map.history, map.epoch), 0).state;
             let request = message::encode(&Request::End(Dismissal { attempt: stop.attempt, saved }));
             for member in map.indexes().filter(|&member| !map.is_active(member)) {
                 let peer = outbox.peer(map.members[member.index()].address);

@@ -43,7 +43,7 @@ use crate::model::rescued::Rescued;
 use crate::model::stop::STOPPING;
 use crate::model::table::Place;
 use crate::wire::message::{
-    self, BOOTSTRAPPED_ANEW, Command, Rejection, Request, Response, SHARDS_ARE_CLOSED,
+    self, BOOTSTRAPPED_ANEW, Command, REPAIRED, Rejection, Request, Response, SHARDS_ARE_CLOSED,
 };
 use crate::wire::passing::CALLS_PER_BUNDLE;
 use crate::wire::tags;
@@ -235,7 +235,7 @@ impl Node {
     /// The last state that it has applied, ranked after every checkpoint of that state.
     pub fn present(&self) -> Option<Present> {
         let map = self.map()?;
-        Some(self.replica.metadata()?.present(map.cluster, map.epoch, u64::MAX))
+        Some(self.replica.metadata()?.present((map.cluster, map.history, map.epoch), u64::MAX))
     }
 
     /// Whether it has been waiting for other nodes for longer than a change of map takes.
@@ -367,8 +367,15 @@ impl Node {
             {
                 Response::NotNow(BOOTSTRAPPED_ANEW.into())
             }
+            Request::CommandHolding(command, (_, ((history, _), _)))
+            | Request::Order(command, (_, ((history, _), _)), _)
+                if command != Command::Describe
+                    && replica.map().is_some_and(|map| map.history != history) =>
+            {
+                Response::NotNow(REPAIRED.into())
+            }
             // It would ask again once it had the map, and leave this session to be evicted. Its own node can give it that.
-            Request::CommandHolding(Command::Join { .. }, (_, (epoch, _)))
+            Request::CommandHolding(Command::Join { .. }, (_, ((_, epoch), _)))
                 if replica.map().is_some_and(|map| map.epoch > epoch && map.is_large()) =>
             {
                 Response::NotNow("the map has changed".into())

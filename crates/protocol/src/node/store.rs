@@ -294,7 +294,7 @@ impl Tables {
         } else {
             let map = &role.map;
             let Present { state, restored_from } =
-                metadata.present(map.cluster, map.epoch, command.unix_milliseconds);
+                metadata.present((map.cluster, map.history, map.epoch), command.unix_milliseconds);
             let shards = map.shard_ids().filter(|&shard| role.duty(shard).serves);
             let regions = self.stores.iter().map(|store| Arc::clone(&store.region));
             let tables = metadata.tables.values().cloned().zip(regions).collect();

@@ -200,9 +200,8 @@ impl Metadata {
             Event::Rename(table, _) | Event::Installed(table, _) => {
                 !exists.contains_key(&table) && self.tables.contains_key(&table)
             }
-            Event::Leap(era, table, writer) => {
-                let is_first = (next_table, next_incarnation) == (self.next_table, self.next_incarnation);
-                (next_table, next_incarnation) = (table, writer);
+            Event::Leap(era, writer) => {
+                let is_first = std::mem::replace(&mut next_incarnation, writer) == self.next_incarnation;
                 is_first && self.leap_to(era).as_ref() == Some(event)
             }
             Event::UnchangedSince(cut) => cut <= self.cut,

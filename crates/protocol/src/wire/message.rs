@@ -2,6 +2,7 @@
 
 use crate::map::{COPIES, Difference, Floors, Inventory, Losses, Map, Member, Opened, Position, Predecessor};
 use crate::model::activity::Activity;
+use crate::model::history::History;
 use crate::model::ids::{
     CutNumber, Epoch, Incarnation, JobId, MemberIndex, NodeId, OrderId, ShardId, TableId, WriterId,
 };
@@ -27,6 +28,9 @@ pub(crate) const TOO_FEW_MACHINES: &str =
 const UNSEALED_WITNESSES: &str =
     "updates wait for nodes that may still serve reads under an earlier map; see `farline salvage`";
 pub(crate) const BOOTSTRAPPED_ANEW: &str = "the cluster has been founded anew since this client connected";
+/// Why a client of one history gets nothing from the nodes of another.
+pub const REPAIRED: &str =
+    "the cluster has been repaired since this client connected: connect anew, and open the tables again";
 /// Why a salvage could vouch for no record, nor even for the list of tables.
 pub const LAST_CUT_IS_UNKNOWN: &str =
     "only nodes that trail are left, and they cannot tell which updates and tables they have missed";
@@ -592,8 +596,8 @@ pub enum Rejection {
     Stopping,
 }
 
-/// Orders descriptions: the epoch, and how many times tables have been created, dropped, grown or renamed.
-pub type Version = (Epoch, u64);
+/// Orders descriptions: the history and the epoch, and how many times tables have been created, dropped, grown or renamed.
+pub type Version = ((History, Epoch), u64);
 
 /// Names one description: the cluster, since one that is founded anew counts from the start, and the version.
 pub type MetadataVersion = (u64, Version);
@@ -621,7 +625,8 @@ impl ClientMetadata {
 
     pub(crate) fn new(map: &Arc<Map>, metadata: &Metadata) -> ClientMetadata {
         let tables = metadata.tables.values().cloned().collect();
-        let (version, rescued) = ((map.epoch, metadata.table_changes), metadata.rescued.clone());
+        let (version, rescued) =
+            (((map.history, map.epoch), metadata.table_changes), metadata.rescued.clone());
         ClientMetadata { version, map: Arc::clone(map), tables, rescued }
     }
 

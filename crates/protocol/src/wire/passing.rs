@@ -1,5 +1,6 @@
 //! The calls that a client of a large cluster has its own node pass on (`node/bundles.rs`).
 
+use crate::model::history::History;
 use crate::model::ids::{Epoch, Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +11,8 @@ pub const CALLS_PER_BUNDLE: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Call {
-    Join { held: (u64, (Epoch, u64)), previous: Option<Incarnation>, forget: Option<Incarnation> },
-    Describe { held: (u64, (Epoch, u64)) },
+    Join { held: (u64, ((History, Epoch), u64)), previous: Option<Incarnation>, forget: Option<Incarnation> },
+    Describe { held: (u64, ((History, Epoch), u64)) },
     Clock(u64, Epoch),
     ClockOf(NodeId),
 }

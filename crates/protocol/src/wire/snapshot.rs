@@ -1,6 +1,7 @@
 //! The name of a committed state, which clients pass to each other.
 
 use crate::map::Map;
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch};
 use crate::model::metadata::Pin;
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub struct Snapshot {
     /// The cluster that it is a state of.
     pub cluster: u64,
+    /// Which history of that.
+    pub history: History,
     /// The epoch in which it was taken. A node of an earlier one may never have heard of it.
     pub epoch: Epoch,
     /// The closed cut that it follows.
@@ -20,6 +23,6 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub(crate) fn new(map: &Map, cut: CutNumber, pinned: Option<Pin>) -> Snapshot {
-        Snapshot { cluster: map.cluster, epoch: map.epoch, cut, pinned }
+        Snapshot { cluster: map.cluster, history: map.history, epoch: map.epoch, cut, pinned }
     }
 }

@@ -61,8 +61,8 @@ struct Vacancy {
 struct Unfounded {
     #[serde(rename = "opened")]
     _no_map: (),
-    #[serde(rename = "displaced")]
-    _no_other_map: (),
+    #[serde(rename = "displaced", deserialize_with = "Option::deserialize")]
+    _no_other_map: Option<[serde::de::IgnoredAny; 0]>,
     stopped: Bequest,
     proposed: u32,
 }
@@ -158,6 +158,17 @@ mod tests {
         });
         assert!(!stopped.to_stored().ends_with(vacancy.as_bytes()));
         assert_eq!(stopped.cleared(None).stopped, None);
+    }
+
+    #[test]
+    fn so_it_does_while_nodes_only_wait_for_a_first_map_and_none_are_displaced() {
+        let stopped = r#""opened":null,"stopped":{"checkpoint":"name","nodes":5},"proposed":9"#;
+        for (displaced, is_vacant) in [("null", true), ("[]", true), ("{}", false), ("[{}]", false)] {
+            let value = format!(
+                r#"{{"fabric":1,"protocol":1,"configuration":{{{stopped},"displaced":{displaced}}}}}"#
+            );
+            assert_eq!(Configuration::from_stored(value.as_bytes()).is_ok(), is_vacant, "{displaced}");
+        }
     }
 
     #[test]

@@ -47,7 +47,7 @@ fn connect(
                 let map = Arc::new(Map { cluster, ..Map::clone(&map(1, &[1, 2, 3], 3)) });
                 message::encode(&Response::Described(ClientMetadata {
                     rescued: Default::default(),
-                    version: (map.epoch, 0),
+                    version: ((map.history, map.epoch), 0),
                     map,
                     tables: vec![],
                 }))

@@ -54,6 +54,7 @@ fn map(epoch: u32, members: &[u16], serving: usize) -> Arc<Map> {
         shards: vec![shard],
         losses: Vec::new(),
         unsealed: Vec::new(),
+        history: Default::default(),
         most_machines: members.len(),
         witness_shard: Default::default(),
         sequencer_rank: 0,

@@ -3,6 +3,7 @@
 use crate::{BEGAN, CLUSTER, SHAPE, map, member, table};
 use farline_protocol::Time;
 use farline_protocol::map::{Configuration, Map, Opened};
+use farline_protocol::model::history::History;
 use farline_protocol::model::ids::{BatchNumber, CutNumber, Epoch, Incarnation, WriterId};
 use farline_protocol::model::metadata::{Advance, Cut, Event, Metadata};
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
@@ -170,10 +171,17 @@ fn a_sequencer_leaves_out_only_the_very_description_that_the_asker_holds() {
             other => panic!("it answers {other:?}"),
         }
     };
-    assert_eq!(tables_sent(Command::Create(table().spec.clone()), (CLUSTER, (Epoch(2), 0))), Some(1));
-    let current = (CLUSTER, (Epoch(2), 1));
+    assert_eq!(
+        tables_sent(Command::Create(table().spec.clone()), (CLUSTER, ((History::FIRST, Epoch(2)), 0))),
+        Some(1)
+    );
+    let current = (CLUSTER, ((History::FIRST, Epoch(2)), 1));
     assert_eq!(tables_sent(Command::Describe, current), None);
-    for other in [(CLUSTER + 1, (Epoch(2), 1)), (CLUSTER, (Epoch(1), 1)), (CLUSTER, (Epoch(2), 2))] {
+    for other in [
+        (CLUSTER + 1, ((History::FIRST, Epoch(2)), 1)),
+        (CLUSTER, ((History::FIRST, Epoch(1)), 1)),
+        (CLUSTER, ((History::FIRST, Epoch(2)), 2)),
+    ] {
         assert_eq!(tables_sent(Command::Describe, other), Some(1), "to one that holds {other:?}");
     }
     // It is current when the command arrives, but not when the cut closes.
@@ -367,7 +375,10 @@ fn a_client_of_another_cluster_drops_no_table() {
     for (command, cluster) in
         [(Command::Create(table().spec.clone()), CLUSTER), (Command::Drop(SHAPE.table), CLUSTER + 1)]
     {
-        sequencer.rpc(&message::encode(&Request::CommandHolding(command, (cluster, (Epoch(2), 0)))));
+        sequencer.rpc(&message::encode(&Request::CommandHolding(
+            command,
+            (cluster, ((History::FIRST, Epoch(2)), 0)),
+        )));
         (0..10).for_each(|_| sequencer.accept_cuts());
         assert!(sequencer.memory.registry().region(layout::table_region(SHAPE.table)).is_some());
     }

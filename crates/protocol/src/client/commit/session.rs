@@ -89,7 +89,7 @@ impl Writer {
         let sequencer = metadata.map.members[metadata.map.sequencer().index()].id;
         self.hidden_pauses.note_join(sequencer, asked, Time::from_millis(clock_ms));
         self.window.note_loss(shared.now, self.under_way_bytes(), metadata.map.epoch > self.epoch);
-        let (epoch, table_changes) = metadata.version;
+        let ((_, epoch), table_changes) = metadata.version;
         let have_tables_changed = std::mem::replace(&mut self.table_changes, table_changes) < table_changes;
         let was_in_vain = self.under_way_bytes() > 0
             && session_outcome.as_ref().is_some_and(|it| it.last_batch == BatchNumber(0));

@@ -7,7 +7,7 @@
 use super::selection::View;
 use super::store::ConfigStore;
 use crate::Time;
-use crate::map::{Bearing, COPIES, Configuration, Opened};
+use crate::map::{Bearing, COPIES, Opened};
 use crate::model::ids::{Epoch, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::replica::Replica;
@@ -98,11 +98,9 @@ impl Custody {
                 (known.opened.as_ref().map(|it| known.put_back(it, self.used(replica))), Some(LOST.into()))
             }
             Bearing::Rivals if is_member(own) => {
-                let noted = Configuration { displaced: Some(Arc::clone(own)), ..known.clone() };
-                let is_news =
-                    known.displaced.as_ref().is_none_or(|it| it != own && own.descends_from(&it.map));
+                let noted = known.displacing(own);
                 let trouble = noted.trouble();
-                (is_news.then_some(noted), trouble)
+                (Some(noted).filter(|it| it.displaced != known.displaced), trouble)
             }
             // It holds nothing, and may as well wait for the others' cluster, unless that counts on what it once held.
             Bearing::Rivals if known.opened.as_deref().is_some_and(|it| !is_member(it)) => {

@@ -117,7 +117,8 @@ impl Reconfiguration {
         {
             // A witness may have to finish one read, make another, and then swap.
             let unopposed_at = shared.now + OBJECTION_TIME + 3 * self.store.response_time;
-            self.proposal = Some(Proposal::new(epoch, opened, given_up, unopposed_at));
+            let history = self.store.known.history.max(opened.map.history);
+            self.proposal = Some(Proposal::new(history, epoch, opened, given_up, unopposed_at));
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use super::rescue::Rescue;
 use super::selection::View;
 use crate::Time;
 use crate::map::{Ending, Inventory, Map, Member, Opened, Remains, Succession, Survey};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
@@ -46,6 +47,8 @@ struct Last {
 
 #[derive(Debug)]
 pub struct Proposal {
+    /// That of the map which it is to open.
+    history: History,
     pub epoch: Epoch,
     base: Arc<Opened>,
     /// The members that an operator has given up, and with them the last replica of some shard.
@@ -59,9 +62,15 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>, unopposed_at: Time) -> Proposal {
+    pub fn new(
+        history: History,
+        epoch: Epoch,
+        base: Arc<Opened>,
+        given_up: Vec<NodeId>,
+        unopposed_at: Time,
+    ) -> Proposal {
         let participants = BTreeMap::new();
-        Proposal { epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
+        Proposal { history, epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -129,7 +138,7 @@ impl Proposal {
             return Stage::Waiting;
         }
         let (epoch, base, mut requests) = (self.epoch, &*self.base, Vec::new());
-        let pass = Pass { epoch, base, replica, casting, view, chosen, participants };
+        let pass = Pass { history: self.history, epoch, base, replica, casting, view, chosen, participants };
         let mut stage = Stage::Waiting;
         if pass.seal(&mut self.last, &mut requests) {
             self.last = self.last.take().or_else(|| pass.last_reported());
@@ -176,6 +185,7 @@ type Requests = Vec<(usize, Request)>;
 
 /// One pass through the phases of a proposal. Nodes go by their position in the view.
 struct Pass<'a> {
+    history: History,
     epoch: Epoch,
     base: &'a Opened,
     replica: &'a Replica,
@@ -393,7 +403,7 @@ impl Pass<'_> {
                 .iter_mut()
                 .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
         }
-        let map = succession.draw();
+        let map = Map { history: self.history, ..succession.draw() };
         let ending =
             Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), metadata.last_change, &map) };
         self.base.followed_by(map, ending)

@@ -208,7 +208,7 @@ impl Replica {
         let Some(Membership { role, applier, serving: Some(_), .. }) = &self.membership else {
             return not_now("the node is waiting for a map in which it is active");
         };
-        if Some((role.map.epoch, applier.metadata.table_changes)) > known {
+        if Some(((role.map.history, role.map.epoch), applier.metadata.table_changes)) > known {
             Response::Described(ClientMetadata::new(&role.map, &applier.metadata))
         } else {
             Response::NoNews

@@ -1,11 +1,11 @@
 //! C10: the configuration store goes back to an earlier value, or is emptied.
 
 use super::*;
-use farline_protocol::map::Configuration;
+use farline_protocol::map::{Configuration, Map, Opened};
 use std::sync::Arc;
 
 /// Runs with the witnesses' lookouts, which belong to their hosts.
-fn watch(rig: &mut Rig, seconds: u64) {
+pub fn watch(rig: &mut Rig, seconds: u64) {
     for _ in 0..seconds {
         for host in rig.hosts.values_mut().filter(|host| !host.is_frozen) {
             if host.node.watched().is_some_and(|own| rig.configuration.calls_for(own)) {
@@ -122,7 +122,7 @@ fn where_the_missing_member_could_have_gone_on_alone_every_node_says_so_until_it
         if is_restarted {
             rig.start(3);
         } else {
-            rig.configuration = rig.configuration.trusted(0);
+            rig.configuration = rig.configuration.confirmed(0);
         }
         watch(&mut rig, 2);
         rig.assert_reads(table, 1);
@@ -176,13 +176,30 @@ fn a_second_cluster_takes_nobodys_records() {
     assert_eq!(troubled(&mut rig), Vec::from_iter(1..=8));
     rig.add(table);
 
-    let displaced = rig.configuration.displaced.clone().expect("the first has left its map");
+    let displaced = rig.configuration.displaced.first().cloned().expect("the first has left its map");
     (6..=8).for_each(|node| rig.crash(node));
-    rig.configuration = rig.configuration.put_back(&displaced, first.epoch);
+    rig.configuration = rig.configuration.keeping(&displaced, 7);
     watch(&mut rig, 2);
     assert!(troubled(&mut rig).is_empty());
     rig.crash(1);
     rig.assert_reads(table, 2);
+}
+
+/// Nothing takes the losers of a dispute out of the store, and a backup brings them back in any case.
+#[test]
+fn the_store_names_each_set_of_nodes_that_it_has_displaced() {
+    let (mut rig, _, [_, backup]) =
+        after_two_changes(Rig::with_settings(5, Settings { founders: 3, ..Settings::default() }));
+    let first = rig.map().cluster;
+    let losers = Map { cluster: !first, ..Map::clone(backup.map().expect("it had been founded")) };
+    rig.configuration = Configuration {
+        displaced: vec![Arc::new(Opened::first(Arc::new(losers)))],
+        ..Configuration::default()
+    };
+    (6..=8).for_each(|node| rig.start(node));
+    rig.run_until(FAILOVER_MS, |rig| rig.configuration.map().is_some() && !rig.configuration.is_unused);
+    watch(&mut rig, 3);
+    assert_eq!(Vec::from_iter(rig.configuration.displaced.iter().map(|it| it.map.cluster)), [!first, first]);
 }
 
 #[test]

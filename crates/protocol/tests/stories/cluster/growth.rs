@@ -101,7 +101,7 @@ fn growth_is_refused_beyond_the_nodes_memory_and_never_takes_records_away() {
 }
 
 #[test]
-fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_the_new_records() {
+fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_is_refused() {
     let mut rig = Rig::with_settings(4, small_steps());
     let empty = rig.create(0);
     rig.freeze(3);
@@ -110,17 +110,9 @@ fn a_salvage_from_a_member_that_had_a_growth_only_from_the_log_serves_none_of_th
     rig.add(table);
     rig.thaw(3);
     rig.run_until(2000, |rig| rig.count_on(3, empty.grown_to(1)) == Some(1));
-    crash_and_salvage(&mut rig, &[1, 2, 4], 3);
-    assert_eq!(rig.read_at(table, [49], None), Err(Failure::Lost(table.table, 49)));
+    [1, 2, 4].into_iter().for_each(|node| rig.crash(node));
+    rig.run(3000);
     [5, 6].into_iter().for_each(|node| rig.start(node));
-    rig.run_until_calm();
-    let unknown = rig.describe().tables.last().expect("the salvage has left one").shape.table;
-    rig.command(Command::Drop(unknown));
-    // Zeros would pass for the records that were updated.
-    assert!(matches!(rig.command(Command::Grow(empty.table, 50)), Response::Rejected(Rejection::Invalid(_))));
-    assert_eq!(rig.read_at(table, [0], None), Err(Failure::Lost(table.table, 0)));
-    rig.command(Command::Drop(empty.table));
-    let empty = rig.create(0);
-    let table = grow(&mut rig, empty, 50);
-    rig.assert_reads(table, 0);
+    super::trailing_takes_over::assert_no_salvage(&mut rig, 3);
+    super::unseen_restores::assert_no_read_ends(&mut rig, table);
 }

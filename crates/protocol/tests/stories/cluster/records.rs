@@ -15,7 +15,7 @@ use farline_protocol::wire::layout;
 use farline_protocol::wire::message::{ClientMetadata, Command, Request, Response};
 use farline_protocol::wire::snapshot::Snapshot;
 
-const TOKEN: Token = Token { serial: 0, tag: 0 };
+pub const TOKEN: Token = Token { serial: 0, tag: 0 };
 /// The words of a record that are counters.
 const COUNTERS: [usize; 2] = [0, 11];
 

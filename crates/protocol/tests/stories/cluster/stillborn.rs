@@ -77,7 +77,7 @@ fn a_cluster_serves_only_once_the_store_says_so_and_then_never_begins_again() {
 }
 
 #[test]
-fn a_cluster_that_is_salvaged_before_it_has_served_is_in_use_from_then_on() {
+fn a_cluster_that_is_refused_a_salvage_before_it_has_served_is_in_use_once_its_members_are_back() {
     let mut rig = founded_behind_a_firewall();
     let first = rig.witnesses();
     let trailing = Vec::from_iter((1..=5).filter(|node| !first.contains(node)));
@@ -92,9 +92,9 @@ fn a_cluster_that_is_salvaged_before_it_has_served_is_in_use_from_then_on() {
     first.iter().for_each(|&node| rig.freeze(node));
     trailing.iter().for_each(|&node| rig.thaw(node));
     rig.run(FAILOVER_MS);
-    rig.give_up_the_missing(trailing[0]);
-    rig.run_until(FAILOVER_MS, |rig| rig.is_active(trailing[0]));
-    rig.start(6);
+    super::trailing_takes_over::assert_no_salvage(&mut rig, trailing[0]);
+    rig.cut_off_from_store.clear();
+    first.iter().for_each(|&node| rig.thaw(node));
     rig.run_until(FAILOVER_MS, |rig| !rig.configuration.is_unused);
 }
 

@@ -272,7 +272,7 @@ fn after_a_break_and_a_crash_they_say_that_they_wait_for_a_restart_or_an_operato
         assert!(rig.is_active(3));
         assert!(rig.activity(1).store_trouble.is_some_and(|it| it.contains("repair --confirm-ended")));
         if !is_restarted {
-            rig.configuration = rig.configuration.trusted(0);
+            rig.configuration = rig.configuration.confirmed(0);
         }
         rig.start(if is_restarted { 3 } else { 4 });
         rig.assert_reads(table, 1);
@@ -281,7 +281,7 @@ fn after_a_break_and_a_crash_they_say_that_they_wait_for_a_restart_or_an_operato
 }
 
 /// Node 3 goes on with two new nodes, and `meanwhile` is done there. Those three are lost, and an operator says so.
-fn abandoned_after<T>(meanwhile: impl FnOnce(&mut Rig, Shape) -> T) -> (Rig, Shape, T) {
+pub fn abandoned_after<T>(meanwhile: impl FnOnce(&mut Rig, Shape) -> T) -> (Rig, Shape, T) {
     let (mut rig, table, backup) = backed_up(Rig::with_many_shards(3));
     go_on_with(&mut rig, table, &[3, 4, 5]);
     let held = meanwhile(&mut rig, table);
@@ -290,29 +290,13 @@ fn abandoned_after<T>(meanwhile: impl FnOnce(&mut Rig, Shape) -> T) -> (Rig, Sha
     stay_with(&mut rig, &[1, 2, 6]);
     give_the_store_to(&mut rig, &[1, 2, 6]);
     rig.run_until(2 * FAILOVER_MS, |rig| rig.configuration.is_in_doubt);
-    rig.configuration = rig.configuration.trusted(0);
+    rig.configuration = rig.configuration.confirmed(0);
     rig.run(FAILOVER_MS);
     rig.start(6);
     rig.run_until(FAILOVER_MS, |rig| rig.is_active(6));
     rig.run_until_calm();
     rig.describe();
     (rig, table, held)
-}
-
-#[test]
-fn no_table_is_given_the_id_of_one_in_a_history_that_a_repair_has_abandoned() {
-    let (mut rig, _, abandoned) = abandoned_after(|rig, _| rig.create(4));
-    let made = rig.create(4);
-    rig.add(made);
-    assert!(rig.read_at(abandoned, [0], None).is_err());
-}
-
-#[test]
-#[ignore = "it is a known issue: the cuts do not leap in a repair"]
-fn no_snapshot_of_a_history_that_a_repair_has_abandoned_is_read_in_the_other() {
-    let (mut rig, table, snapshot) = abandoned_after(|rig, _| rig.pin(Pin::ALL.lasting()));
-    let read = rig.read_at(table, [0], Some(snapshot));
-    assert!(read.is_err() || read == Ok(vec![2]), "{read:?}");
 }
 
 #[test]
@@ -325,7 +309,7 @@ fn two_machines_of_three_that_are_rebooted_with_their_parts_of_the_store_need_on
         rig.run(2 * FAILOVER_MS);
         let left = (1..=3).find(|node| !crashed.contains(node)).unwrap();
         assert!(rig.activity(left).store_trouble.is_some_and(|it| it.contains("repair --confirm-ended")));
-        rig.configuration = rig.configuration.trusted(0);
+        rig.configuration = rig.configuration.confirmed(0);
         rig.assert_reads(table, 1);
         rig.add(table);
     }

@@ -151,7 +151,7 @@ impl Client {
         Arc::make_mut(&mut table).shape.shard_bits = self.map.shard_bits();
         let (changes, tables) = if self.dropped { (2, Vec::new()) } else { (1, vec![table]) };
         let description = ClientMetadata {
-            version: (self.map.epoch, changes),
+            version: ((self.map.history, self.map.epoch), changes),
             map: Arc::clone(&self.map),
             tables,
             rescued: Default::default(),
@@ -170,12 +170,14 @@ impl Client {
                 clock_ms: self.now.as_millis() as u64,
             },
             Request::Command(Command::Pin(pin)) => Response::Pinned(Snapshot {
+                history: Default::default(),
                 cluster: CLUSTER,
                 epoch: self.map.epoch,
                 cut: CutNumber(1 << 40),
                 pinned: Some(pin),
             }),
             Request::Command(Command::PinSlots(_)) => Response::Pinned(Snapshot {
+                history: Default::default(),
                 cluster: CLUSTER,
                 epoch: self.map.epoch,
                 cut: CutNumber(1 << 40),
@@ -209,7 +211,13 @@ impl Client {
 
     /// Submits a read of the state of cut 100.
     fn begin_read_at(&mut self, cluster: u64, epoch: u32) {
-        let snapshot = Snapshot { cluster, epoch: Epoch(epoch), cut: CutNumber(100), pinned: None };
+        let snapshot = Snapshot {
+            history: Default::default(),
+            cluster,
+            epoch: Epoch(epoch),
+            cut: CutNumber(100),
+            pinned: None,
+        };
         self.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(snapshot));
     }
 }

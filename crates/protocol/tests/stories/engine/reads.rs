@@ -154,7 +154,13 @@ fn the_wait_behind_a_stalled_link_counts_against_a_long_version_chain_and_not_ag
 fn a_read_does_not_wait_for_many_that_are_on_a_long_version_chain_to_other_states() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     for cut in 1..=20 {
-        let at = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(cut), pinned: None };
+        let at = Snapshot {
+            history: Default::default(),
+            cluster: CLUSTER,
+            epoch: Epoch(1),
+            cut: CutNumber(cut),
+            pinned: None,
+        };
         client.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], Some(at));
     }
     client.engine.read(TOKEN, Time::MAX, &[SHAPE.place(0)], None);
@@ -225,7 +231,13 @@ fn a_backlog_of_reads_is_held_behind_a_backlog_of_updates_but_never_stopped() {
 
 #[test]
 fn no_other_reads_are_held() {
-    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), pinned: None };
+    let snapshot = Snapshot {
+        history: Default::default(),
+        cluster: CLUSTER,
+        epoch: Epoch(1),
+        cut: CutNumber(100),
+        pinned: None,
+    };
     for (updates, reads, at) in
         [(0, 10_000, None), (5000, 1000, None), (1000, 2000, None), (5000, 10_000, Some(snapshot))]
     {
@@ -237,7 +249,13 @@ fn no_other_reads_are_held() {
 fn each_read_ends_at_its_own_deadline_in_whatever_order_they_came() {
     let mut client = Client::connect(map(1, &[1, 2, 3], 3));
     // No node describes this epoch, so the reads wait.
-    let snapshot = Snapshot { cluster: CLUSTER, epoch: Epoch(2), cut: CutNumber(100), pinned: None };
+    let snapshot = Snapshot {
+        history: Default::default(),
+        cluster: CLUSTER,
+        epoch: Epoch(2),
+        cut: CutNumber(100),
+        pinned: None,
+    };
     for tag in [300, 100, 200] {
         let deadline = client.now + Time::from_millis(tag);
         client.engine.read(Token { serial: tag, tag }, deadline, &[SHAPE.place(0)], Some(snapshot));
@@ -262,7 +280,13 @@ fn a_replica_on_the_clients_own_machine_is_read_before_the_primary() {
         TOKEN,
         Time::MAX,
         &[place],
-        Some(Snapshot { cluster: CLUSTER, epoch: Epoch(1), cut: CutNumber(100), pinned: None }),
+        Some(Snapshot {
+            history: Default::default(),
+            cluster: CLUSTER,
+            epoch: Epoch(1),
+            cut: CutNumber(100),
+            pinned: None,
+        }),
     );
     client.run(1);
     assert_eq!(client.requested, [local.address.port()]);

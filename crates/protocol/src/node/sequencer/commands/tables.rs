@@ -207,6 +207,7 @@ mod tests {
             shards: vec![Placement::default()],
             losses: vec![],
             unsealed: Vec::new(),
+            history: Default::default(),
             most_machines: 0,
             witness_shard: Default::default(),
             sequencer_rank: 0,
