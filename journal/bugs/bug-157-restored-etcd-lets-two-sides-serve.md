@@ -99,3 +99,5 @@ The cost is at most a few more copies of a shard, and one may be a shard's oldes
 
 It stays open while a fifth machine is still getting its share, and where machines have too little memory for one. `two_of_five_may_crash_during_a_break_though_one_machine_has_no_shards` is expected to fail.
 To forbid two of five to go on alone would close that. But they would then serve no reads after three crashes that have left them every record, and the change is a rule of the core. It was not built.
+
+**Later.** The boot from old images is [refused](../histories.md#old-disks) now.

@@ -18,3 +18,5 @@ It takes the place of the rule for a single empty last cut. Under a map that mak
 **What is left.** A cut names batches, and not their shards. So an update of any record counts against all shards whose log is lost. To do better, writers would have to
 tell the sequencer what each batch touches, which was not tried. A member that has not run at all under the map of two still lacks the metadata, and so does
 one that lacks the names of an earlier salvage's rescued records. The preview of a salvage does not know the last cut, so it lists the kept shards as perhaps lost.
+
+**Later.** Where only trailing members survive, the salvage is [refused](../histories.md#a-salvage-that-cannot-know-the-last-cut) now.

@@ -22,3 +22,5 @@ surely trails and is stale. It first waits until all five are active, since a me
 **What is left.** Under a map of two, which changes nothing, a member that trails may have every record and lack only the metadata. If all three members that had the metadata crash, its records are given up too.
 
 **Checked by a developer who wrote none of it.** The Python test is at least as strict as it was before fb25401. Its wait for five active members comes before any fault, and its second case forces the state that the old test met only by chance.
+
+**Later.** Such a salvage is [refused](../histories.md#a-salvage-that-cannot-know-the-last-cut) now.

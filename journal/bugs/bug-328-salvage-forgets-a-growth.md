@@ -15,3 +15,5 @@
 **What is left.** No survivor knows the table's last size, so the count of lost records is a lower bound, and a later id fails as out of range. To know it, every growth would have to wait for etcd or for the members that trail. The tester's script asks for the exact count, so that half of its verdict stays.
 
 The commands that print the counts now say that more may be lost. `all_the_records_of_a_growth_that_the_survivors_have_missed_are_listed_as_lost` is expected to fail.
+
+**Later.** Such a salvage is [refused](../histories.md#a-salvage-that-cannot-know-the-last-cut) now.

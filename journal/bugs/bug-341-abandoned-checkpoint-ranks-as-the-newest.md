@@ -11,3 +11,5 @@
 **Test.** `a_checkpoint_of_a_history_that_a_repair_has_abandoned_is_not_the_newest_for_its_many_cuts` in `crates/admin/src/restore/choice.rs`. The tester's script now restores the stop's checkpoint.
 
 **What is left.** Once the kept history has made more cuts too, the abandoned checkpoint looks like its ancestor, and is removed in its turn. A history would need a new number after each repair, and its last common state as its origin. That was not built. `checks/known/abandoned-checkpoint-is-removed.py` is expected to fail.
+
+**Later.** A repair now begins [a history](../histories.md), which ends what was left.

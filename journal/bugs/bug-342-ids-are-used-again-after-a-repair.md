@@ -14,3 +14,5 @@
 
 **What is left.** The ids can still meet if the abandoned history has made more tables than were left out, or has leapt by just as much. They also can if `repair --keep` chooses between two histories that have both made tables.
 The cuts do not leap, since every replica counts them. So a snapshot of the abandoned history is read in the kept one. A map could list the epochs that it has leapt over, and a client refuse a snapshot of those. That was not built, and `no_snapshot_of_a_history_that_a_repair_has_abandoned_is_read_in_the_other` is expected to fail.
+
+**Later.** A repair now begins [a history](../histories.md), which ends what was left. The table ids no longer leap.

@@ -1,4 +1,4 @@
-# Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints
+# Bug 346: nodes that another cluster has displaced in etcd take no scheduled checkpoints
 
 **Who found it.** A tester (a model) of the operator's tools.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The sequencer takes a checkpoint as any client would, by the cluster's name. That leads to the other set, whose lack of tables counts as success.
 
-**No fix was tried.** A client would have to connect to a given node, and keep to its cluster.
+**Fix.** The checkpoint fails unless the map that the name leads to has the sequencer's own node active. See [Histories](../histories.md#displaced-nodes).
 
-**Test.** `checks/known/displaced-nodes-take-no-checkpoints.py` is expected to fail.
+**Test.** `nodes_that_a_second_cluster_has_displaced_report_that_their_scheduled_checkpoints_fail` in `crates/cli/tests/failover/forgetful_store.rs`.

@@ -6,5 +6,6 @@ members could not reach etcd, and new nodes founded a second cluster. `farline s
 **Cause.** The store has one place for displaced nodes, and nothing clears it when they end. The members that are displaced next leave it alone
 (`custody.rs`).
 
-**Open.** No fix has been tried. A stop could clear the place once it has seen that those nodes have ended, so that no later backup has them.
-`checks/known/settled-dispute-hides-a-rival.py` shows it.
+**Fix.** The store has a list, with [an entry for each set](../histories.md#displaced-nodes). To clear the one place would not have helped a backup from before that.
+
+**Tests.** `the_store_names_each_set_of_nodes_that_it_has_displaced` among the stories, and `nor_does_it_if_only_the_losers_of_an_earlier_dispute_have_ended` in `crates/cli/tests/checkpoints/awaiting.rs`.

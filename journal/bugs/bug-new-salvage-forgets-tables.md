@@ -11,3 +11,5 @@ Found by a tester, in the fix for [bug 20](bug-20-only-trailing-members-survive.
 **Test.** The story `no_checkpoint_is_taken_after_a_salvage_that_may_have_lost_tables_of_which_nobody_knows`.
 
 **Cost.** One more table for the operator to drop. No format changed.
+
+**Later.** Such a salvage is [refused](../histories.md#a-salvage-that-cannot-know-the-last-cut) now.
