@@ -4,6 +4,7 @@ use super::Violation;
 use super::faults::script::{Extent, Fault, Span, Step, Victim};
 use super::world::World;
 use farline_protocol::map::{Configuration, Map, Opened};
+use farline_protocol::model::history::History;
 use farline_protocol::timing::LOOKOUT_INTERVAL;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,8 +49,11 @@ impl World {
         }
         let is_in_order = |world: &mut World| {
             let value = world.config_store.value();
-            value.trouble().is_none()
-                && world.hosts.values().all(|it| it.node.watched().is_none_or(|own| !value.calls_for(own)))
+            // The map that begins a repair's history may have to wait for a salvage, so `mend` waits for that.
+            let is_right = |own: &Arc<Opened>| {
+                !Configuration { history: History::FIRST, ..value.clone() }.calls_for(own)
+            };
+            value.trouble().is_none() && world.hosts.values().all(|it| it.node.watched().is_none_or(is_right))
         };
         if self.run_until(PATIENCE, is_in_order)? {
             self.stage.diary.count("register: put right by the members");

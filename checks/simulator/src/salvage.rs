@@ -46,8 +46,9 @@ impl World {
             // The members may notice only now that the store has forgotten a proposal.
             self.repair_store()?;
             next_look = next_look.max(self.stage.now);
-            let is_settled =
-                self.run_until(next_look - self.stage.now, |world| world.outlook().is_settled)?;
+            let is_settled = self.run_until(next_look - self.stage.now, |world| {
+                !world.config_store.value().awaits_history() && world.outlook().is_settled
+            })?;
             next_look = self.stage.now + INTERVAL;
             let map = Arc::clone(self.config_store.holds.map().expect("it has been founded"));
             if is_settled {

@@ -79,9 +79,8 @@ fn repair_in(
 
 /// So that a client which connects afterwards is not left behind at once. A cluster that needs a salvage opens no map.
 fn await_history(store: &mut ConfigStore) {
-    let is_due = |it: Configuration| it.map().is_some_and(|map| map.history < it.history);
     let deadline = Instant::now() + PROMISED_FAILOVER;
-    while Instant::now() < deadline && read_configuration(store).is_ok_and(|(_, it)| is_due(it)) {
+    while Instant::now() < deadline && read_configuration(store).is_ok_and(|(_, it)| it.awaits_history()) {
         std::thread::sleep(POLL_INTERVAL);
     }
 }

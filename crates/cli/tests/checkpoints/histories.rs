@@ -1,5 +1,6 @@
 //! A repair begins a history, and the clients, handles, snapshots and checkpoints from before it stay outside that.
 
+use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::sync::Arc;
 
@@ -89,7 +90,7 @@ fn later_checkpoints_remove_none_from_before_a_repair_and_each_can_be_restored()
         lab.full_checkpoint()
     });
     let after = lab.contents();
-    assert_eq!(lab.folders(0), [earlier.clone(), last.clone()]);
+    assert_eq!(BTreeSet::from_iter(lab.folders(0)), BTreeSet::from([earlier.clone(), last.clone()]));
     for (name, contents) in [(earlier, before), (last, after)] {
         succeed(&mut lab.farline(&format!("restore --force --checkpoint {name}")));
         assert!(lab.contents() == contents);

@@ -62,7 +62,7 @@ impl Configuration {
         self.bearing_on(own, true) != Bearing::Follows
             || self.is_in_doubt
             || !self.displaced.is_empty()
-            || self.history > own.map.history
+            || self.awaits_history()
     }
 
     /// The clusters that have been given up, with that of its map.
@@ -106,6 +106,11 @@ impl Configuration {
         let known = self.opened.iter().chain(&self.displaced).map(|it| it.map.history);
         let history = known.fold(self.history, Ord::max).next(random);
         Configuration { history, is_in_doubt: self.is_in_doubt, ..self.trusted((random >> 44) as u32) }
+    }
+
+    /// Whether a repair has begun a history that its map is not in yet.
+    pub fn awaits_history(&self) -> bool {
+        self.map().is_some_and(|map| map.history < self.history)
     }
 
     /// The same after an operator has said that the members which do not answer have ended.

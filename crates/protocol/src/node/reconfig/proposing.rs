@@ -35,7 +35,7 @@ impl Reconfiguration {
         let have_made_room = replica.metadata().is_some_and(|it| self.room.has_been_made(&view, it));
         let growth_waits = shared.growth_waits_in == Some(map.epoch);
         let shard_bytes = replica.metadata().map_or(u64::MAX, |it| it.shard_bytes());
-        let is_repaired = self.store.known.history > map.history && self.store.known.map() == replica.map();
+        let is_repaired = self.store.known.awaits_history() && self.store.known.map() == replica.map();
         let reason = choice.as_ref().ok().and_then(|chosen| {
             view.reason(chosen, Tables { shard_bytes, have_made_room, growth_waits }, &self.casting)
                 .or(is_repaired.then_some("a repair has begun a history"))
