@@ -4,6 +4,7 @@ use super::Violation;
 use super::faults::script::{Extent, Fault, Span, Step, Victim};
 use super::world::World;
 use farline_protocol::map::{Configuration, Map, Opened};
+use farline_protocol::model::history::History;
 use farline_protocol::timing::LOOKOUT_INTERVAL;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,14 +49,17 @@ impl World {
         }
         let is_in_order = |world: &mut World| {
             let value = world.config_store.value();
-            value.trouble().is_none()
-                && world.hosts.values().all(|it| it.node.watched().is_none_or(|own| !value.calls_for(own)))
+            // The map that begins a repair's history may have to wait for a salvage, so `mend` waits for that.
+            let is_right = |own: &Arc<Opened>| {
+                !Configuration { history: History::FIRST, ..value.clone() }.calls_for(own)
+            };
+            value.trouble().is_none() && world.hosts.values().all(|it| it.node.watched().is_none_or(is_right))
         };
         if self.run_until(PATIENCE, is_in_order)? {
             self.stage.diary.count("register: put right by the members");
             return Ok(());
         }
-        if let Some(displaced) = self.config_store.value().displaced.clone() {
+        if let Some(displaced) = self.config_store.value().displaced.first().cloned() {
             return self.end_dead_branch(&displaced);
         }
         let value = self.config_store.value();
@@ -63,7 +67,7 @@ impl World {
         if !value.is_in_doubt || !has_crashed {
             return Err(format!("the members have not put the store right: {:?}", value.trouble()));
         }
-        let trusted = value.trusted(self.stage.dice.u32(..));
+        let trusted = value.confirmed(self.stage.dice.u64(..));
         self.overrule_store(trusted);
         self.stage.diary.count("operator: repairs the store");
         Ok(())
@@ -103,10 +107,8 @@ impl World {
         }
         self.require("healing", |world| world.remedies_due == 0)?;
         let value = self.config_store.value().clone();
-        self.config_store.replace(match kept {
-            Some(kept) => value.put_back(kept, value.proposed),
-            None => Configuration { displaced: None, ..value },
-        });
+        let kept = kept.or(value.opened.as_ref()).ok_or("the store has no map")?;
+        self.config_store.replace(value.keeping(kept, self.stage.dice.u64(..)));
         self.stage.diary.count("operator: restarts the nodes of a map that never served");
         self.repair_store()
     }
