@@ -1,0 +1,147 @@
+//! Setting ids aside for insertions, and growing the tables for them.
+//!
+//! An update cannot use what it fetches, so ids are fetched beforehand. But they are not owned: the update that uses one
+//! requires that nobody has. So a handle may be copied by a fork, and anybody may take the ids that a dead worker left.
+
+use crate::layout::{FIRST_DEPTH, ID_BITS, Parts};
+use crate::rounds::SHARING_MAX;
+use crate::{BATCH_KEYS, KeyedTable};
+use farline::Comparison::LessOrEqual;
+use farline::{Client, Error, Outcome, Result, Update};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+
+/// What a handle remembers in order to save round trips. No answer depends on its being up to date.
+#[derive(Debug)]
+pub(crate) struct Hints {
+    /// That of most buckets.
+    pub depth: AtomicU32,
+    /// How many buckets share an update.
+    pub sharing: AtomicUsize,
+    /// The tables have at least so many.
+    buckets: AtomicU64,
+    ids: AtomicU64,
+    /// Ids that were set aside, and are probably unused. Nobody waits for the lock, which a fork may have left taken.
+    spare: Mutex<Vec<u64>>,
+}
+
+impl Hints {
+    pub fn of(parts: &Parts) -> Hints {
+        let buckets = parts.index.record_count();
+        Hints {
+            // The index has room for its deepest bucket, which is about one level below the rest.
+            depth: FIRST_DEPTH.max(buckets.ilog2().saturating_sub(1)).into(),
+            sharing: SHARING_MAX.into(),
+            buckets: buckets.into(),
+            ids: parts.records.record_count().min(parts.keys.record_count()).into(),
+            spare: Mutex::default(),
+        }
+    }
+}
+
+impl KeyedTable {
+    /// Up to so many ids that are probably unused, in rising order. There are fewer only if one was found twice.
+    pub(crate) fn take_ids(&self, client: &mut Client, count: usize) -> Result<Vec<u64>> {
+        let spare = self.hints.spare.try_lock().map(|mut spare| {
+            let kept = spare.len().saturating_sub(count);
+            spare.split_off(kept)
+        });
+        let mut ids = self.unused_among(client, spare.unwrap_or_default())?;
+        if ids.len() < count {
+            let lacking = (count - ids.len()) as u64;
+            let first = self.fetch_ids(client, lacking)?;
+            ids.extend(first..first + lacking);
+            // So every id is looked at once more, when twice as many and a batch have been set aside.
+            let behind = |id: u64| id.saturating_sub(BATCH_KEYS as u64) / 2;
+            let older = (behind(first)..behind(first + lacking)).collect();
+            ids.extend(self.unused_among(client, older)?);
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        self.put_back(ids.drain(count.min(ids.len())..));
+        Ok(ids)
+    }
+
+    pub(crate) fn put_back(&self, ids: impl Iterator<Item = u64>) {
+        if let Ok(mut spare) = self.hints.spare.try_lock() {
+            let room = BATCH_KEYS - spare.len();
+            spare.extend(ids.take(room));
+        }
+    }
+
+    fn unused_among(&self, client: &mut Client, ids: Vec<u64>) -> Result<Vec<u64>> {
+        if ids.is_empty() {
+            return Ok(ids);
+        }
+        let records = client.read(&self.parts.keys, &ids)?;
+        Ok((0..ids.len())
+            .filter(|&index| records.get(index, self.parts.used) == 0)
+            .map(|index| ids[index])
+            .collect())
+    }
+
+    /// The first of `count` new ids. The tables grow first, so a refusal to grow uses up none.
+    fn fetch_ids(&self, client: &mut Client, count: u64) -> Result<u64> {
+        loop {
+            if let Some(last_start) = self.hints.ids.load(Relaxed).checked_sub(count) {
+                let mut update = Update::new();
+                update.require(0, self.parts.next_id, LessOrEqual, last_start);
+                let first = update.fetch_add(0, self.parts.next_id, count);
+                // Ids that are set aside are no change that a caller can see.
+                if client.update(update).map_err(Error::harmless)? == Outcome::Committed {
+                    return Ok(first.get().expect("the update has committed"));
+                }
+            }
+            let next = client.read(&self.parts.head, &[0])?.get(0, self.parts.next_id);
+            self.make_room_for_ids(client, next + count)?;
+        }
+    }
+
+    pub(crate) fn has_room_for_ids(&self, count: u64) -> bool {
+        count <= self.hints.ids.load(Relaxed)
+    }
+
+    /// It grows by a half more than is needed, or by as much of that as fits.
+    pub(crate) fn make_room_for_ids(&self, client: &mut Client, count: u64) -> Result<()> {
+        if count >= 1 << ID_BITS {
+            return Err(Error::TooLarge(format!("keyed table {:?} has used up its ids", self.name())));
+        }
+        let (mut slack, mut reached) = (count / 2, u64::MAX);
+        for table in [&self.parts.keys, &self.parts.records] {
+            let mut table = client.reopen_table(table)?;
+            while table.record_count() < count {
+                match client.grow_table(&table, count + slack) {
+                    Err(Error::TooLarge(_)) if slack > 0 => slack /= 16,
+                    grown => table = grown.map_err(|error| self.failure_to_grow(error))?,
+                }
+            }
+            reached = reached.min(table.record_count());
+        }
+        self.hints.ids.fetch_max(reached.min((1 << ID_BITS) - 1), Relaxed);
+        Ok(())
+    }
+
+    pub(crate) fn has_room_for_depth(&self, depth: u32) -> bool {
+        1 << depth <= self.hints.buckets.load(Relaxed)
+    }
+
+    pub(crate) fn make_room_for_depth(&self, client: &mut Client, depth: u32) -> Result<()> {
+        if !self.has_room_for_depth(depth) {
+            let index = client.grow_table(&self.parts.index, 1 << depth);
+            self.hints
+                .buckets
+                .fetch_max(index.map_err(|error| self.failure_to_grow(error))?.record_count(), Relaxed);
+        }
+        Ok(())
+    }
+
+    fn failure_to_grow(&self, error: Error) -> Error {
+        match error {
+            Error::TooLarge(reason) => {
+                Error::TooLarge(format!("keyed table {:?} has no room to grow: {reason}", self.name()))
+            }
+            other => other.harmless(),
+        }
+    }
+}

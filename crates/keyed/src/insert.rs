@@ -1,0 +1,201 @@
+//! Inserting keys. A bucket that they do not fit in is split by the very update that inserts them.
+
+use crate::changes::{BYTES_PER_BUCKET_MAX, Changes};
+use crate::keys::{describe, first_positions};
+use crate::layout::{Bucket, ENTRIES, Hash, ID_BITS, VACANT, id_in};
+use crate::lookup::Sighting;
+use crate::rounds::Plan;
+use crate::{BATCH_KEYS, KeyedTable, Keys, Packed};
+use farline::{Client, Error, Result};
+
+/// So many go into one bucket in a round.
+const KEYS_PER_BUCKET_MAX: usize = 256;
+/// While buckets have no more keys than this on average, hardly one in a million overflows.
+const KEYS_PER_BUCKET_AT_EASE: u64 = 10;
+
+/// What [`KeyedTable::insert`] gives, with an item for each key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Inserted {
+    /// Its id.
+    pub ids: Vec<u64>,
+    /// Whether this call inserted it. A key that is given twice is new only the first time.
+    pub is_new: Vec<bool>,
+}
+
+/// A bucket that a split leaves.
+struct Leaf {
+    number: u64,
+    depth: u32,
+    entries: Vec<u64>,
+}
+
+impl KeyedTable {
+    /// Inserts the keys that are absent, each as one step together with its record, and gives the ids of all.
+    ///
+    /// `records` has a whole record for each key, one behind the other, or else the new ones are zeros. The records of keys
+    /// that are present stay as they are. After an error that [may have happened](Error::may_have_happened), some of the
+    /// keys may be there, and the same call can be made again. Once that has succeeded, nothing more of the first happens.
+    pub fn insert(
+        &self,
+        client: &mut Client,
+        keys: &(impl Keys + ?Sized),
+        records: Option<&[u8]>,
+    ) -> Result<Inserted> {
+        let packed = keys.packed(self.key_type())?;
+        let keys = Vec::from_iter(packed.chunks(self.key_bytes()));
+        let (firsts, zeros) = (first_positions(&keys), vec![0; self.records().record_bytes()]);
+        records.iter().try_for_each(|records| self.check_records(&keys, &firsts, records))?;
+        if keys.len() > BATCH_KEYS {
+            self.make_room_beforehand(client, &packed, &firsts)?;
+        }
+        let record = |key: usize| records.map_or(&zeros[..], |all| &all[key * zeros.len()..][..zeros.len()]);
+        let fates = self.in_rounds(client, &keys, &firsts, |client, sighting, open| {
+            self.plan_insertions(client, sighting, |key| (keys[open[key]], record(open[key])))
+        })?;
+        let (ids, is_new) =
+            fates.into_iter().map(|(id, is_new)| (id.expect("it is present"), is_new)).unzip();
+        Ok(Inserted { ids, is_new })
+    }
+
+    fn check_records(&self, keys: &[&[u8]], firsts: &[usize], records: &[u8]) -> Result<()> {
+        let (count, each, given) = (keys.len(), self.records().record_bytes(), records.len());
+        if given != count * each {
+            return Err(Error::Invalid(format!(
+                "{count} keys need records of {each} bytes each, not {given} in all"
+            )));
+        }
+        for (key, &first) in firsts.iter().enumerate().filter(|&(key, &first)| key != first) {
+            for (spec, offset) in self.records().schema().fields() {
+                let value = |key: usize| &records[key * each + offset..][..spec.kind.bytes()];
+                if value(key) != value(first) {
+                    return Err(Error::Invalid(format!(
+                        "key {} is given twice with different values of {:?}, at positions {first} and {key}",
+                        describe(self.key_type(), keys[key]),
+                        spec.name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// For a call of several batches, so that it is refused before the first if there is no room for the last.
+    fn make_room_beforehand(&self, client: &mut Client, keys: &[u8], firsts: &[usize]) -> Result<()> {
+        let head = client.read(&self.parts.head, &[0])?;
+        let (next_id, count) = (head.get(0, self.parts.next_id), head.get(0, self.parts.count));
+        let depth = |more: u64| ((count + more) / KEYS_PER_BUCKET_AT_EASE).next_power_of_two().ilog2();
+        let most = firsts.len() as u64;
+        if self.has_room_for_ids(next_id + most) && self.has_room_for_depth(depth(most)) {
+            return Ok(());
+        }
+        let found = self.find(client, &Packed(keys))?;
+        let absent =
+            (0..found.len()).filter(|&key| found[key].is_none() && firsts[key] == key).count() as u64;
+        if absent > 0 {
+            self.make_room_for_ids(client, next_id + absent)?;
+            self.make_room_for_depth(client, depth(absent))?;
+        }
+        Ok(())
+    }
+
+    fn plan_insertions<'a>(
+        &self,
+        client: &mut Client,
+        sighting: &Sighting,
+        given: impl Fn(usize) -> (&'a [u8], &'a [u8]),
+    ) -> Result<Plan> {
+        let spots = &sighting.spots;
+        let (settled, absent): (_, Vec<_>) = (0..spots.len()).partition(|&key| spots[key].found.is_some());
+        let mut plan = Plan { has_new_ids: true, ..self.plan(settled) };
+        if absent.is_empty() {
+            return Ok(plan);
+        }
+        let mut ids = vec![None; spots.len()];
+        absent.iter().zip(self.take_ids(client, absent.len())?).for_each(|(&key, id)| ids[key] = Some(id));
+        let id_of = |key: usize| ids[key].expect("only keys with an id are grouped");
+        let mut groups = sighting.groups(absent.into_iter().filter(|&key| ids[key].is_some()));
+        let most = KEYS_PER_BUCKET_MAX
+            .min(BYTES_PER_BUCKET_MAX / (self.key_bytes() + self.records().record_bytes()));
+        groups.iter_mut().for_each(|group| self.put_back(group.drain(most.min(group.len())..).map(id_of)));
+
+        let fits = |group: &[usize]| vacancies(sighting.bucket(group[0])).count() >= group.len();
+        let crowded = groups.iter().filter(|group| !fits(group));
+        let residents =
+            Vec::from_iter(crowded.flat_map(|group| occupied(sighting.bucket(group[0]))).map(id_in));
+        let residents = self.keys(client, &residents)?.keys;
+        let mut hashes = residents.chunks(self.key_bytes()).map(|key| self.parts.hash(key));
+
+        let mut deepest = 0;
+        for group in &groups {
+            let bucket = sighting.bucket(group[0]);
+            let depth = bucket.depth().expect("it owns a key");
+            let newcomers = group.iter().map(|&key| (spots[key].hash.entry(id_of(key)), spots[key].hash));
+            let update;
+            if fits(group) {
+                update = plan.changes.begin(bucket, depth);
+                for (place, (entry, _)) in vacancies(bucket).zip(newcomers) {
+                    plan.changes.set_entry(bucket.number, place, entry);
+                }
+            } else {
+                let mut leaves = Vec::new();
+                split(
+                    bucket.number,
+                    depth,
+                    occupied(bucket).zip(&mut hashes).chain(newcomers).collect(),
+                    &mut leaves,
+                )?;
+                deepest = leaves.iter().fold(deepest, |deepest, leaf| leaf.depth.max(deepest));
+                update = plan.changes.begin(bucket, leaves[0].depth);
+                write_leaves(&mut plan.changes, bucket, &leaves);
+            }
+            for &key in group {
+                let (bytes, record) = given(key);
+                plan.changes.insert(id_of(key), bytes, record);
+                plan.changed.push((key, id_of(key), update));
+            }
+        }
+        let room = self.make_room_for_depth(client, deepest);
+        room.inspect_err(|_| self.put_back(plan.changed.iter().map(|it| it.1)))?;
+        Ok(plan)
+    }
+}
+
+fn vacancies(bucket: Bucket<'_>) -> impl Iterator<Item = usize> {
+    (0..ENTRIES).filter(move |&place| bucket.entries()[place] == VACANT)
+}
+
+fn occupied(bucket: Bucket<'_>) -> impl Iterator<Item = u64> {
+    bucket.entries().iter().copied().filter(|&entry| entry != VACANT)
+}
+
+/// Halves a bucket until its entries fit. The first leaf keeps its number.
+fn split(number: u64, depth: u32, entries: Vec<(u64, Hash)>, leaves: &mut Vec<Leaf>) -> Result<()> {
+    if entries.len() <= ENTRIES {
+        leaves.push(Leaf { number, depth, entries: entries.into_iter().map(|(entry, _)| entry).collect() });
+        return Ok(());
+    }
+    if depth == ID_BITS {
+        return Err(Error::TooLarge(format!("over {ENTRIES} keys have nearly the same hash")));
+    }
+    let (staying, leaving) = entries.into_iter().partition(|(_, hash)| hash.bucket(depth + 1) == number);
+    split(number, depth + 1, staying, leaves)?;
+    split(number + (1 << depth), depth + 1, leaving, leaves)
+}
+
+/// The new buckets need no condition. Only a split of `bucket` can bring them forth, so they are still zeros.
+fn write_leaves(changes: &mut Changes, bucket: Bucket, leaves: &[Leaf]) {
+    let (first, others) = leaves.split_first().expect("a split leaves two or more");
+    for (place, &old) in bucket.entries().iter().enumerate() {
+        let entry = first.entries.get(place).copied().unwrap_or(VACANT);
+        if entry != old {
+            changes.set_entry(bucket.number, place, entry);
+        }
+    }
+    for leaf in others {
+        changes.set_heading(leaf.number, bucket.next_heading(leaf.depth));
+        leaf.entries
+            .iter()
+            .enumerate()
+            .for_each(|(place, &entry)| changes.set_entry(leaf.number, place, entry));
+    }
+}

@@ -1,0 +1,185 @@
+//! The stored format, which every later release must open. docs/design/keyed-tables.md describes it.
+
+use farline::{Error, Field, Result, Schema, Table, Type, Untyped};
+use twox_hash::XxHash3_64;
+
+const FORMAT: u32 = 1;
+/// The name of the head's first field is this, the format, and what that format adds. So it is there from the start.
+const MARK: &str = "keyed table of format ";
+const SEED_MARK: &str = " with seed ";
+/// So much of a keyed table's name goes into those of its parts, which must fit in 255 bytes too.
+const STEM_BYTES_MAX: usize = 200;
+
+/// The longest name that a key can be.
+pub const KEY_BYTES_MAX: usize = 1024;
+/// With its heading, a bucket fills five cache lines.
+pub const ENTRIES: usize = 29;
+/// The buckets that have numbers of so many bits exist from the start.
+pub const FIRST_DEPTH: u32 = 8;
+/// An entry has so many bits for an id. No bucket goes by more bits of a hash either, which leaves the rest for the tag.
+pub const ID_BITS: u32 = 40;
+
+/// The tables that go with a head.
+#[derive(Clone, Copy, Debug)]
+pub enum Part {
+    Records,
+    Keys,
+    Index,
+}
+
+impl Part {
+    pub const ALL: [Part; 3] = [Part::Records, Part::Keys, Part::Index];
+
+    pub fn word(self) -> &'static str {
+        match self {
+            Part::Records => "records",
+            Part::Keys => "keys",
+            Part::Index => "index",
+        }
+    }
+
+    pub fn name(self, keyed: &str, seed: u64) -> String {
+        format!("{}/{}@{seed:016x}", stem(keyed), self.word())
+    }
+
+    /// If `name` is that of such a part: the stem of the name that its head was created with, and its seed.
+    pub fn of(self, name: &str) -> Option<(&str, u64)> {
+        let (front, seed) = name.rsplit_once('@').filter(|(_, seed)| seed.len() == 16)?;
+        Some((front.strip_suffix(self.word())?.strip_suffix('/')?, u64::from_str_radix(seed, 16).ok()?))
+    }
+}
+
+pub fn stem(keyed: &str) -> &str {
+    &keyed[..keyed.floor_char_boundary(STEM_BYTES_MAX)]
+}
+
+pub fn head_schema(seed: u64) -> Schema {
+    Schema::new()
+        .plain(format!("{MARK}{FORMAT}{SEED_MARK}{seed:016x}"), Type::U8)
+        .plain("ready", Type::U8)
+        .bounded("next_id", Type::U64)
+        .counter("count", Type::U64)
+}
+
+/// What follows the mark, if `schema` is that of a head of any format.
+pub fn marking(schema: &Schema) -> Option<&str> {
+    schema.fields().next()?.0.name.strip_prefix(MARK)
+}
+
+pub fn seed_of(head: &Table) -> Result<u64> {
+    let name = head.name();
+    let marking = marking(head.schema())
+        .ok_or_else(|| Error::Invalid(format!("table {name:?} is not a keyed table")))?;
+    let seed = marking.strip_prefix(&format!("{FORMAT}{SEED_MARK}"));
+    seed.and_then(|seed| u64::from_str_radix(seed, 16).ok()).ok_or_else(|| {
+        Error::Invalid(format!(
+            "keyed table {name:?} is of format {marking}, and this release reads {FORMAT}"
+        ))
+    })
+}
+
+pub fn keys_schema(key: Type) -> Schema {
+    Schema::new().plain("key", key).plain("used", Type::U8).plain("present", Type::U8)
+}
+
+pub fn index_schema() -> Schema {
+    let heading = Schema::new().plain("heading", Type::U64);
+    (0..ENTRIES).fold(heading, |schema, place| schema.plain(format!("entry{place}"), Type::U64))
+}
+
+/// The four tables of a keyed table, and their fields.
+#[derive(Clone, Debug)]
+pub struct Parts {
+    pub seed: u64,
+    pub head: Table,
+    /// No id from this one on has been set aside.
+    pub next_id: Field<u64>,
+    pub count: Field<u64>,
+    pub records: Table,
+    pub keys: Table,
+    pub key: Field<Untyped>,
+    /// Whether the id has ever had a key.
+    pub used: Field<u8>,
+    pub present: Field<u8>,
+    pub index: Table,
+    /// Those of a bucket: its heading, and then its entries.
+    pub words: Vec<Field<u64>>,
+}
+
+impl Parts {
+    pub fn new(head: Table, [records, keys, index]: [Table; 3]) -> Result<Parts> {
+        let words =
+            index_schema().fields().map(|(spec, _)| index.field(&spec.name)).collect::<Result<_>>()?;
+        Ok(Parts {
+            seed: seed_of(&head)?,
+            next_id: head.field("next_id")?,
+            count: head.field("count")?,
+            key: keys.field("key")?,
+            used: keys.field("used")?,
+            present: keys.field("present")?,
+            words,
+            head,
+            records,
+            keys,
+            index,
+        })
+    }
+
+    pub fn hash(&self, key: &[u8]) -> Hash {
+        Hash(XxHash3_64::oneshot_with_seed(self.seed, key))
+    }
+}
+
+/// Its low bits choose a key's bucket, and its high bits are the tag in the key's entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Hash(pub u64);
+
+impl Hash {
+    pub fn bucket(self, depth: u32) -> u64 {
+        self.0 & ((1 << depth) - 1)
+    }
+
+    pub fn entry(self, id: u64) -> u64 {
+        self.0 >> ID_BITS << ID_BITS | (id + 1)
+    }
+
+    pub fn may_own(self, entry: u64) -> bool {
+        (entry ^ self.0) >> ID_BITS == 0 && entry != VACANT
+    }
+}
+
+pub const VACANT: u64 = 0;
+
+pub fn id_in(entry: u64) -> u64 {
+    (entry & ((1 << ID_BITS) - 1)) - 1
+}
+
+/// A bucket, as it was read.
+#[derive(Clone, Copy, Debug)]
+pub struct Bucket<'a> {
+    pub number: u64,
+    pub words: &'a [u64],
+}
+
+impl<'a> Bucket<'a> {
+    /// Its depth in the lowest byte, and above that a count of its changes, so that no heading ever comes back.
+    pub fn heading(self) -> u64 {
+        self.words[0]
+    }
+
+    pub fn next_heading(self, depth: u32) -> u64 {
+        ((self.heading() >> 8) + 1) << 8 | u64::from(depth)
+    }
+
+    /// It owns the hashes whose lowest so many bits are its number. It has no depth until a split brings it forth.
+    pub fn depth(self) -> Option<u32> {
+        match self.heading() as u8 {
+            0 => (self.number < 1 << FIRST_DEPTH).then_some(FIRST_DEPTH),
+            depth => Some(u32::from(depth).min(ID_BITS)),
+        }
+    }
+
+    pub fn entries(self) -> &'a [u64] {
+        &self.words[1..]
+    }
+}
