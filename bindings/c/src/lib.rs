@@ -17,6 +17,7 @@ pub mod error;
 pub mod fetch;
 pub mod fields;
 pub mod group;
+pub mod keyed;
 pub mod parcels;
 pub mod pipeline;
 pub mod read;

@@ -79,11 +79,11 @@ pub struct FarlineDescription {
 }
 
 /// The types in the order of their constants, for a field of so many bytes.
-fn types(bytes: u16) -> [Type; 11] {
+pub(crate) fn types(bytes: u16) -> [Type; 11] {
     std::array::from_fn(|constant| Type::NUMBERS.get(constant).copied().unwrap_or(Type::Bytes(bytes)))
 }
 
-fn boxed(table: Table) -> Result<Box<FarlineTable>> {
+pub(crate) fn boxed(table: Table) -> Result<Box<FarlineTable>> {
     let (mut fields, mut specs) = (Vec::new(), Vec::new());
     for (spec, _) in table.schema().fields() {
         let (name, bytes) = (c_text(&spec.name), spec.kind.bytes() as u16);
@@ -96,7 +96,7 @@ fn boxed(table: Table) -> Result<Box<FarlineTable>> {
 }
 
 /// The names must be text.
-unsafe fn declared(specs: &[FarlineFieldSpec]) -> Result<Schema> {
+pub(crate) unsafe fn declared(specs: &[FarlineFieldSpec]) -> Result<Schema> {
     let mut schema = Schema::new();
     for (index, spec) in specs.iter().enumerate() {
         // SAFETY: by the header's rules it is text.
@@ -228,7 +228,7 @@ pub extern "C" fn farline_drop_table(
     client: Option<&FarlineClient>,
     table: Option<&FarlineTable>,
 ) -> FarlineError {
-    guard(|| enter(client)?.drop_table(&given("table", table)?.table))
+    guard(|| farline_keyed::drop_table(&mut *enter(client)?, &given("table", table)?.table))
 }
 
 /// Frees a handle and its fields. The table stays.

@@ -7,7 +7,7 @@ find_package(Threads REQUIRED)
 link_libraries(Threads::Threads)
 
 add_compile_options(-std=c11 -D_DEFAULT_SOURCE -Wall -Wextra -Wpedantic -Werror)
-add_library(tests OBJECT main.c abilities.c bad_input.c columns.c counters.c faults.c fence.c fields.c group.c)
+add_library(tests OBJECT main.c abilities.c bad_input.c columns.c counters.c faults.c fence.c fields.c group.c keyed.c)
 target_include_directories(tests PRIVATE $<TARGET_PROPERTY:farline::farline,INTERFACE_INCLUDE_DIRECTORIES>)
 
 add_executable(with_shared $<TARGET_OBJECTS:tests>)

@@ -70,6 +70,7 @@ int main(int count, char **names) {
                                : !strcmp(name, "columns")   ? test_columns
                                : !strcmp(name, "counters")  ? test_counters
                                : !strcmp(name, "fields")    ? test_fields
+                               : !strcmp(name, "keyed")     ? test_keyed
                                : !strcmp(name, "group")     ? test_group
                                : !strcmp(name, "fence")     ? test_fence
                                : !strcmp(name, "faults")    ? test_faults

@@ -43,3 +43,4 @@ void test_faults(Bank *bank);
 void test_fence(Bank *bank);
 void test_fields(Bank *bank);
 void test_group(Bank *bank);
+void test_keyed(Bank *bank);

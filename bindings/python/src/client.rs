@@ -129,7 +129,7 @@ impl Client {
     }
 
     /// For a call that changes something. How it ended goes in `receipt`, and only the caller's own exceptions are raised.
-    fn change<'py, R: Send + IntoPyObject<'py>>(
+    pub fn change<'py, R: Send + IntoPyObject<'py>>(
         &self,
         python: Python<'py>,
         receipt: &Receipt,
@@ -318,7 +318,7 @@ impl Client {
     }
 
     fn drop_table(&self, python: Python<'_>, receipt: &Receipt, table: &Table) -> PyResult<()> {
-        self.change(python, receipt, |client| client.drop_table(&table.0))
+        self.change(python, receipt, |client| farline_keyed::drop_table(client, &table.0))
     }
 
     fn snapshot(&self, python: Python<'_>, table: Option<&Table>) -> PyResult<Snapshot> {

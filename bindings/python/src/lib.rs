@@ -13,6 +13,7 @@ mod flights;
 mod group;
 mod guarded;
 mod inquiry;
+mod keyed;
 mod local;
 mod lookups;
 mod numbers;
@@ -40,6 +41,7 @@ mod _native {
         flights::{Read, UpdateArray},
         group::{Group, Kept},
         inquiry::Inquiry,
+        keyed::KeyedTable,
         local::LocalCluster,
         numbers::are_exact,
         preparation::Preparation,

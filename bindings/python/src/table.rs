@@ -37,7 +37,7 @@ pub fn schema((declarations, bounded): Declarations) -> PyResult<Schema> {
     })
 }
 
-fn format(kind: Type) -> String {
+pub fn format(kind: Type) -> String {
     let number = NUMBERS.iter().find(|(known, _)| *known == kind);
     number.map_or_else(|| format!("|S{}", kind.bytes()), |&(_, format)| format.into())
 }

@@ -10,6 +10,7 @@ from ._command import restore
 from ._communities import Communities, communities
 from ._fetch import Receipt
 from ._group import Applied, Group, Parcel, View
+from ._keyed import KeyedTable
 from ._local import LocalCluster
 from ._native import UpdateId, __version__
 from ._outcomes import OUTCOME, Outcome, PendingUpdates
@@ -43,9 +44,9 @@ from .errors import (
 __all__ = [
     "OUTCOME", "Applied", "AsyncClient", "BusyError", "Checkpoint", "Client", "Communities", "Comparison",
     "ConnectError", "Counters", "Difference", "Error", "FailedError", "Field", "FinishedError", "ForkedError",
-    "Group", "GroupChangedError", "IncompleteError", "InvalidError", "LocalCluster", "LostError",
-    "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError", "PendingRead",
-    "PendingReads", "PendingUpdates", "Receipt", "Restored", "Snapshot", "SnapshotTooOldError", "Status",
-    "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
+    "Group", "GroupChangedError", "IncompleteError", "InvalidError", "KeyedTable", "LocalCluster",
+    "LostError", "NoSuchTableError", "NodeStatus", "Outcome", "Parcel", "PartialError", "PausedError",
+    "PendingRead", "PendingReads", "PendingUpdates", "Receipt", "Restored", "Snapshot", "SnapshotTooOldError",
+    "Status", "StoppingError", "Table", "TableExistsError", "TimedOutError", "TooLargeError", "Transaction",
     "UnknownError", "Update", "UpdateId", "Verification", "View", "__version__", "communities", "restore",
 ]  # fmt: skip

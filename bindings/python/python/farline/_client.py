@@ -17,6 +17,7 @@ from ._changes import carry_out
 from ._command import cluster_name
 from ._given import Array, flat
 from ._greenlets import in_turn
+from ._keyed import KeyedCalls, KeyedTable
 from ._local import LocalCluster
 from ._outcomes import COMMITTED, Outcome, PendingUpdates, late_outcome_of, outcome_of
 from ._reads import TIMEOUT_SECONDS, PendingReads, Reader, Snapshot
@@ -49,7 +50,7 @@ def _count(records: int) -> int:
     return records
 
 
-class Client(Reader):
+class Client(Reader, KeyedCalls):
     """Connects to a directory or `etcd://host:port,.../name`; by default, to what FARLINE_CLUSTER names.
 
     Every call gives up the GIL while it waits. Threads that share a client take turns, so give each its
@@ -138,6 +139,8 @@ class Client(Reader):
 
     def rename_table(self, table: Table, name: str) -> Table:
         """Gives `table` a name that no other has, and returns it. Every handle on it keeps working."""
+        if isinstance(table, KeyedTable):
+            return table._rename(self._client, name)
         return carry_out(
             lambda receipt: self._client.rename_table(receipt, table._native, name), table._renew
         )
