@@ -8,6 +8,7 @@ use crate::jobs::Progress;
 use crate::{catalogue, schedule};
 use farline::rpc::{Rpc, draw_random};
 use farline::{Client, Error, Result};
+use farline_keyed::is_piece;
 use farline_protocol::model::schema::check_name;
 use farline_protocol::wire::message::Command;
 use sources::Wanted;
@@ -77,6 +78,12 @@ fn carry_out(
     let mut sources = sources::find(client, &nodes, wanted, &restore.from, Some(checked), observe)?;
     let spec =
         sources.tables.iter().find(|it| it.name == restore.table).expect("it was chosen for that table");
+    let is_replacing_a_piece = tables.iter().any(|it| it.name() == name && is_piece(name, it.schema()));
+    if is_piece(name, &spec.schema) || is_replacing_a_piece {
+        return Err(Error::Invalid(format!(
+            "table {name:?} is one of the four that make up a keyed table, which come back only with a whole checkpoint"
+        )));
+    }
 
     // This also stops the loaders of an earlier attempt, which go by the whole name.
     let stem = format!("{PREFIX}{:016x}-", BuildHasherDefault::<DefaultHasher>::new().hash_one(name));
