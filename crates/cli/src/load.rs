@@ -19,8 +19,8 @@ use crate::arguments::TableFile;
 use crate::files::{Doubts, Format, Ids, Wanted};
 use crate::load_target::Target;
 use crate::loaders::{self, Loaders};
-use crate::progress;
 use crate::selection::FieldNames;
+use crate::{keyed, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -40,11 +40,14 @@ pub struct Arguments {
     /// The same, for the column of ids that a salvage and `export --surviving` write
     #[arg(long, conflicts_with_all = ["first_id", "id_column"])]
     by_id: bool,
+    /// For a keyed table: the column that has the keys [default: key]
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["first_id", "id_column", "by_id"])]
+    key_column: Option<String>,
     #[command(flatten)]
     fields: FieldNames,
 }
 
-pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) -> Result<()> {
+pub fn run(Arguments { source, first_id, id_column, by_id, key_column, fields }: Arguments) -> Result<()> {
     // Connecting may take a whole failover, and the check minutes. A stop in either is a pause of the load.
     let work = InHand::begin();
     let (format, TableFile { cluster, table, file, .. }) = (source.input_format()?, source);
@@ -52,7 +55,15 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
     let interrupted = interruption::by_any_signal()?;
     let connect = || cluster.connect_with(interruption::ending_calls(&interrupted));
     let mut clients = vec![connect()?];
-    let table = clients[0].open_table(&table)?;
+    let (table, keyed) = keyed::open(&mut clients[0], &table)?;
+    if let Some(table) = keyed {
+        ensure!(
+            first_id.is_none() && id_column.is_none() && !by_id,
+            "a keyed table is loaded by key; see --key-column"
+        );
+        return keyed::load(&mut clients[0], &table, (format, &file), key_column, &fields, &interrupted);
+    }
+    ensure!(key_column.is_none(), "table {:?} is not a keyed table; see --id-column", table.name());
     // A client that connected after the check could not find a hidden pause in it.
     for _ in 1..loaders::useful(&table) {
         clients.push(connect()?);
@@ -130,7 +141,7 @@ pub fn run(Arguments { source, first_id, id_column, by_id, fields }: Arguments) 
 }
 
 /// Reads on another thread, so that a disk that does not answer hides no signal.
-fn read_aside(
+pub fn read_aside(
     format: Format,
     file: &Path,
     wanted: &Wanted,
