@@ -16,8 +16,8 @@ use farline_workers::{interruption, println};
 
 use crate::arguments::TableFile;
 use crate::files::{Column, Format, STANDARD_OUTPUT};
-use crate::progress;
 use crate::selection::{FieldNames, parse_ids};
+use crate::{keyed, progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "A FILE of - is standard output, which gets CSV unless --format says otherwise.")]
@@ -40,7 +40,12 @@ pub fn run(Arguments { target, fields, ids, surviving }: Arguments) -> Result<()
     let (format, TableFile { cluster, table, file, .. }) = (target.format()?, target);
     let export = |options: Options, output: File| {
         let mut client = cluster.connect_with(options)?;
-        let fields = fields.of(&client.open_table(&table)?)?;
+        let (records, keyed) = keyed::open(&mut client, &table)?;
+        let fields = fields.of(&records)?;
+        if let Some(table) = keyed {
+            ensure!(ids.is_none() && !surviving, "a keyed table is exported whole, by key");
+            return keyed::export(&mut client, &table, &fields, format, output);
+        }
         write(client.begin_export(&fields, ids)?, &fields, surviving, format, output)
     };
     if file == Path::new(STANDARD_OUTPUT) {

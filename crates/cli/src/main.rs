@@ -13,6 +13,7 @@ mod exit;
 mod export;
 mod files;
 mod get;
+mod keyed;
 mod load;
 mod load_target;
 mod loaders;

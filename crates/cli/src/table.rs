@@ -4,13 +4,14 @@ use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use farline::{FieldSpec, Schema, Table};
+use farline::{Client, FieldSpec, Schema, Table, Type};
+use farline_keyed::KeyedTable;
 use farline_workers::println;
 use serde::Serializer;
 use serde_json::{Value, json};
 
 use crate::cluster::ClusterArguments;
-use crate::value;
+use crate::{keyed, value};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,8 +31,11 @@ enum Action {
         /// The new table's name
         name: String,
         /// How many records; their ids run from 0
-        #[arg(long, value_name = "COUNT")]
-        records: u64,
+        #[arg(long, value_name = "COUNT", required_unless_present = "key")]
+        records: Option<u64>,
+        /// Make it a keyed table, which starts empty and grows by itself: u8 to u64, i8 to i64, or bytesN for names
+        #[arg(long, value_name = "TYPE", value_parser = value::parse_type, conflicts_with = "records")]
+        key: Option<Type>,
         /// Such as label:u32 or total:f64:counter. The types are u8 to u64, i8 to i64, f32, f64 and bytesN. A
         /// counter is added to without a lock, but no condition can test it. Write size:u32:bounded for one that
         /// conditions may test and additions may fetch
@@ -88,16 +92,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments { cluster, json, action } = arguments;
     let mut client = if makes_a_change { cluster.connect_for_change() } else { cluster.connect() }?;
     let (object, text) = match action {
-        Action::Create { name, records, fields, or_open } => {
+        Action::Create { name, records, key, fields, or_open } => {
             let schema = fields
                 .into_iter()
                 .fold(Schema::new(), |schema, (field, is_bounded)| schema.with_any(field, is_bounded));
-            let (table, done) = if or_open {
-                (client.open_or_create(&name, &schema, records)?, "")
+            let (object, text) = if let Some(key) = key {
+                let make = if or_open { KeyedTable::open_or_create } else { KeyedTable::create };
+                let table = make(&mut client, &name, key, &schema)?;
+                keyed_summary(&mut client, &table)?
             } else {
-                (client.create_table(&name, &schema, records)?, "created ")
+                let make = if or_open { Client::open_or_create } else { Client::create_table };
+                let table = make(&mut client, &name, &schema, records.expect("it or a key is required"))?;
+                (to_json(&table), summary(&table))
             };
-            (to_json(&table), format!("{done}{}", summary(&table)))
+            (object, if or_open { text } else { format!("created {text}") })
         }
         Action::Grow { name, records } => {
             let table = client.open_table(&name).and_then(|table| client.grow_table(&table, records))?;
@@ -115,8 +123,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             (tables.iter().map(to_json).collect(), tables.iter().map(summary).collect())
         }
         Action::Describe { name } => {
-            let table = client.open_table(&name)?;
-            (to_json(&table), description(&table))
+            let (table, keyed) = keyed::open(&mut client, &name)?;
+            let (object, text) = match keyed {
+                Some(keyed) => keyed_summary(&mut client, &keyed)?,
+                None => (to_json(&table), summary(&table)),
+            };
+            (object, text + &field_lines(&table))
         }
         Action::Lost { name } => {
             let table = client.open_table(&name)?;
@@ -124,7 +136,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Action::Drop { name } => {
             let table = client.open_table(&name)?;
-            client.drop_table(&table)?;
+            farline_keyed::drop_table(&mut client, &table)?;
             (to_json(&table), format!("dropped {name}\n"))
         }
     };
@@ -162,7 +174,17 @@ fn summary(table: &Table) -> String {
     format!("{}: {count} records of {bytes} bytes, {memory} for each of three copies\n", table.name())
 }
 
-fn description(table: &Table) -> String {
+fn keyed_summary(client: &mut Client, table: &KeyedTable) -> Result<(Value, String)> {
+    let (name, key, count) = (table.name(), table.key_type(), table.count(client)?);
+    let mut object = to_json(table.records());
+    (object["name"], object["key"], object["keys"]) = (name.into(), key.to_string().into(), count.into());
+    Ok((
+        object,
+        format!("{name}: {count} keys of {key}, with records of {} bytes\n", table.records().record_bytes()),
+    ))
+}
+
+fn field_lines(table: &Table) -> String {
     let width = table.schema().fields().map(|(field, _)| field.name.chars().count()).max().unwrap_or(0);
     let line = |(FieldSpec { name, kind, counter }, offset): (&FieldSpec, usize)| {
         let role = if table.schema().is_bounded(name) {
@@ -174,7 +196,7 @@ fn description(table: &Table) -> String {
         };
         format!("  {name:width$}  {:9} {role:7}  at byte {offset}\n", kind.to_string())
     };
-    summary(table) + &table.schema().fields().map(line).collect::<String>()
+    table.schema().fields().map(line).collect()
 }
 
 fn to_json(table: &Table) -> Value {

@@ -59,6 +59,11 @@ pub fn run(
     let work = InHand::begin();
     let mut client = cluster.connect_for_change()?;
     let (table, mut update) = (client.open_table(&table)?, Update::new());
+    let name = table.name();
+    anyhow::ensure!(
+        !farline_keyed::KeyedTable::is_head(&table),
+        "table {name:?} is a keyed table: change it with `farline load`"
+    );
     for text in &conditions {
         let Term { id, field, sign, value, .. } =
             Term::parse(&table, text, &COMPARISONS).context(text.clone())?;

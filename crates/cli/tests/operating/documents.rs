@@ -92,3 +92,8 @@ fn the_commands_of_the_guide_print_what_it_shows() {
 fn the_commands_for_operators_print_what_is_shown() {
     run_commands(OPERATIONS);
 }
+
+#[test]
+fn the_commands_for_keyed_tables_print_what_is_shown() {
+    run_commands(include_str!("../../../../docs/keyed-tables.md"));
+}

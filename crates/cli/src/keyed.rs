@@ -1,0 +1,153 @@
+//! What the commands do for keyed tables: finding keys, and loading and exporting by key.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::{Context, Result, anyhow};
+use farline::{Client, Error, Fields, Schema, Table, Type};
+use farline_keyed::{Key, KeyedTable, Packed};
+use farline_workers::println;
+
+use crate::files::{Column, Format, Ids, Wanted};
+use crate::selection::FieldNames;
+use crate::{load, progress};
+
+/// The table that has the records of `name`, and the keyed table if it is one.
+pub fn open(client: &mut Client, name: &str) -> Result<(Table, Option<KeyedTable>)> {
+    let table = client.open_table(name)?;
+    let keyed = KeyedTable::is_head(&table).then(|| KeyedTable::open(client, name)).transpose()?;
+    Ok((keyed.as_ref().map_or(table, |keyed| keyed.records().clone()), keyed))
+}
+
+/// The id of each of the keys on a command line, all of which must be present.
+pub fn find(client: &mut Client, table: &KeyedTable, keys: &[String]) -> Result<Vec<u64>> {
+    let (kind, mut packed) = (table.key_type(), Vec::new());
+    for key in keys {
+        match kind {
+            Type::Bytes(_) => key.pack(kind, &mut packed)?,
+            _ => key
+                .parse::<i128>()
+                .map_err(|_| anyhow!("key {key:?} is not an integer"))?
+                .pack(kind, &mut packed)?,
+        }
+    }
+    let found = table.find(client, &Packed(&packed))?.into_iter().zip(keys);
+    found
+        .map(|(id, key)| id.with_context(|| format!("table {:?} has no key {key:?}", table.name())))
+        .collect()
+}
+
+/// The rows of a file: a key, and then some fields.
+struct Rows {
+    schema: Schema,
+    key_bytes: usize,
+    /// Each field as it lies in such a row, and as it lies in a row of the fields alone.
+    columns: Vec<(Column, Column)>,
+}
+
+impl Rows {
+    /// By default the key's title is `key`, after as many underscores as set it apart from the table's fields.
+    fn new(table: &KeyedTable, title: Option<String>, fields: &Schema) -> Rows {
+        let title = title.unwrap_or_else(|| {
+            let mut title = "key".to_owned();
+            while Column::find(table.records().schema(), &title).is_some() {
+                title.insert(0, '_');
+            }
+            title
+        });
+        let others = fields.fields().map(|(field, _)| field.clone());
+        let schema = others.fold(Schema::new().plain(title, table.key_type()), Schema::with);
+        let columns = Column::all(&schema).into_iter().skip(1).zip(Column::all(fields)).collect();
+        Rows { schema, key_bytes: table.key_type().bytes(), columns }
+    }
+}
+
+/// Returns how many rows it has written.
+pub fn export(
+    client: &mut Client,
+    table: &KeyedTable,
+    fields: &Fields,
+    format: Format,
+    file: File,
+) -> Result<u64> {
+    let (layout, export) = (Rows::new(table, None, fields.schema()), table.begin_export(client)?);
+    let (count, row_bytes) = (export.key_count(), layout.schema.record_bytes());
+    let (mut writer, bar) =
+        (format.writer(file, &layout.schema, count)?, progress::records("exporting", count));
+    let sink = |ids: &[u64], keys: &[u8], records: &[u8]| {
+        let mut piece = vec![0; ids.len() * row_bytes];
+        let sources = keys.chunks(layout.key_bytes).zip(records.chunks(fields.row_bytes()));
+        for (row, (key, record)) in piece.chunks_mut(row_bytes).zip(sources) {
+            row[..key.len()].copy_from_slice(key);
+            for (to, from) in &layout.columns {
+                row[to.range.clone()].copy_from_slice(&record[from.range.clone()]);
+            }
+        }
+        bar.inc(ids.len() as u64);
+        writer.write(&piece).map_err(|error| error.downcast().unwrap_or_else(io::Error::other))
+    };
+    // A closed pipe must still be told from other errors.
+    export
+        .run(client, fields, sink)
+        .map_err(|error| if let Error::Io(own) = error { anyhow!(own) } else { anyhow!(error) })?;
+    writer.finish().map(|()| count)
+}
+
+/// Inserts the keys of a file that are absent, and overwrites the fields of those that are present. The file is held in
+/// memory, since a key may be given twice anywhere in it.
+pub fn load(
+    client: &mut Client,
+    table: &KeyedTable,
+    (format, file): (Format, &Path),
+    key_column: Option<String>,
+    names: &FieldNames,
+    interrupted: &AtomicBool,
+) -> Result<()> {
+    let (fields, whole) = (names.of(table.records())?, table.records().schema());
+    let layout = Rows::new(table, key_column.clone(), fields.schema());
+    let all = Rows::new(table, key_column, whole).schema;
+    all.check().map_err(|reason| anyhow!("the column of keys cannot be read beside the fields: {reason}"))?;
+    let wanted = Wanted {
+        table: all,
+        chosen: layout.schema.clone(),
+        is_a_choice: names.are_given(),
+        ids: Ids::From(0),
+    };
+    let in_record = |(column, _): &(Column, Column)| table.records().field::<farline::Untyped>(&column.name);
+    let in_record = layout.columns.iter().map(in_record).collect::<Result<Vec<_>, _>>()?;
+    let (mut keys, mut records, mut rows) = (Vec::new(), Vec::new(), Vec::new());
+    let (row_bytes, record_bytes) = (wanted.row_bytes(), whole.record_bytes());
+    let nothing_loaded = || format!("nothing was loaded from {}", file.display());
+    let take = |piece: Vec<u8>| {
+        for row in piece.chunks(row_bytes) {
+            let (record_start, row_start) = (records.len(), rows.len());
+            keys.extend_from_slice(&row[..layout.key_bytes]);
+            records.resize(record_start + record_bytes, 0);
+            rows.resize(row_start + fields.row_bytes(), 0);
+            for ((from, to), field) in layout.columns.iter().zip(&in_record) {
+                records[record_start..][field.range()].copy_from_slice(&row[from.range.clone()]);
+                rows[row_start..][to.range.clone()].copy_from_slice(&row[from.range.clone()]);
+            }
+        }
+        Ok(())
+    };
+    let read = load::read_aside(format, file, &wanted, interrupted, take);
+    read.and_then(|doubts| doubts.refuse(true)).with_context(nothing_loaded)?;
+
+    let failure = |error: Error| match error.may_have_happened() {
+        true => anyhow!(error),
+        false => anyhow!(error).context(nothing_loaded()),
+    };
+    let inserted = table.insert(client, &Packed(&keys), Some(&records)).map_err(failure)?;
+    let new = inserted.is_new.iter().filter(|&&is_new| is_new).count();
+    let all = inserted.ids.iter().zip(rows.chunks(fields.row_bytes())).zip(&inserted.is_new);
+    let old = all.filter(|(_, is_new)| !**is_new).map(|((&id, row), _)| (id, row));
+    let handover = client.hand_over();
+    client
+        .load_fields(handover, &fields, old)
+        .map_err(|error| failure(if new > 0 { error.into_partial() } else { error }))?;
+    println!("loaded {} records into {}, of which {new} have new keys", inserted.ids.len(), table.name());
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! The command on keyed tables.
+
+use std::fs;
+
+use farline_transport::Disorder;
+
+use super::common::{self, Sandbox, fail, succeed};
+
+#[test]
+fn files_are_loaded_and_exported_by_key_in_every_format() {
+    let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster {}", cluster.name()));
+    let write = |name: &str, text: &str| fs::write(sandbox.path(name), text).unwrap();
+    let create = |name: &str| {
+        succeed(&mut farline(&format!("table create {name} --key i16 key:u8 total:f64:counter")))
+    };
+    create("table");
+    write("first.csv", "total,_key,key\n0.5,-7,1\n1.5,300,2\n0.5,-7,1\n");
+    assert!(
+        succeed(&mut farline("load table first.csv"))
+            .contains("3 records into table, of which 2 have new keys")
+    );
+    write("second.csv", "account,total,other\n300,2.5,x\n9,3.5,y\n");
+    succeed(&mut farline("load table second.csv --key-column account --fields total"));
+    let expected = "_key,key,total\n-7,1,0.5\n300,2,2.5\n9,0,3.5\n";
+
+    for (rows, reason) in [("5,1,1\n5,2,1\n", "key 5 is given twice"), ("5,1,1\n40000,1,1\n", "40000")] {
+        write("bad.csv", &format!("_key,key,total\n{rows}"));
+        fail(&mut farline("load table bad.csv"), reason);
+    }
+    fail(&mut farline("load table second.csv"), "nothing was loaded");
+    fail(&mut farline("load table first.csv --first-id 0"), "is loaded by key");
+    fail(&mut farline("export table - --ids 0..1"), "is exported whole");
+    fail(&mut farline("get table 0"), "so give --keys");
+    fail(&mut farline("get table --keys 9 5"), "has no key \"5\"");
+    fail(&mut farline("update table 0.key=1"), "is a keyed table");
+    assert_eq!(succeed(&mut farline("export table -")), expected);
+    assert_eq!(succeed(&mut farline("get table --keys 9 -7")), "2: key=0 total=3.5\n0: key=1 total=0.5\n");
+
+    for format in ["csv", "npy", "parquet"] {
+        create(format);
+        succeed(&mut farline(&format!("export table all.{format}")));
+        succeed(&mut farline(&format!("load {format} all.{format}")));
+        assert_eq!(succeed(&mut farline(&format!("export {format} -"))), expected);
+        succeed(&mut farline(&format!("table drop {format}")));
+    }
+    assert_eq!(succeed(&mut farline("table list")).lines().count(), 4);
+}
