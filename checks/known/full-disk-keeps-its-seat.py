@@ -1,5 +1,5 @@
-"""In a cluster of eight, one disk fills up. Its member of etcd serves on, and ends at the first write for which its
-file must grow. That is often one of the next failover, which then has one member less than it seemed to.
+"""In a cluster of eight, one disk fills up. Its member of etcd serves on, and ends when its file must grow.
+That is often in the next failover, which then has one member less than it seemed to.
 
 With --control, the disk has room. It needs root.
 """

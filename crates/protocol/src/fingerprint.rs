@@ -113,6 +113,7 @@ const FINGERPRINTS: &[&str] = &[
     "2b0a786e72e9872c",
     "38f5023eb041b960",
     "474c2d75dfcc66ee",
+    "0bea1cbf5e2ca12b",
 ];
 
 #[test]
