@@ -67,6 +67,12 @@ static FarlineError keep_an_old_view(void *context, const FarlineView *view) {
     return visit(job->bank, job->client, 1);
 }
 
+static FarlineError leave_early(void *group, const FarlineView *view) {
+    static int calls;
+    EXPECT(!calls++);
+    return farline_group_leave(group, view->client);
+}
+
 void test_fence(Bank *bank) {
     FarlineClient *client = bank->client;
     FarlinePlan plan = farline_default_plan(1);
@@ -106,6 +112,8 @@ void test_fence(Bank *bank) {
     EXPECT(farline_group_run(group, client, leave_a_job, &(Run){.bank = bank}) == FARLINE_FAILED);
 
     EXPECT(farline_group_run(group, client, keep_an_old_view, &(Job){bank, old.client, 0}) == FARLINE_GROUP_CHANGED);
+
+    EXPECT(farline_group_run(group, client, leave_early, group) == FARLINE_GROUP_CHANGED);
 
     // A collective call that is refused for an argument ends the generation.
     OK(farline_group_join(group, client, &view));

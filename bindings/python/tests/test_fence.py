@@ -206,6 +206,11 @@ def test_run_gives_up_on_work_that_keeps_an_earlier_view(graph, group):
         group.run(lambda _: changes(old.client, graph)[0]())
 
 
+def test_run_does_not_join_again_after_its_work_has_left(group):
+    with pytest.raises(farline.GroupChangedError):
+        group.run(lambda view: group.leave() if view.generation == 1 else None)
+
+
 def test_another_group_neither_lifts_nor_replaces_the_fence(client, graph, group, name):
     view = group.join()
     with farline.Group(client, f"{name}-inner", inputs=()) as inner:
