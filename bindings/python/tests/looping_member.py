@@ -1,6 +1,7 @@
 """One member of a drawn loop of tasks, for test_loops.py. It suffers its fault at a drawn call."""
 
 import asyncio
+import faulthandler
 import itertools
 import os
 import random
@@ -109,4 +110,5 @@ def main(cluster, name, seed, manner, fault, fault_call):
 
 
 if __name__ == "__main__":
+    faulthandler.dump_traceback_later(100)
     main(*sys.argv[1:])
