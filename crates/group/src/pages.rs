@@ -47,7 +47,7 @@ pub fn set(update: &mut Update, table: &Table, first: u64, bytes: &[u8]) {
 pub fn load(client: &mut Client, table: &Table, first: u64, bytes: &[u8]) -> Result<()> {
     for _ in 1..LOAD_TRIES {
         match client.load(table, first, bytes) {
-            Err(Error::Paused | Error::Partial(_)) => {}
+            Err(Error::Paused | Error::Partial(_)) => client.count_calls_from(None),
             other => return other,
         }
     }

@@ -53,7 +53,8 @@ pub fn check_name(what: &str, name: &str) -> Result<()> {
 pub fn insist(client: &mut Client, update: &Update) -> Result<Outcome> {
     loop {
         match client.update(update.clone()) {
-            Err(Error::Paused) => {}
+            // The next try must not count from when the caller began to wait for its client, or it meets the same pause.
+            Err(Error::Paused) => client.count_calls_from(None),
             other => return other,
         }
     }
