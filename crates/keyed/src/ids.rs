@@ -8,6 +8,7 @@ use crate::rounds::SHARING_MAX;
 use crate::{BATCH_KEYS, KeyedTable};
 use farline::Comparison::LessOrEqual;
 use farline::{Client, Error, Outcome, Result, Update};
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
@@ -52,10 +53,7 @@ impl KeyedTable {
             let lacking = (count - ids.len()) as u64;
             let first = self.fetch_ids(client, lacking)?;
             ids.extend(first..first + lacking);
-            // So every id is looked at once more, when twice as many and a batch have been set aside.
-            let behind = |id: u64| id.saturating_sub(BATCH_KEYS as u64) / 2;
-            let older = (behind(first)..behind(first + lacking)).collect();
-            ids.extend(self.unused_among(client, older)?);
+            ids.extend(self.unused_among(client, due_for_a_look(first..first + lacking).collect())?);
         }
         ids.sort_unstable();
         ids.dedup();
@@ -143,5 +141,30 @@ impl KeyedTable {
             }
             other => other.harmless(),
         }
+    }
+}
+
+/// The older ids that are looked at when the `fetched` ones are set aside. So each has a look whenever the number of ids
+/// has doubled, however often its finder dies too, and all that costs one read for each new id.
+fn due_for_a_look(fetched: Range<u64>) -> impl Iterator<Item = u64> {
+    let settled = |id: u64| id.saturating_sub(BATCH_KEYS as u64);
+    (1..ID_BITS)
+        .flat_map(move |halvings| settled(fetched.start) >> halvings..settled(fetched.end) >> halvings)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_has_a_look_at_each_doubling_and_never_in_the_call_that_fetches_it() {
+        let mut looks = vec![0; 1 << 20];
+        for first in (0..1 << 20).step_by(BATCH_KEYS - 1) {
+            for id in due_for_a_look(first..first + BATCH_KEYS as u64 - 1) {
+                assert!(id < first);
+                looks[id as usize] += 1;
+            }
+        }
+        assert_eq!([60_000, 120_000, 240_000, 480_000].map(|id| looks[id]), [4, 3, 2, 1]);
     }
 }
