@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, Result, anyhow};
-use farline::{Client, Error, Fields, Schema, Table, Type};
-use farline_keyed::{Key, KeyedTable, Packed};
+use farline::{Client, Error, Fields, Schema, Table, Type, Untyped};
+use farline_keyed::{Inserted, Key, KeyedTable, Packed};
 use farline_workers::println;
 
 use crate::files::{Column, Format, Ids, Wanted};
@@ -24,19 +24,21 @@ pub fn open(client: &mut Client, name: &str) -> Result<(Table, Option<KeyedTable
 /// The id of each of the keys on a command line, all of which must be present.
 pub fn find(client: &mut Client, table: &KeyedTable, keys: &[String]) -> Result<Vec<u64>> {
     let (kind, mut packed) = (table.key_type(), Vec::new());
-    for key in keys {
-        match kind {
-            Type::Bytes(_) => key.pack(kind, &mut packed)?,
-            _ => key
-                .parse::<i128>()
-                .map_err(|_| anyhow!("key {key:?} is not an integer"))?
-                .pack(kind, &mut packed)?,
-        }
-    }
+    keys.iter().try_for_each(|key| pack(kind, key.as_bytes(), &mut packed))?;
     let found = table.find(client, &Packed(&packed))?.into_iter().zip(keys);
     found
         .map(|(id, key)| id.with_context(|| format!("table {:?} has no key {key:?}", table.name())))
         .collect()
+}
+
+/// Appends the key that `text` spells. A number has only one spelling, so that no two texts become one key.
+pub fn pack(kind: Type, text: &[u8], packed: &mut Vec<u8>) -> Result<()> {
+    if let Type::Bytes(_) = kind {
+        return Ok(text.pack(kind, packed)?);
+    }
+    let text = String::from_utf8_lossy(text);
+    let number = text.parse::<i128>().ok().filter(|number| number.to_string() == text);
+    Ok(number.with_context(|| format!("key {text:?} is not a plain integer"))?.pack(kind, packed)?)
 }
 
 /// The rows of a file: a key, and then some fields.
@@ -115,39 +117,53 @@ pub fn load(
         is_a_choice: names.are_given(),
         ids: Ids::From(0),
     };
-    let in_record = |(column, _): &(Column, Column)| table.records().field::<farline::Untyped>(&column.name);
-    let in_record = layout.columns.iter().map(in_record).collect::<Result<Vec<_>, _>>()?;
-    let (mut keys, mut records, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-    let (row_bytes, record_bytes) = (wanted.row_bytes(), whole.record_bytes());
-    let nothing_loaded = || format!("nothing was loaded from {}", file.display());
+    let (mut keys, mut rows) = (Vec::new(), Vec::new());
     let take = |piece: Vec<u8>| {
-        for row in piece.chunks(row_bytes) {
-            let (record_start, row_start) = (records.len(), rows.len());
+        for row in piece.chunks(wanted.row_bytes()) {
+            let start = rows.len();
             keys.extend_from_slice(&row[..layout.key_bytes]);
-            records.resize(record_start + record_bytes, 0);
-            rows.resize(row_start + fields.row_bytes(), 0);
-            for ((from, to), field) in layout.columns.iter().zip(&in_record) {
-                records[record_start..][field.range()].copy_from_slice(&row[from.range.clone()]);
-                rows[row_start..][to.range.clone()].copy_from_slice(&row[from.range.clone()]);
+            rows.resize(start + fields.row_bytes(), 0);
+            for (from, to) in &layout.columns {
+                rows[start..][to.range.clone()].copy_from_slice(&row[from.range.clone()]);
             }
         }
         Ok(())
     };
+    let nothing_loaded = || format!("nothing was loaded from {}", file.display());
     let read = load::read_aside(format, file, &wanted, interrupted, take);
     read.and_then(|doubts| doubts.refuse(true)).with_context(nothing_loaded)?;
-
-    let failure = |error: Error| match error.may_have_happened() {
+    let new = put(client, table, &keys, &fields, &rows).map_err(|error| match error.may_have_happened() {
         true => anyhow!(error),
         false => anyhow!(error).context(nothing_loaded()),
-    };
-    let inserted = table.insert(client, &Packed(&keys), Some(&records)).map_err(failure)?;
-    let new = inserted.is_new.iter().filter(|&&is_new| is_new).count();
-    let all = inserted.ids.iter().zip(rows.chunks(fields.row_bytes())).zip(&inserted.is_new);
-    let old = all.filter(|(_, is_new)| !**is_new).map(|((&id, row), _)| (id, row));
-    let handover = client.hand_over();
-    client
-        .load_fields(handover, &fields, old)
-        .map_err(|error| failure(if new > 0 { error.into_partial() } else { error }))?;
-    println!("loaded {} records into {}, of which {new} have new keys", inserted.ids.len(), table.name());
+    })?;
+    println!(
+        "loaded {} records into {}, of which {new} have new keys",
+        keys.len() / layout.key_bytes,
+        table.name()
+    );
     Ok(())
+}
+
+/// Gives each key its row of `fields`, and returns how many keys are new. The other fields of those are zeros.
+pub fn put(
+    client: &mut Client,
+    table: &KeyedTable,
+    keys: &[u8],
+    fields: &Fields,
+    rows: &[u8],
+) -> farline::Result<usize> {
+    let (rows, record_bytes) = (rows.chunks(fields.row_bytes()), table.records().record_bytes());
+    let mut records = vec![0; rows.len() * record_bytes];
+    for Column { name, range, .. } in Column::all(fields.schema()) {
+        let in_record = table.records().field::<Untyped>(&name)?.range();
+        for (record, row) in records.chunks_mut(record_bytes).zip(rows.clone()) {
+            record[in_record.clone()].copy_from_slice(&row[range.clone()]);
+        }
+    }
+    let Inserted { ids, is_new } = table.insert(client, &Packed(keys), Some(&records))?;
+    let new = is_new.iter().filter(|&&is_new| is_new).count();
+    let old = ids.iter().copied().zip(rows).zip(&is_new).filter(|(_, is_new)| !**is_new).map(|(row, _)| row);
+    let work = client.take_on();
+    let loaded = client.load_fields(work.handover(), fields, old);
+    loaded.map(|()| new).map_err(|error| if new > 0 { error.into_partial() } else { error })
 }

@@ -13,6 +13,7 @@ mod exit;
 mod export;
 mod files;
 mod get;
+mod into;
 mod keyed;
 mod load;
 mod load_target;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use farline_keyed::KeyedTable;
 use farline_transport::Disorder;
 
 use super::common::{self, Sandbox, fail, succeed};
@@ -45,4 +46,37 @@ fn files_are_loaded_and_exported_by_key_in_every_format() {
         succeed(&mut farline(&format!("table drop {format}")));
     }
     assert_eq!(succeed(&mut farline("table list")).lines().count(), 4);
+}
+
+#[test]
+fn a_run_leaves_its_communities_in_a_keyed_table() {
+    let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
+    let farline = |arguments: &str| {
+        let mut command = sandbox.farline(arguments);
+        command.env("FARLINE_CLUSTER", cluster.name());
+        command
+    };
+    let edges = "ann lee,bob\nbob,cat\ncat,ann lee\ncat,dan\ndan,eve\neve,fay\nfay,dan\n";
+    fs::write(sandbox.path("edges.csv"), edges).unwrap();
+    succeed(&mut farline("table create a.b --key bytes8 age:u8 label:i32 score:f32"));
+    succeed(&mut farline("table create short --key bytes3 label:u32"));
+    let client = &mut common::connect(&cluster);
+    let table = KeyedTable::open(client, "a.b").unwrap();
+    table.insert(client, &["bob", "zed"], Some(&[9; 24])).unwrap();
+
+    let run = |into: &str| farline(&format!("leiden edges.csv --out out.txt --into {into}"));
+    fail(&mut run("a.b.score"), "must be an integer");
+    fail(&mut run("a.b.other"), "no field");
+    fail(&mut run("absent.label"), "no table");
+    assert!(!sandbox.path("out.txt").exists(), "those are refused before the run");
+    common::fail_midway(&mut run("short.label"), "\"ann lee\" has 7 bytes");
+    succeed(&mut run("a.b.label"));
+
+    let lines = fs::read_to_string(sandbox.path("out.txt")).unwrap();
+    for (name, community) in lines.lines().map(|line| line.rsplit_once(' ').unwrap()) {
+        let printed = succeed(farline("get a.b --fields age,label --keys").arg(name));
+        let age = if name == "bob" { 9 } else { 0 };
+        assert!(printed.ends_with(&format!(": age={age} label={community}\n")), "{name}: {printed}");
+    }
+    assert_eq!(table.count(client).unwrap(), 7);
 }
