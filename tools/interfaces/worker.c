@@ -24,6 +24,7 @@ static FarlineFields *only_id, *all_fields;
 static FarlineUpdate *update;
 static FarlineUpdates *updates;
 static FarlineGroup *group;
+static FarlineView view;
 static size_t size, drawn, pool_bytes, *lengths;
 static uint64_t *pool, *numbers, *amounts;
 static FarlineRecordId *set;
@@ -127,26 +128,26 @@ static void fetch_add(void) {
 static void call_in_group(const char *feature, const uint64_t *ids) {
     FarlineApplied applied = {.now = true};
     if (IS("barrier")) {
-        OK(farline_group_barrier(group, client));
+        OK(farline_group_barrier(group, view.client));
     } else if (IS("all_reduce")) {
-        OK(farline_group_all_reduce_u64(group, client, memcpy(numbers, ids, 8 * size), size, FARLINE_SUM));
+        OK(farline_group_all_reduce_u64(group, view.client, memcpy(numbers, ids, 8 * size), size, FARLINE_SUM));
         for (size_t index = 0; index < size; index++) EXPECT(numbers[index] == MEMBERS * ids[index]);
     } else if (IS("exchange")) {
         FarlineParcel parcels[MEMBERS];
         FarlineDelivery delivery;
         for (int to = 0; to < MEMBERS; to++) parcels[to] = (FarlineParcel){.partition = to, .bytes = ids, .length = 8 * size};
-        OK(farline_group_exchange_step(group, client, parcels, MEMBERS, false, NULL, &delivery));
+        OK(farline_group_exchange_step(group, view.client, parcels, MEMBERS, false, NULL, &delivery));
         EXPECT(delivery.count == MEMBERS && !delivery.has_more);
         for (const FarlineParcel *it = delivery.parcels; it < delivery.parcels + MEMBERS; it++)
             EXPECT(it->length == 8 * size && !memcmp(it->bytes, ids, it->length));
     } else if (IS("tasks")) {
         uint64_t task;
-        OK(farline_group_claim(group, client, "tasks", TASKS, &task));
-        OK(farline_group_finish(group, client, "tasks", task, additions(ids), &applied));
+        OK(farline_group_claim_in(group, view.client, "tasks", "", 0, TASKS, &task));
+        OK(farline_group_finish(group, view.client, "tasks", task, additions(ids), &applied));
     } else {
         EXPECT(IS("apply"));
         const size_t key[] = {getpid(), drawn};
-        OK(farline_group_apply(group, client, key, sizeof key, additions(ids), &applied));
+        OK(farline_group_apply(group, view.client, key, sizeof key, additions(ids), &applied));
     }
     EXPECT(applied.now);
 }
@@ -209,7 +210,7 @@ static size_t call(const char *feature) {
     } else if (IS("checkpoint")) {
         OK(farline_checkpoint(client, NULL, NULL, &json));
     } else if (IS("restore")) {
-        OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.force = true}, NULL, NULL, &json));
+        OK(farline_restore(getenv("FARLINE_CLUSTER"), &(FarlineRestore){.checkpoint = "newest", .force = true}, NULL, NULL, &json));
     } else {
         call_in_group(feature, ids);
     }
@@ -257,8 +258,8 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[6], "group")) {
         FarlinePlan plan = farline_default_plan(MEMBERS);
         plan.min_members = MEMBERS;
-        OK(farline_group_new(client, "timed", &plan, NULL, &group));
-        OK(farline_group_join(group, client, &(FarlineView){0}));
+        OK(farline_group_open(client, "timed", feature, strlen(feature), &plan, NULL, &group));
+        OK(farline_group_join(group, client, &view));
     }
 
     call(feature);
@@ -268,7 +269,7 @@ int main(int count, char **arguments) {
     for (int calls = atoi(arguments[5]); calls > 0 || seconds_on(CLOCK_MONOTONIC) < end; calls--) items += call(feature);
     printf("%zu %f %f %zu\n", items, seconds_on(CLOCK_MONOTONIC) - started, seconds_on(CLOCK_PROCESS_CPUTIME_ID) - cpu_before, drawn);
     await_moves();
-    if (group) OK(farline_group_close(group, client));
+    if (group) OK(farline_group_close(group, view.client));
     farline_group_free(group);
     farline_client_free(client);
 }

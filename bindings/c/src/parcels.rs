@@ -153,7 +153,7 @@ pub extern "C" fn farline_kept_free(kept: Option<Box<FarlineKept>>) {
     drop(kept);
 }
 
-/// Waits for every member, and drops the kept parcels and the queue of this name.
+/// Waits for every member, and drops the kept parcels of this name.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn farline_group_forget(
     group: Option<&FarlineGroup>,

@@ -72,6 +72,7 @@ int main(int count, char **names) {
                                : !strcmp(name, "fields")    ? test_fields
                                : !strcmp(name, "keyed")     ? test_keyed
                                : !strcmp(name, "group")     ? test_group
+                               : !strcmp(name, "loops")     ? test_loops
                                : !strcmp(name, "fence")     ? test_fence
                                : !strcmp(name, "faults")    ? test_faults
                                                             : NULL;

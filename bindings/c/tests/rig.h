@@ -44,3 +44,4 @@ void test_fence(Bank *bank);
 void test_fields(Bank *bank);
 void test_group(Bank *bank);
 void test_keyed(Bank *bank);
+void test_loops(Bank *bank);

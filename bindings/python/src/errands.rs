@@ -2,7 +2,7 @@
 //! at a time, so that none holds up another.
 
 use crate::flights::Flights;
-use farline::{Carried, Error};
+use farline::{Caller, Carried, Error};
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
 use std::cell::Cell;
@@ -12,17 +12,22 @@ pyo3::create_exception!(farline._native, NoTurn, PyException, "Another thread ha
 pyo3::create_exception!(farline._native, Asking, PyException, "Try again when the cluster has answered.");
 
 thread_local! {
-    static CARRIED: Cell<Option<Carried>> = const { Cell::new(None) };
+    static CARRIED: Cell<Option<(Carried, Caller)>> = const { Cell::new(None) };
 }
 
 /// The call that this thread is making for a task.
 pub fn carried() -> Option<Carried> {
-    CARRIED.get()
+    CARRIED.get().map(|(call, _)| call)
+}
+
+/// The plain caller of that task's own thread.
+pub fn awaiting_caller() -> Option<Caller> {
+    CARRIED.get().map(|(_, caller)| caller)
 }
 
 /// An awaited call. In its `with` block, the thread's calls have its deadline, and raise rather than wait.
 #[pyclass(frozen, module = "farline._native")]
-pub struct Call(pub Carried);
+pub struct Call(pub Carried, pub Caller);
 
 #[pymethods]
 impl Call {
@@ -31,7 +36,7 @@ impl Call {
     }
 
     fn __enter__(&self) {
-        CARRIED.set(Some(self.0));
+        CARRIED.set(Some((self.0, self.1)));
     }
 
     #[pyo3(signature = (*_raised))]

@@ -26,7 +26,6 @@ mod steps;
 mod table;
 mod transaction;
 mod turn;
-mod work;
 
 use pyo3::prelude::*;
 
@@ -50,7 +49,6 @@ mod _native {
         table::{Field, Fields, Table},
         transaction::Transaction,
         turn::{set_turn_holder, turn_holder},
-        work::Beginning,
     };
 
     #[pymodule_init]

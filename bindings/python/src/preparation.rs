@@ -1,6 +1,6 @@
 //! Has a large load count as handed over while it still converts its arguments, which takes seconds.
 
-use farline::{Handover, InHand, Thread};
+use farline::{Handover, InHand};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
@@ -8,8 +8,6 @@ use pyo3::prelude::*;
 #[pyclass(module = "farline._native", frozen)]
 pub struct Preparation {
     work: Mutex<Option<InHand>>,
-    /// The one that has made it.
-    pub thread: Thread,
 }
 
 impl Preparation {
@@ -22,7 +20,7 @@ impl Preparation {
 impl Preparation {
     #[new]
     fn new() -> Preparation {
-        Preparation { work: Mutex::new(Some(InHand::begin())), thread: Thread::current() }
+        Preparation { work: Mutex::new(Some(InHand::begin())) }
     }
 
     fn close(&self) {

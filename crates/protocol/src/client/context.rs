@@ -77,9 +77,7 @@ impl View {
             let Some(entry) = self.metadata.table(place.table) else {
                 return Some(Failure::NoSuchTable(place.table));
             };
-            // A salvage may have lost the growth that made it.
-            let is_lost = self.has_losses
-                && (self.metadata.losses().is_lost(place) || !entry.shape.has_record_at(place));
+            let is_lost = self.has_losses && self.metadata.losses().is_lost(place);
             is_lost.then(|| Failure::Lost(place.table, entry.shape.occupant(place.offset).1))
         })
     }
@@ -88,7 +86,8 @@ impl View {
     pub fn had_tables_at(&self, at: Snapshot, places: &[Place]) -> bool {
         let runs = places.chunk_by(|one, next| one.table == next.table);
         let mut entries = runs.filter_map(|run| self.metadata.table(run[0].table));
-        at.cluster == self.map().cluster && entries.all(|entry| entry.since <= at.cut)
+        (at.cluster, at.history) == (self.map().cluster, self.map().history)
+            && entries.all(|entry| entry.since <= at.cut)
     }
 }
 

@@ -10,6 +10,7 @@ use super::rescue::Rescue;
 use super::selection::View;
 use crate::Time;
 use crate::map::{Ending, Inventory, Map, Member, Opened, Remains, Succession, Survey};
+use crate::model::history::History;
 use crate::model::ids::{CutNumber, Epoch, MemberIndex, NodeId};
 use crate::model::metadata::{Cut, Metadata};
 use crate::node::context::{Shared, purpose};
@@ -46,6 +47,8 @@ struct Last {
 
 #[derive(Debug)]
 pub struct Proposal {
+    /// That of the map which it is to open.
+    history: History,
     pub epoch: Epoch,
     base: Arc<Opened>,
     /// The members that an operator has given up, and with them the last replica of some shard.
@@ -59,9 +62,15 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    pub fn new(epoch: Epoch, base: Arc<Opened>, given_up: Vec<NodeId>, unopposed_at: Time) -> Proposal {
+    pub fn new(
+        history: History,
+        epoch: Epoch,
+        base: Arc<Opened>,
+        given_up: Vec<NodeId>,
+        unopposed_at: Time,
+    ) -> Proposal {
         let participants = BTreeMap::new();
-        Proposal { epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
+        Proposal { history, epoch, base, given_up, participants, last: None, rescue: None, unopposed_at }
     }
 
     pub fn is_salvage(&self) -> bool {
@@ -129,10 +138,10 @@ impl Proposal {
             return Stage::Waiting;
         }
         let (epoch, base, mut requests) = (self.epoch, &*self.base, Vec::new());
-        let pass = Pass { epoch, base, replica, casting, view, chosen, participants };
+        let pass = Pass { history: self.history, epoch, base, replica, casting, view, chosen, participants };
         let mut stage = Stage::Waiting;
         if pass.seal(&mut self.last, &mut requests) {
-            self.last = self.last.take().or_else(|| pass.find_last());
+            self.last = self.last.take().or_else(|| pass.last_reported());
             let Some(last) = &self.last else { return Stage::Failed };
             if pass.settle(last, &mut requests) {
                 match pass.finish(shared, outbox, last, &mut self.rescue, &mut requests) {
@@ -176,6 +185,7 @@ type Requests = Vec<(usize, Request)>;
 
 /// One pass through the phases of a proposal. Nodes go by their position in the view.
 struct Pass<'a> {
+    history: History,
     epoch: Epoch,
     base: &'a Opened,
     replica: &'a Replica,
@@ -272,24 +282,14 @@ impl Pass<'_> {
         self.replica.metadata_after(cut).map(|metadata| Last { cut: cut.cloned(), metadata })
     }
 
-    fn find_last(&self) -> Option<Last> {
-        if !self.view.knows_tables(&self.chosen) {
-            // Only a salvage gets here. No replica can reach such a cut, so every record is given up.
-            let map = &self.base.map;
-            let metadata = self.replica.metadata()?.after_unknown_cuts(map.began, map.shard_bits())?;
-            return Some(Last { cut: None, metadata });
-        }
-        self.last_reported()
-    }
-
     /// The second phase. Returns whether all who are chosen have the last cut, or else the metadata after it.
     fn settle(&self, Last { cut, metadata }: &Last, requests: &mut Requests) -> bool {
-        let (epoch, knows_tables) = (self.epoch, self.view.knows_tables(&self.chosen));
+        let epoch = self.epoch;
         let mut are_all_settled = true;
         for node in self.chosen() {
             let participant = self.participants[node];
             let report = participant.sealed.as_ref().expect("all that are chosen have been sealed");
-            let has_metadata = self.view.is_active(node) && report.status.has_metadata && knows_tables;
+            let has_metadata = self.view.is_active(node) && report.status.has_metadata;
             if participant.is_settled || (has_metadata && report.last >= cut.as_ref().map(|cut| cut.number)) {
                 continue;
             }
@@ -403,7 +403,7 @@ impl Pass<'_> {
                 .iter_mut()
                 .for_each(|(member, it)| it.lateness_ms = cast.lateness_ms(member.id));
         }
-        let map = succession.draw();
+        let map = Map { history: self.history, ..succession.draw() };
         let ending =
             Ending { stand_ins, ..Ending::new(self.base.map.epoch, cut.clone(), metadata.last_change, &map) };
         self.base.followed_by(map, ending)
