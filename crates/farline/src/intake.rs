@@ -12,6 +12,7 @@ use farline_protocol::model::bounded::{BOUNDED_STEPS_MAX, FETCHES_MAX, Receipt};
 use farline_protocol::model::form::{Filled, Form};
 use farline_protocol::model::table::Place;
 use farline_protocol::model::update::{Action, STEPS_MAX, Step};
+use farline_protocol::wire::forwarding::Errand;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
@@ -59,8 +60,13 @@ struct Intake<'a> {
 impl Intake<'_> {
     #[inline]
     fn take_steps(&mut self, token: Token, steps: &[Step], receipts: &[Receipt]) {
-        let steps = self.guard.sign(steps, self.now);
-        self.driver.engine.update_fetching(token, self.time.clone(), &steps, self.guard.place(), receipts);
+        self.take_errand(Errand::Update, token, steps, receipts);
+    }
+
+    #[inline]
+    fn take_errand(&mut self, errand: Errand, token: Token, steps: &[Step], receipts: &[Receipt]) {
+        let steps = if errand.is_update() { self.guard.sign(steps, self.now) } else { steps.into() };
+        self.driver.engine.run_errand(errand, token, self.time.clone(), &steps, self.guard.place(), receipts);
     }
 
     #[inline]
@@ -170,9 +176,21 @@ impl Client {
         handover: Option<Handover>,
         update: &Update,
     ) -> Result<()> {
+        self.start_errand(Errand::Update, token, handover, update)
+    }
+
+    /// The same, for any errand.
+    #[inline]
+    pub(crate) fn start_errand(
+        &mut self,
+        errand: Errand,
+        token: Token,
+        handover: Option<Handover>,
+        update: &Update,
+    ) -> Result<()> {
         let _work = (update.len() > UNWATCHED_STEPS_MAX).then(|| self.take_on());
         let lifetime = self.lifetime(is_awaited(token));
-        let give = |intake: &mut Intake| intake.take_steps(token, &update.steps, &update.receipts);
+        let give = |intake: &mut Intake| intake.take_errand(errand, token, &update.steps, &update.receipts);
         self.check_update(update)
             .and_then(|()| self.take_in(lifetime, handover, give))
             .inspect_err(|_| update.blank_receipts())

@@ -75,6 +75,7 @@ mod table;
 mod threads;
 mod time_left;
 mod transaction;
+mod turn;
 mod undecided;
 mod update;
 mod updates;

@@ -2,9 +2,10 @@
 
 use crate::in_hand::Deliberation;
 use crate::process::Process;
+use crate::turn::Contest;
 use crate::{
-    Client, Comparison, Deadline, Error, Field, FieldType, Handover, Number, Outcome, Receipt, RecordId,
-    Records, Result, Snapshot, Untyped, Update, random,
+    Client, Comparison, Deadline, Error, Field, FieldType, Number, Outcome, Receipt, RecordId, Records,
+    Result, Snapshot, Untyped, Update, random,
 };
 use farline_protocol::model::update::Step;
 use std::collections::{HashMap, HashSet};
@@ -13,6 +14,7 @@ use zerocopy::IntoBytes;
 
 /// The least time that a commit is given, unless the timeout is shorter. One that is cut off has an unknown outcome.
 const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
+const NOT_READY: &str = "the transaction was not ready to commit";
 
 /// What the closure of [`Client::transact`] works with.
 ///
@@ -21,6 +23,7 @@ const COMMIT_TIME_MIN: Duration = Duration::from_secs(1);
 pub struct Transaction<'a> {
     client: &'a mut Client,
     work: &'a mut Deliberation,
+    contest: &'a Contest,
     snapshot: Option<Snapshot>,
     /// Each record read so far, as one of the records of a read.
     fetched: HashMap<RecordId, (Records, usize)>,
@@ -47,25 +50,47 @@ struct Changed {
 impl Client {
     /// Runs `body`, and commits its changes on condition that every field it read is still the same.
     /// Otherwise it runs `body` again, until the deadline. An error from `body` changes nothing.
+    /// After two losses it queues for a turn of up to 0.8 s, in which no other client changes the records of its last run.
     /// All its reads and tries share one timeout, though a commit that has begun is given up to a second more.
     ///
     /// `body` may take as long as that allows. But if the process is stopped at any time from this call on, the
     /// transaction may commit nothing, and end with [`Error::Paused`].
-    pub fn transact<T>(&mut self, mut body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
-        let (deadline, mut outlived_snapshot) = (self.call_deadline(), false);
-        let mut work = Deliberation::of(self.take_on());
+    pub fn transact<T>(&mut self, body: impl FnMut(&mut Transaction) -> Result<T>) -> Result<T> {
+        let (deadline, mut contest, process) = (self.call_deadline(), Contest::default(), Process::this());
+        let result = self.run_until_committed(body, deadline, &mut contest);
+        if process.refuse_child().is_ok() {
+            contest.leave(self);
+        }
+        result
+    }
+
+    fn run_until_committed<T>(
+        &mut self,
+        mut body: impl FnMut(&mut Transaction) -> Result<T>,
+        deadline: Deadline,
+        contest: &mut Contest,
+    ) -> Result<T> {
+        let (mut work, mut outlived_snapshot) = (Deliberation::of(self.take_on()), false);
         self.check_term()?;
         let process = Process::this();
-        for losses in 0.. {
-            let snapshot = if outlived_snapshot {
-                Some(self.in_time_left(deadline, Duration::ZERO, |client| client.pin(None))?)
-            } else {
-                None
+        for runs in 0.. {
+            let mut prepare = || {
+                if !contest.is_left_to_chance() {
+                    work.wait_for(|handover| {
+                        self.in_time_left(deadline, Duration::ZERO, |client| {
+                            contest.await_turn(client, handover)
+                        })
+                    })?;
+                }
+                let pin = || self.in_time_left(deadline, Duration::ZERO, |client| client.pin(None));
+                outlived_snapshot.then(pin).transpose()
             };
+            let snapshot = prepare().map_err(|error| contest.explain(error))?;
             work.begin_run();
             let mut transaction = Transaction {
                 client: self,
                 work: &mut work,
+                contest,
                 snapshot,
                 fetched: HashMap::new(),
                 update: Update::new(),
@@ -81,24 +106,27 @@ impl Client {
             if let Err(forked) = process.refuse_child() {
                 return result.and(Err(forked));
             }
+            let commit = |handover| {
+                self.in_time_left(deadline, COMMIT_TIME_MIN, |client| {
+                    contest.commit(client, handover, &update)
+                })
+            };
             if matches!(result, Err(Error::SnapshotTooOld)) {
                 outlived_snapshot = true;
             } else if result.is_err()
                 || !changes
-                || work.wait_for(|handover| self.commit(deadline, handover, &update))? == Outcome::Committed
+                || work.wait_for(commit).map_err(|error| contest.explain(error))? == Outcome::Committed
             {
                 return result;
             }
             if self.connection.time_until(deadline).is_zero() {
                 break;
             }
-            std::thread::sleep(Duration::from_micros(random::draw() % (50 << losses.min(8))));
+            if contest.is_left_to_chance() {
+                std::thread::sleep(Duration::from_micros(random::draw() % (50 << runs.min(8))));
+            }
         }
-        Err(Error::TimedOut("other updates kept changing what the transaction read".into()))
-    }
-
-    fn commit(&mut self, deadline: Deadline, handover: Handover, update: &Update) -> Result<Outcome> {
-        self.in_time_left(deadline, COMMIT_TIME_MIN, |client| client.update_part(handover, update))
+        Err(contest.explain(Error::TimedOut(NOT_READY.into())))
     }
 
     /// Gives one step of a transaction or an export the time until `deadline`, or `least` if that is more.
@@ -110,7 +138,7 @@ impl Client {
     ) -> Result<T> {
         let left = self.connection.time_until(deadline);
         if left.is_zero() {
-            return Err(Error::TimedOut("the transaction was not ready to commit".into()));
+            return Err(Error::TimedOut(NOT_READY.into()));
         }
         let deadline = self.connection.deadline_of(left.max(least).min(self.timeout()), Duration::ZERO);
         step(&mut self.until(deadline))
@@ -173,8 +201,10 @@ impl Transaction<'_> {
                 client.start_read(token, self.snapshot, ids.iter().copied().chain(guard))?;
                 client.await_read(token)
             };
-            let records =
-                self.work.wait_for(|_| self.client.in_time_left(self.deadline, Duration::ZERO, read))?;
+            let records = self
+                .work
+                .wait_for(|_| self.client.in_time_left(self.deadline, Duration::ZERO, read))
+                .map_err(|error| self.contest.explain(error))?;
             self.snapshot = Some(records.snapshot());
             self.fetched
                 .extend(ids.into_iter().enumerate().map(|(index, id)| (id, (records.clone(), index))));

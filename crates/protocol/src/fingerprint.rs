@@ -260,7 +260,7 @@ fn layouts() -> Vec<String> {
     Forms::default().with(&steps, |update| {
         OpenRuns::default().add(&mut petition.runs, update);
     });
-    forwarding::push(&mut forwarding, RequestId(8), steps.iter().copied());
+    forwarding::push(&mut forwarding, RequestId(8), forwarding::Errand::UpdateInTurn, steps.iter().copied());
     posts.encode(
         &map,
         writer,

@@ -29,6 +29,9 @@ pub const PROMISED_SETTLING: Duration = Duration::from_secs(2);
 /// always safe. The limit leaves a pause of 300 ms alone.
 pub const PATIENCE: Duration = Duration::from_millis(800);
 
+/// A transaction's turn holds the other writers of its records up for no longer than a dead writer's lock does.
+pub const TURN_MAX: Duration = PATIENCE;
+
 /// For joining again and committing. In a healthy cluster each takes a few milliseconds.
 const COMMIT_ALLOWANCE: Duration = Duration::from_millis(100);
 

@@ -21,4 +21,5 @@ mod snapshots;
 mod some_fields;
 mod tables;
 mod transactions;
+mod turns;
 mod undecided_loads;

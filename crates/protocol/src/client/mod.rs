@@ -35,6 +35,7 @@ use crate::model::stages::{Census, Stage, StageTimes};
 use crate::model::table::Place;
 use crate::model::update::Step;
 use crate::timing::EXPIRY_INTERVAL;
+use crate::wire::forwarding::Errand;
 use crate::wire::message::{self, BOOTSTRAPPED_ANEW, ClientMetadata, Request, Response};
 use crate::wire::snapshot::Snapshot;
 use crate::wire::tags;
@@ -211,22 +212,51 @@ impl ClientEngine {
         guard: Option<Place>,
         receipts: &[Receipt],
     ) {
+        self.run_errand(Errand::Update, token, time, steps, guard, receipts);
+    }
+
+    /// The same, for any errand. The outcome of one that is no update means nothing, and is never unknown.
+    pub fn run_errand(
+        &mut self,
+        errand: Errand,
+        token: Token,
+        time: Range<Time>,
+        steps: &[Step],
+        guard: Option<Place>,
+        receipts: &[Receipt],
+    ) {
         let mut forms = self.forms.take().unwrap_or_default();
-        forms.with(steps, |update| self.update_filled(token, time, Filled { receipts, ..update }, guard));
+        forms.with(steps, |update| self.submit(errand, token, time, Filled { receipts, ..update }, guard));
         self.forms = Some(forms);
     }
 
     /// The same, for an update whose form is known.
     #[inline]
     pub fn update_filled(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
+        self.submit(Errand::Update, token, time, update, guard);
+    }
+
+    #[inline]
+    fn submit(
+        &mut self,
+        errand: Errand,
+        token: Token,
+        time: Range<Time>,
+        update: Filled,
+        guard: Option<Place>,
+    ) {
         self.shared.stage_times.note_update();
         let has_lapsed = time.start < self.lapsed_before;
         let places = guard.into_iter().chain(update.places.iter().copied());
         match self.refusal(places).or(has_lapsed.then_some(Failure::Paused)) {
             Some(failure) => self.shared.done.push_back(Done::Update(token, Err(failure))),
-            None => {
-                self.writer.submit(token, time.start..time.end.saturating_sub(self.excused), update, guard)
-            }
+            None => self.writer.submit(
+                errand,
+                token,
+                time.start..time.end.saturating_sub(self.excused),
+                update,
+                guard,
+            ),
         }
     }
 
@@ -420,7 +450,7 @@ impl ClientEngine {
         }
         self.writer.reservations.drop_due();
         self.writer.count_stages(&mut self.census);
-        let is_waiting = has_work && shared.done.is_empty();
+        let is_waiting = has_work && shared.done.is_empty() && !self.writer.expects_its_turn(now);
         self.rpcs.crowd.as_mut().map_or(shared.wake, |crowd| crowd.put_off(shared.wake, is_waiting, now))
     }
 

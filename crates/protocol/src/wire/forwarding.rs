@@ -1,7 +1,7 @@
 //! Whole updates on their way from a writer to the combiner, and the outcomes that come back.
 //!
 //! ```text
-//! update   request id (32 bits), steps (32)
+//! update   request id (32 bits), errand (2), steps (30)
 //! step     line (40), action (8), record bytes (16);  table (32), shard (16), span (16);  operand
 //! outcome  request id (32), answer (32)
 //! ```
@@ -9,10 +9,36 @@
 use crate::model::ids::{RequestId, ShardId, TableId};
 use crate::model::session_outcome::{Answer, RequestOutcome};
 use crate::model::table::Place;
-use crate::model::update::{Action, Change, Collation, Comparison, Span, Step};
+use crate::model::update::{Action, Change, Collation, Comparison, STEPS_MAX, Span, Step};
 use farline_verbs::LINE_BYTES;
 
 pub(crate) const STEP_WORDS: usize = 3;
+const STEP_COUNT_BITS: u32 = 30;
+
+/// What a writer wants of the combiner. A *turn* is a time in which no other writer changes some records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    /// To run the steps.
+    Update,
+    /// To run them, which ends the writer's turn.
+    UpdateInTurn,
+    /// To answer when the writer's turn at the steps' records has come. They are not run.
+    AwaitTurn,
+    /// To end the writer's turn, or its wait for one.
+    LeaveTurn,
+}
+
+impl Errand {
+    const ALL: [Errand; 4] = [Self::Update, Self::UpdateInTurn, Self::AwaitTurn, Self::LeaveTurn];
+
+    /// Whether it may change a record.
+    pub fn is_update(self) -> bool {
+        matches!(self, Errand::Update | Errand::UpdateInTurn)
+    }
+}
+
+/// The answer to an errand that is no update. No update has so many conditions.
+pub(crate) const NOTED: Answer = Answer(STEPS_MAX as u32 + 1);
 
 const COLLATIONS: [Collation; 4] =
     [Collation::Unsigned, Collation::Signed, Collation::Float, Collation::Bytes];
@@ -58,9 +84,10 @@ const ACTIONS: [Action; 256] = {
 pub(crate) fn push(
     forwarding: &mut Vec<u64>,
     request_id: RequestId,
+    errand: Errand,
     steps: impl ExactSizeIterator<Item = Step>,
 ) {
-    forwarding.push(u64::from(request_id.0) << 32 | steps.len() as u64);
+    forwarding.push(u64::from(request_id.0) << 32 | (errand as u64) << STEP_COUNT_BITS | steps.len() as u64);
     for Step { place, operand, span, action } in steps {
         let rest = u64::from(place.shard.0) << 16 | u64::from(span.0);
         forwarding.extend([
@@ -72,11 +99,11 @@ pub(crate) fn push(
 }
 
 /// Reads the first update in a list of forwarded updates into `steps`, unless it is cut short, and returns
-/// its request id and how many words it took. Its places have not been checked.
+/// its request id, its errand and how many words it took. Its places have not been checked.
 #[inline]
-pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<(RequestId, usize)> {
+pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<(RequestId, Errand, usize)> {
     let (&heading, rest) = forwarding.split_first()?;
-    let words = rest.get(..heading as u32 as usize * STEP_WORDS)?;
+    let words = rest.get(..heading as usize % (1 << STEP_COUNT_BITS) * STEP_WORDS)?;
     steps.clear();
     steps.extend(words.as_chunks().0.iter().map(|&[first, second, operand]| Step {
         place: Place {
@@ -89,7 +116,8 @@ pub(crate) fn first_update(forwarding: &[u64], steps: &mut Vec<Step>) -> Option<
         span: Span(second as u16 & 0x7FFF),
         action: ACTIONS[usize::from((first >> 16) as u8)],
     }));
-    Some((RequestId((heading >> 32) as u32), 1 + words.len()))
+    let errand = Errand::ALL[(heading as u32 >> STEP_COUNT_BITS) as usize];
+    Some((RequestId((heading >> 32) as u32), errand, 1 + words.len()))
 }
 
 impl RequestOutcome {

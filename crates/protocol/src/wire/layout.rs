@@ -159,6 +159,11 @@ pub mod control {
         ACKNOWLEDGEMENTS + LINE_BYTES * u64::from(writer_id.0)
     }
 
+    /// On the sequencer, behind that: in how many microseconds a writer that awaits a turn may expect it.
+    pub fn expected_wait(writer_id: WriterId) -> u64 {
+        acknowledgement(writer_id) + 16
+    }
+
     /// On the sequencer: this incarnation, once its locks are stale (R8), until a later one takes the word.
     pub fn evicted(writer: Incarnation) -> u64 {
         EVICTED + 8 * (writer.0 % EVICTED_WORDS)

@@ -30,17 +30,20 @@ use farline_verbs::sizes::GRID_MIN;
 use farline_verbs::{Key, Outbox, Peer};
 use std::time::Duration;
 
-/// The part of a tag, for the four kinds of request.
+/// The part of a tag, for the five kinds of request.
 const TELL: usize = 0;
 const POLL: usize = 1;
 const POLL_LOCAL: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
+const POLL_FOR_TURN: usize = 4;
 
 /// What the writer has in hand.
 pub struct Work<F> {
     pub is_under_way: bool,
     /// Whether it waits for outcomes.
     pub is_forwarded: bool,
+    /// Whether it waits for a turn, and for nothing else.
+    pub only_awaits_turn: bool,
     /// Whether its next batch waits for an earlier one to settle.
     pub awaits_settling: bool,
     /// Finds when it first stopped with any of the updates that the sequencer may take or has, if it did.
@@ -79,6 +82,8 @@ pub struct Acknowledgements {
     pub readable_until: Option<Time>,
     polling: bool,
     next_poll: Time,
+    /// Whether that follows from when the sequencer expects its turn to come.
+    is_forecast: bool,
     polling_locally: bool,
     polled_locally: Time,
     /// How often in a row the local node has been first with the news.
@@ -118,15 +123,19 @@ impl Acknowledgements {
 
     pub fn on_response(&mut self, shared: &mut Shared, part: usize, words: &[u64], queues: &mut Queues) {
         match (part, words) {
-            (POLL, [closed, outcomes_issued, outcomes @ ..]) => {
-                outcomes
-                    .iter()
-                    .for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
-                self.outcomes_taken += outcomes.len() as u64;
-                self.local_firsts = if *closed > self.closed.0 { 0 } else { self.local_firsts };
-                self.learn(shared.now, BatchNumber(*closed), *outcomes_issued);
-                self.polling = false;
-                self.plan_poll(shared.now);
+            (POLL, [closed, issued, outcomes @ ..]) => {
+                self.take_poll(shared, queues, *closed, *issued, outcomes)
+            }
+            (POLL_FOR_TURN, [closed, issued, expected_wait_us, outcomes @ ..]) => {
+                // The length of a queue says nothing of how long the commits after it will take.
+                let usual_wait = self.usual_wait;
+                self.take_poll(shared, queues, *closed, *issued, outcomes);
+                self.usual_wait = usual_wait;
+                self.is_forecast = *expected_wait_us > 0 && self.outcomes_issued == self.outcomes_taken;
+                if self.is_forecast {
+                    let pause = Duration::from_micros(expected_wait_us / 2).min(RETRY_INTERVAL_MAX);
+                    self.next_poll = if pause < PAUSE_MIN { shared.now } else { shared.now + pause };
+                }
             }
             (POLL_LOCAL, &[closed]) => {
                 self.local_firsts += u64::from(closed > self.closed.0);
@@ -139,6 +148,27 @@ impl Acknowledgements {
             }
             _ => {}
         }
+    }
+
+    fn take_poll(
+        &mut self,
+        shared: &mut Shared,
+        queues: &mut Queues,
+        closed: u64,
+        issued: u64,
+        outcomes: &[u64],
+    ) {
+        outcomes.iter().for_each(|&word| queues.take_outcome(shared, RequestOutcome::from_word(word)));
+        self.outcomes_taken += outcomes.len() as u64;
+        self.local_firsts = if closed > self.closed.0 { 0 } else { self.local_firsts };
+        self.learn(shared.now, BatchNumber(closed), issued);
+        self.polling = false;
+        self.plan_poll(shared.now);
+    }
+
+    /// Whether the sequencer has lately said when its turn will come.
+    pub fn has_forecast(&self, now: Time) -> bool {
+        self.is_forecast && now < self.next_poll + RETRY_INTERVAL_MAX
     }
 
     /// Either source may be behind the other.
@@ -157,7 +187,7 @@ impl Acknowledgements {
     pub fn ask_again(&mut self, shared: &Shared, part: usize) {
         let later = shared.now + PAUSE_MAX;
         match part {
-            POLL => (self.polling, self.next_poll) = (false, later),
+            POLL | POLL_FOR_TURN => (self.polling, self.next_poll) = (false, later),
             POLL_LOCAL => (self.polling_locally, self.polled_locally) = (false, later),
             _ => self.pulse.next = self.pulse.next.min(later),
         }
@@ -182,10 +212,14 @@ impl Acknowledgements {
         view: &View,
         outbox: &mut Outbox,
         session: Session,
-        Work { is_under_way, is_forwarded, awaits_settling, first_stop }: Work<impl FnOnce() -> Option<Time>>,
+        work: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
+        let Work { is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } = work;
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.pulse.date_reading(now);
+        if !only_awaits_turn && std::mem::take(&mut self.is_forecast) {
+            self.plan_poll(now);
+        }
         assert!(self.told_ready <= self.ready, "the last ready batch never goes back");
         let newly_ready = self.ready > self.told_ready;
         if newly_ready && self.told_ready == self.closed && !is_forwarded {
@@ -210,7 +244,7 @@ impl Acknowledgements {
             self.poll_locally(shared, local_node, outbox, key, session.writer_id);
         }
         if is_forwarded || awaits_settling || (is_waiting && !self.relies_on_local_node(shared)) {
-            self.poll(shared, view.sequencer(), outbox, key, session.writer_id);
+            self.poll(shared, view.sequencer(), outbox, key, session.writer_id, only_awaits_turn);
         }
         let has_begun = (self.polling || self.polling_locally) && self.announced_wait < self.ready;
         has_begun.then(|| {
@@ -284,14 +318,16 @@ impl Acknowledgements {
         outbox: &mut Outbox,
         key: Key,
         writer_id: WriterId,
+        is_for_turn: bool,
     ) {
         if self.polling || !shared.is_due(self.next_poll) {
             return;
         }
         self.polling = true;
+        let (part, words) = if is_for_turn { (POLL_FOR_TURN, 3) } else { (POLL, 2) };
         let mut request =
-            outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, POLL));
-        request.read(CONTROL, 2, [control::acknowledgement(writer_id)]);
+            outbox.request(sequencer, key, tags::tag(purpose::ACKNOWLEDGEMENT, self.serial, part));
+        request.read(CONTROL, words, [control::acknowledgement(writer_id)]);
         if self.outcomes_issued > self.outcomes_taken {
             let before_wrapping = FORWARDED_MAX - self.outcomes_taken as usize % FORWARDED_MAX;
             let count = before_wrapping.min((self.outcomes_issued - self.outcomes_taken) as usize);

@@ -8,6 +8,7 @@ use crate::client::context::{Shared, View};
 use crate::client::lateness::Lateness;
 use crate::client::pauses::Pauses;
 use crate::model::bounded::Ruling;
+use crate::wire::forwarding::Errand;
 use crate::wire::inbox::Session;
 use farline_verbs::rules::Rule;
 use farline_verbs::{Fault, Outbox};
@@ -89,6 +90,9 @@ impl Writer {
         let work = Work {
             is_under_way: !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
+            only_awaits_turn: forwarded.len() == 1
+                && self.updates() == 1
+                && forwarded.values().all(|pending| pending.errand == Errand::AwaitTurn),
             awaits_settling: self.awaits_settling(),
             first_stop: || pauses.first_stop(now, || handovers.min()),
         };

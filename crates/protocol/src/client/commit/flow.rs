@@ -18,6 +18,7 @@ use crate::client::context::Shared;
 use crate::client::operation::PREFETCH_AHEAD;
 use crate::model::limits::{BATCHES_IN_FLIGHT, share_bytes};
 use crate::model::table::Place;
+use crate::wire::forwarding::Errand;
 
 impl Writer {
     pub(super) fn under_way_bytes(&self) -> usize {
@@ -122,7 +123,9 @@ impl Writer {
                 .holds
                 .prefetch_for(queues.waiting.get(PREFETCH_AHEAD).and_then(|it| it.locked().next()));
             let is_small = pending.operands.len() <= SMALL_BATCH_MAX;
-            let is_for_combiner = if (all_are_hot && is_small) || pending.is_too_slow_for_locks {
+            let is_for_combiner = if pending.errand != Errand::Update {
+                true
+            } else if (all_are_hot && is_small) || pending.is_too_slow_for_locks {
                 !pending.form.locked().is_empty()
             } else {
                 !pending.form.is_a_race() && pending.locked().any(|place| queues.hot.has(place))

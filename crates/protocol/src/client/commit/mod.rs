@@ -48,6 +48,7 @@ use crate::model::ids::{BatchNumber, Epoch, Incarnation};
 use crate::model::stages::{Census, Stage};
 use crate::model::table::Place;
 use crate::timing::{HEARTBEAT_INTERVAL, READY_AGE_MAX};
+use crate::wire::forwarding::Errand;
 use crate::wire::inbox::{Changes, Session};
 use crate::wire::message::{ClientMetadata, SHARDS_ARE_CLOSED, why_no_updates};
 use crate::wire::tags::Label;
@@ -122,10 +123,17 @@ pub struct Writer {
 
 impl Writer {
     #[inline]
-    pub fn submit(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) {
+    pub fn submit(
+        &mut self,
+        errand: Errand,
+        token: Token,
+        time: Range<Time>,
+        update: Filled,
+        guard: Option<Place>,
+    ) {
         self.next_look = self.next_look.min(time.end);
         self.busy_since = self.busy_since.min(time.start);
-        let pending = self.queues.spare.fill(token, time, update, guard);
+        let pending = self.queues.spare.fill(errand, token, time, update, guard);
         self.enqueue(pending);
     }
 
@@ -154,6 +162,11 @@ impl Writer {
             let stage = if batch.is_ready { Stage::Commit } else { Stage::Post };
             census[stage as usize] += batch.updates();
         }
+    }
+
+    /// Whether it polls by the sequencer's forecast, which is seldom. The whole queue would wait for any further rest.
+    pub fn expects_its_turn(&self, now: Time) -> bool {
+        self.acknowledgements.has_forecast(now)
     }
 
     pub fn parked_updates(&self) -> usize {

@@ -9,6 +9,7 @@ use crate::model::form::{Filled, Form};
 use crate::model::ids::WaveNumber;
 use crate::model::table::Place;
 use crate::model::update::Outcome;
+use crate::wire::forwarding::Errand;
 use farline_verbs::prefetch_all;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -24,6 +25,7 @@ pub type Boxed = Box<Pending>;
 /// An update that is not over.
 #[derive(Debug)]
 pub struct Pending {
+    pub errand: Errand,
     pub token: Token,
     pub handed_over: Time,
     pub deadline: Time,
@@ -55,6 +57,7 @@ pub struct Pending {
 impl Pending {
     fn blank(token: Token, form: &Arc<Form>) -> Boxed {
         Box::new(Pending {
+            errand: Errand::Update,
             token,
             handed_over: Time::ZERO,
             deadline: Time::ZERO,
@@ -88,11 +91,16 @@ impl Pending {
 
     #[inline]
     pub fn report(&self, shared: &mut Shared, outcome: Outcome) {
-        shared.done.push_back(if self.overdue {
-            Done::Late(self.token, Some(outcome))
+        if self.overdue {
+            self.report_late(shared, Some(outcome))
         } else {
-            Done::Update(self.token, Ok(outcome))
-        });
+            shared.done.push_back(Done::Update(self.token, Ok(outcome)))
+        }
+    }
+
+    /// For one that is overdue.
+    pub fn report_late(&self, shared: &mut Shared, outcome: Option<Outcome>) {
+        shared.done.extend(self.errand.is_update().then_some(Done::Late(self.token, outcome)));
     }
 
     pub fn fail(&self, shared: &mut Shared, failure: fn(String) -> Failure) {
@@ -108,7 +116,7 @@ impl Pending {
     /// For an update that others may already be carrying out.
     pub fn give_up(&mut self, shared: &mut Shared) {
         if !std::mem::replace(&mut self.overdue, true) {
-            self.fail(shared, Failure::Unknown);
+            self.fail(shared, if self.errand.is_update() { Failure::Unknown } else { Failure::TimedOut });
         }
     }
 }
@@ -137,7 +145,14 @@ impl SpareBoxes {
 
     /// `time` runs from the hand-over to the deadline.
     #[inline]
-    pub fn fill(&mut self, token: Token, time: Range<Time>, update: Filled, guard: Option<Place>) -> Boxed {
+    pub fn fill(
+        &mut self,
+        errand: Errand,
+        token: Token,
+        time: Range<Time>,
+        update: Filled,
+        guard: Option<Place>,
+    ) -> Boxed {
         prefetch(self.0.iter().nth_back(PREFETCH_AHEAD));
         let mut pending = self.0.pop().unwrap_or_else(|| Pending::blank(token, update.form));
         if !Arc::ptr_eq(&pending.form, update.form) {
@@ -151,7 +166,7 @@ impl SpareBoxes {
             receipt.set(None);
             pending.receipts.push(receipt.clone());
         }
-        (pending.token, pending.guard) = (token, guard);
+        (pending.errand, pending.token, pending.guard) = (errand, token, guard);
         (pending.handed_over, pending.deadline) = (time.start, time.end);
         (pending.losses, pending.overdue, pending.lapsed) = (0, false, false);
         pending.is_too_slow_for_locks = false;

@@ -72,6 +72,8 @@ pub const SLOW_TRIP_MEMORY: Duration = Duration::from_secs(3);
 /// An update that has waited this long tries no lock either, unless all the writers may have more such updates than this.
 pub const LATE_AFTER: Duration = Duration::from_secs(1);
 pub const LATE_UPDATES_MAX: usize = 16_384;
+/// Or unless one of its size from each of them would come to more steps than this.
+pub const LATE_STEPS_MAX: usize = 8 * LATE_UPDATES_MAX;
 
 /// How often a writer tells the sequencer where its operations spend their time.
 pub const STAGES_INTERVAL: Duration = Duration::from_millis(250);

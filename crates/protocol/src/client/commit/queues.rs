@@ -2,7 +2,7 @@
 
 use super::hot::HotRecords;
 use super::pending::{Boxed, Pending, SpareBoxes};
-use super::policy::{LATE_AFTER, LATE_UPDATES_MAX};
+use super::policy::{LATE_AFTER, LATE_STEPS_MAX, LATE_UPDATES_MAX};
 use crate::client::context::{Shared, purpose};
 use crate::client::operation::{Done, Failure};
 use crate::map::Map;
@@ -62,12 +62,13 @@ impl Queues {
     pub fn is_late_loser(&self, now: Time, loser: &Pending, writers: usize) -> bool {
         now > loser.handed_over + LATE_AFTER
             && (self.forwarded.len() + self.overflow.len()) * writers < LATE_UPDATES_MAX
+            && loser.operands.len() * writers <= LATE_STEPS_MAX
     }
 
     /// For an update that is known not to have happened.
     pub fn try_again(&mut self, shared: &mut Shared, pending: Boxed) {
         if pending.overdue {
-            shared.done.push_back(Done::Late(pending.token, None))
+            pending.report_late(shared, None)
         } else if pending.lapsed {
             shared.done.push_back(Done::Update(pending.token, Err(Failure::Paused)))
         } else {
@@ -166,7 +167,7 @@ impl Queues {
         );
         shared.counters.forwarded += 1;
         let request_id = RequestId(shared.serials.take(purpose::REQUEST_ID));
-        forwarding::push(forwarding, request_id, pending.filled().steps());
+        forwarding::push(forwarding, request_id, pending.errand, pending.filled().steps());
         self.forwarded_steps += pending.operands.len();
         self.forwarded_fetches += pending.form.bounded().fetches;
         let earlier = self.forwarded.insert(request_id, pending);

@@ -1,20 +1,21 @@
-//! The forwarded updates that are not decided yet, and the deciding.
+//! The forwarded updates that are not decided yet, and the order in which they are.
 //!
-//! This runs on the thread that also applies cuts, so it is made cheap for the usual case: an update
+//! This runs on the thread that also applies cuts, so it is made cheap for the usual case: a small update
 //! whose locks are all held is decided straight out of the forwarded words. Only one that must wait is copied.
 
+use super::admission::{Admission, SMALL_STEPS_MAX};
 use super::holdings::{HoldingIndex, Holdings};
-use crate::Time;
-use crate::model::ids::{BatchNumber, Incarnation, RequestId};
-use crate::model::metadata::Metadata;
-use crate::model::session_outcome::{Answer, RequestOutcome};
-use crate::model::table::{Place, Shape};
-use crate::model::update::{BatchRoom, Outcome, STEPS_MAX, Step, failed_condition};
-use crate::node::arbiter::{Arbiter, Obstacle};
+use super::making::{Attempt, Making};
+use super::turns::Turns;
+use crate::model::ids::{Incarnation, RequestId};
+use crate::model::session_outcome::RequestOutcome;
+use crate::model::table::Place;
+use crate::model::update::{STEPS_MAX, Step};
 use crate::node::busiest;
-use crate::wire::forwarding;
-use crate::wire::inbox::{Changes, Session};
+use crate::wire::forwarding::{self, Errand, NOTED};
+use crate::wire::inbox::Session;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 /// The outcomes of some batches, by writer.
 pub type Decided = BTreeMap<Session, Vec<RequestOutcome>>;
@@ -27,16 +28,45 @@ struct ForwardedUpdates {
     position: usize,
 }
 
-/// An update that lacks a lock, or waits for the arbiter. The locks that it has are not let go, so it only ever gains.
+/// An update that lacks a lock, or waits for the arbiter or for the end of a turn, or else a wait for a turn. The locks that
+/// it has are not let go, so it only ever gains.
 #[derive(Debug)]
-struct Blocked {
-    writer: Session,
+pub struct Blocked {
+    pub writer: Session,
     request_id: RequestId,
-    steps: Vec<Step>,
-    wanted: Vec<HoldingIndex>,
+    errand: Errand,
+    pub steps: Vec<Step>,
+    pub wanted: Vec<HoldingIndex>,
     /// So many of `wanted`, from the start, are held.
     held: usize,
-    is_bounded: bool,
+    pub is_bounded: bool,
+    /// Whether [`Admission`] counts it.
+    pub is_let_in: bool,
+    /// The record that it last found in another's turn.
+    kept_from: Option<Place>,
+}
+
+impl Blocked {
+    fn new(writer: Session, request_id: RequestId, errand: Errand, steps: Vec<Step>) -> Blocked {
+        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
+        let (wanted, held, is_let_in, kept_from) = Default::default();
+        Blocked { writer, request_id, errand, steps, wanted, held, is_bounded, is_let_in, kept_from }
+    }
+
+    pub fn awaits_turn(&self) -> bool {
+        self.errand == Errand::AwaitTurn
+    }
+
+    pub fn has_all_locks(&self) -> bool {
+        self.held == self.wanted.len()
+    }
+
+    /// A turn has the locks of all its records, so that no two have a counter in common.
+    pub fn ask_for_locks(&mut self, steps: Range<usize>, holdings: &mut Holdings) {
+        let needs_all = self.awaits_turn();
+        let locked = self.steps[steps].iter().filter(|step| needs_all || step.needs_lock());
+        self.wanted.extend(locked.map(|step| holdings.want(step.place)));
+    }
 }
 
 /// How many items of the backlog each writer has, if any.
@@ -57,12 +87,14 @@ impl Owners {
     }
 }
 
-/// A writer has only so many updates and steps out at a time, which bounds both queues.
+/// A writer has only so many updates and steps out at a time, which bounds all the queues.
 #[derive(Debug, Default)]
 pub struct Backlog {
     /// Both in order of arrival.
     forwardings: VecDeque<ForwardedUpdates>,
     blocked: Vec<Blocked>,
+    admission: Admission,
+    pub turns: Turns,
     owners: Owners,
     /// Whether a blocked update may have all its locks now.
     pub lock_won: bool,
@@ -70,32 +102,6 @@ pub struct Backlog {
     awaits_arbiter: bool,
     /// The locks that a sample of the last batch's updates needed.
     pub sampled: Vec<Place>,
-}
-
-/// The batch that is being made.
-pub struct Making<'a> {
-    number: BatchNumber,
-    now: Time,
-    metadata: &'a Metadata,
-    holdings: &'a mut Holdings,
-    changes: &'a mut Changes,
-    /// If it is the combiner's turn at the bounded counters.
-    arbiter: Option<&'a mut Arbiter>,
-    pub has_bounded: bool,
-    /// What the update in hand has fetched.
-    fetched: Vec<u64>,
-    room: BatchRoom,
-    /// For each step of the update in hand, its record's holding if that is held.
-    found: Vec<Option<HoldingIndex>>,
-    last_shape: Option<Shape>,
-}
-
-enum Attempt {
-    Over(Outcome),
-    LacksLock,
-    AwaitsArbiter,
-    /// No client sends such a thing.
-    Malformed,
 }
 
 impl Backlog {
@@ -106,35 +112,51 @@ impl Backlog {
         }
     }
 
-    pub fn abandon(&mut self, writer: Incarnation, holdings: &mut Holdings) {
-        self.owners.0.retain(|session, _| session.incarnation != writer);
-        self.forwardings.retain(|forwarding| forwarding.writer.incarnation != writer);
-        for update in self.blocked.extract_if(.., |update| update.writer.incarnation == writer) {
-            update.wanted.into_iter().for_each(|index| holdings.leave(index));
+    pub fn abandon(&mut self, incarnation: Incarnation, holdings: &mut Holdings) {
+        let Some(writer) = self.writers().find(|it| it.incarnation == incarnation) else { return };
+        self.forwardings.retain(|forwarding| forwarding.writer != writer);
+        self.withdraw(holdings, |update| update.writer == writer);
+        self.turns.end(writer, holdings, None);
+        self.owners.0.remove(&writer);
+    }
+
+    /// Drops the chosen ones of those that have been copied, and returns their request ids.
+    fn withdraw(&mut self, holdings: &mut Holdings, is_chosen: impl Fn(&Blocked) -> bool) -> Vec<RequestId> {
+        let mut chosen = self.admission.extract(&is_chosen);
+        chosen.extend(self.blocked.extract_if(.., |update| is_chosen(update)));
+        // Some turn may have waited for them.
+        self.lock_won |= !chosen.is_empty();
+        for update in &chosen {
+            update.wanted.iter().for_each(|&index| holdings.leave(index));
+            self.forget(update);
         }
+        chosen.iter().map(|update| update.request_id).collect()
+    }
+
+    fn forget(&mut self, update: &Blocked) {
+        self.admission.note_end(update);
+        self.owners.remove(update.writer);
     }
 
     pub fn is_empty(&self) -> bool {
-        self.owners.0.is_empty()
+        self.writers().next().is_none()
     }
 
-    /// Those who have updates here.
-    pub fn writers(&self) -> impl Iterator<Item = Session> {
-        self.owners.0.keys().copied()
+    /// Those who have updates or a turn here. Some may come twice.
+    pub fn writers(&self) -> impl Iterator<Item = Session> + use<'_> {
+        self.owners.0.keys().copied().chain(self.turns.writers())
     }
 
     /// Whether [`decide`](Self::decide) has anything to look at.
     pub fn has_news(&self) -> bool {
-        self.lock_won || !self.forwardings.is_empty()
+        self.lock_won || !self.forwardings.is_empty() || self.admission.has_work() || self.turns.has_ended
     }
 
-    /// Runs the updates that have all their locks, oldest first, until the batch is full.
+    /// Runs the updates that have all their locks, oldest first, until the batch is full. Then it begins the turns that are due.
     pub fn decide(&mut self, batch: &mut Making) -> Decided {
         let mut decided = Decided::new();
-        self.lock_won |= batch.arbiter.is_some() && std::mem::take(&mut self.awaits_arbiter);
-        if std::mem::take(&mut self.lock_won) {
-            self.decide_blocked(batch, &mut decided);
-        }
+        self.lock_won |= batch.has_arbiter() && std::mem::take(&mut self.awaits_arbiter);
+        let mut has_looked = self.decide_blocked(batch, &mut decided);
         // An update that found no room is not overtaken by smaller ones.
         while !self.lock_won
             && let Some(mut forwarding) = self.forwardings.pop_front()
@@ -148,41 +170,93 @@ impl Backlog {
             }
             self.owners.remove(forwarding.writer);
         }
+        for (update, is_sound) in self.admission.advance(batch) {
+            if is_sound {
+                self.blocked.push(update);
+                self.lock_won = true;
+            } else {
+                update.wanted.iter().for_each(|&index| batch.holdings.leave(index));
+                self.forget(&update);
+            }
+        }
+        // So the next turn begins in the batch in which the last has ended.
+        has_looked |= self.turns.has_ended && self.decide_blocked(batch, &mut decided);
+        if has_looked {
+            self.begin_turns(batch, &mut decided);
+        }
         decided
     }
 
-    fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) {
-        self.blocked.retain_mut(|Blocked { writer, request_id, steps, wanted, held, is_bounded }| {
-            let had_all = *held == wanted.len();
-            *held += wanted[*held..].iter().take_while(|&&index| batch.holdings.is_held(index)).count();
-            if *held < wanted.len() {
-                return true;
+    fn begin_turns(&mut self, batch: &mut Making, decided: &mut Decided) {
+        let has_arbiter = batch.has_arbiter();
+        for mut asked in self.turns.take_due(&mut self.blocked, batch.holdings, has_arbiter, batch.now) {
+            self.turns.begin(&mut asked, batch.now);
+            let outcome = RequestOutcome { request_id: asked.request_id, answer: NOTED };
+            decided.entry(asked.writer).or_default().push(outcome);
+            self.forget(&asked);
+        }
+    }
+
+    /// Returns whether there was any reason to look at them.
+    fn decide_blocked(&mut self, batch: &mut Making, decided: &mut Decided) -> bool {
+        let has_reason = std::mem::take(&mut self.lock_won) | std::mem::take(&mut self.turns.has_ended);
+        if has_reason {
+            let mut blocked = std::mem::take(&mut self.blocked);
+            blocked.retain_mut(|update| !self.try_to_end(update, batch, decided));
+            self.blocked = blocked;
+        }
+        has_reason
+    }
+
+    fn try_to_end(&mut self, update: &mut Blocked, batch: &mut Making, decided: &mut Decided) -> bool {
+        let (writer, had_all) = (update.writer, update.has_all_locks());
+        let unheld = update.wanted[update.held..].iter();
+        update.held += unheld.take_while(|&&index| batch.holdings.is_held(index)).count();
+        if !update.has_all_locks()
+            || update.kept_from.is_some_and(|place| self.turns.keep_from(writer, place))
+        {
+            return false;
+        }
+        self.awaits_arbiter |= update.is_bounded;
+        // It needs no turn at the bounded counters to be refused for a plain field, as the loser of a race is.
+        if update.awaits_turn() || (update.is_bounded && had_all && !batch.has_arbiter()) {
+            return false;
+        }
+        self.lock_won = self.lock_won || !batch.room.take(update.steps.len());
+        if self.lock_won {
+            return false;
+        }
+        match self.attempt(batch, (writer, update.errand), &update.steps, &update.wanted) {
+            Attempt::Over(outcome) => {
+                batch.answer(update.request_id, outcome, decided.entry(writer).or_default())
             }
-            self.awaits_arbiter |= *is_bounded;
-            // It needs no turn at the bounded counters to be refused for a plain field, as the loser of a race is.
-            if *is_bounded && had_all && batch.arbiter.is_none() {
-                return true;
+            Attempt::AwaitsArbiter => return false,
+            Attempt::OutOfTurn(place) => {
+                update.kept_from = Some(place);
+                return false;
             }
-            self.lock_won = self.lock_won || !batch.room.take(steps.len());
-            if self.lock_won {
-                return true;
-            }
-            let attempt = batch.attempt(steps);
-            assert!(
-                !matches!(attempt, Attempt::LacksLock),
-                "a blocked update keeps the locks that it has won"
-            );
-            match attempt {
-                Attempt::Over(outcome) => {
-                    batch.answer(*request_id, outcome, decided.entry(*writer).or_default())
-                }
-                Attempt::AwaitsArbiter => return true,
-                Attempt::LacksLock | Attempt::Malformed => {}
-            }
-            wanted.iter().for_each(|&index| batch.holdings.leave(index));
-            self.owners.remove(*writer);
-            false
-        });
+            Attempt::LacksLock => unreachable!("a blocked update keeps the locks that it has won"),
+            Attempt::Malformed => {}
+        }
+        batch.leave(&update.wanted);
+        self.forget(update);
+        true
+    }
+
+    #[inline]
+    fn attempt(
+        &mut self,
+        batch: &mut Making,
+        (writer, errand): (Session, Errand),
+        steps: &[Step],
+        won: &[HoldingIndex],
+    ) -> Attempt {
+        let attempt = batch.attempt(steps, won, |place| self.turns.keep_from(writer, place));
+        // As in L4, nobody keeps a turn while waiting for another's to end.
+        if errand == Errand::UpdateInTurn && !matches!(attempt, Attempt::LacksLock | Attempt::AwaitsArbiter) {
+            self.turns.end(writer, batch.holdings, Some(batch.now));
+        }
+        attempt
     }
 
     /// Returns whether the batch had room for all of it.
@@ -192,8 +266,8 @@ impl Backlog {
         forwarding: &mut ForwardedUpdates,
         outcomes: &mut Vec<RequestOutcome>,
     ) -> bool {
-        let mut steps = Vec::new();
-        while let Some((request_id, words)) =
+        let (mut steps, writer) = (Vec::new(), forwarding.writer);
+        while let Some((request_id, errand, words)) =
             forwarding::first_update(&forwarding.words[forwarding.position..], &mut steps)
         {
             if !batch.room.take(steps.len()) {
@@ -202,129 +276,37 @@ impl Backlog {
             forwarding.position += words;
             if busiest::is_sampled(request_id.0) {
                 let runs = steps.chunk_by(|one, next| one.place == next.place);
-                self.sampled
-                    .extend(runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place));
+                let locked = runs.filter(|run| run.iter().any(Step::needs_lock)).map(|run| run[0].place);
+                self.sampled.extend(locked.take(SMALL_STEPS_MAX));
             }
-            match batch.attempt(&steps) {
+            if !errand.is_update() {
+                let mut ended = self.withdraw(batch.holdings, |it| it.writer == writer && it.awaits_turn());
+                ended.extend((errand == Errand::LeaveTurn).then_some(request_id));
+                outcomes
+                    .extend(ended.into_iter().map(|request_id| RequestOutcome { request_id, answer: NOTED }));
+                self.turns.end(writer, batch.holdings, Some(batch.now));
+            }
+            if errand == Errand::LeaveTurn || steps.len() > STEPS_MAX {
+                continue;
+            }
+            if errand == Errand::AwaitTurn || steps.len() > SMALL_STEPS_MAX {
+                let update = Blocked::new(writer, request_id, errand, std::mem::take(&mut steps));
+                self.admission.push(update, self.turns.has(writer));
+                self.owners.add(writer);
+                continue;
+            }
+            match self.attempt(batch, (writer, errand), &steps, &[]) {
                 Attempt::Over(outcome) => batch.answer(request_id, outcome, outcomes),
-                Attempt::LacksLock | Attempt::AwaitsArbiter => {
-                    let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-                    self.awaits_arbiter |= is_bounded;
-                    let locked = steps.iter().filter(|step| step.needs_lock());
-                    let wanted = locked.map(|step| batch.holdings.want(step.place)).collect();
-                    let (writer, steps) = (forwarding.writer, steps.clone());
-                    self.blocked.push(Blocked { writer, request_id, steps, wanted, held: 0, is_bounded });
+                Attempt::LacksLock | Attempt::AwaitsArbiter | Attempt::OutOfTurn(_) => {
+                    let mut update = Blocked::new(writer, request_id, errand, steps.clone());
+                    update.ask_for_locks(0..steps.len(), batch.holdings);
+                    self.awaits_arbiter |= update.is_bounded;
+                    self.blocked.push(update);
                     self.owners.add(writer);
                 }
                 Attempt::Malformed => {}
             }
         }
         true
-    }
-}
-
-impl<'a> Making<'a> {
-    pub fn new(
-        number: BatchNumber,
-        now: Time,
-        metadata: &'a Metadata,
-        holdings: &'a mut Holdings,
-        changes: &'a mut Changes,
-        arbiter: Option<&'a mut Arbiter>,
-    ) -> Making<'a> {
-        let room = BatchRoom::default();
-        Making {
-            number,
-            now,
-            metadata,
-            holdings,
-            changes,
-            arbiter,
-            has_bounded: false,
-            fetched: Vec::new(),
-            room,
-            found: Vec::new(),
-            last_shape: None,
-        }
-    }
-
-    fn exists(&mut self, place: Place) -> bool {
-        if self.last_shape.is_none_or(|shape| shape.table != place.table) {
-            self.last_shape = self.metadata.tables.get(&place.table).map(|entry| entry.shape);
-        }
-        self.last_shape.is_some_and(|shape| shape.has(place))
-    }
-
-    #[inline]
-    fn attempt(&mut self, steps: &[Step]) -> Attempt {
-        self.found.clear();
-        let (mut lacks_lock, mut first_held, mut several) = (false, None, false);
-        for run in steps.chunk_by(|one, next| one.place == next.place) {
-            let (place, needs_lock) = (run[0].place, run.iter().any(Step::needs_lock));
-            let held = if needs_lock { self.holdings.find_held(place) } else { None };
-            let fits = run.iter().all(|step| step.span.lies_within(place.record_words()));
-            if !(fits && steps.len() <= STEPS_MAX && (held.is_some() || self.exists(place))) {
-                return Attempt::Malformed;
-            }
-            lacks_lock |= needs_lock && held.is_none();
-            first_held = first_held.or(held);
-            several |= held.is_some() && held != first_held;
-            self.found.extend(std::iter::repeat_n(held, run.len()));
-        }
-        if let Some(condition) = failed_condition(steps, |step| Some(self.holdings.slot(self.found[step]?))) {
-            return Attempt::Over(Outcome::Refused { condition });
-        }
-        if lacks_lock {
-            return Attempt::LacksLock;
-        }
-        let is_bounded = steps.iter().any(|step| step.action.is_bounded());
-        let attempt = if is_bounded { self.ask_arbiter(steps) } else { Attempt::Over(Outcome::Committed) };
-        if matches!(attempt, Attempt::Over(Outcome::Committed)) {
-            self.commit(steps, several);
-        }
-        attempt
-    }
-
-    /// The combiner needs no guard, since it has the answer at once. So it can go on with a hot record's next update.
-    fn ask_arbiter(&mut self, steps: &[Step]) -> Attempt {
-        let Some(arbiter) = &mut self.arbiter else { return Attempt::AwaitsArbiter };
-        match arbiter.decide(self.metadata, steps, |value| self.fetched.push(value)) {
-            Ok(outcome) => {
-                self.has_bounded = true;
-                Attempt::Over(outcome)
-            }
-            Err(Obstacle::Waits) => Attempt::AwaitsArbiter,
-            Err(Obstacle::Malformed) => Attempt::Malformed,
-        }
-    }
-
-    /// Says what has come of the update in hand.
-    #[inline]
-    fn answer(&mut self, request_id: RequestId, outcome: Outcome, outcomes: &mut Vec<RequestOutcome>) {
-        if !self.fetched.is_empty() {
-            outcomes
-                .extend(Answer::pieces_of(&self.fetched).map(|answer| RequestOutcome { request_id, answer }));
-            self.fetched.clear();
-        }
-        outcomes.push(RequestOutcome { request_id, answer: outcome.into() });
-    }
-
-    #[inline]
-    fn commit(&mut self, steps: &[Step], locks_several: bool) {
-        let mut position = 0;
-        for run in steps.chunk_by(|one, next| one.place == next.place) {
-            let held = self.found[position];
-            position += run.len();
-            if let Some(index) = held {
-                self.holdings.committed(index, locks_several, self.now);
-            }
-            if run.iter().any(|step| step.change().is_some()) {
-                let (record, slot) = match held {
-                    Some(index) => self.holdings.change(index, self.number, self.changes),
-                    None => (self.changes.record(run[0].place), &mut [][..]),
-                };
-                run.iter().for_each(|step| self.changes.take(record, step, slot));
-            }
-        }
     }
 }

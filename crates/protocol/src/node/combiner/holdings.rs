@@ -24,7 +24,7 @@ const LINGER: Duration = Duration::from_millis(50);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const DOUBLINGS_MAX: u32 = 6;
 /// The most locks that one batch frees, beside its updates.
-const FREED_PER_BATCH: usize = 1 << 14;
+pub const FREED_PER_BATCH: usize = 1 << 14;
 /// The most of their slots that one round of CASes fetches. Probes and cuts wait behind that, on the links and
 /// on the node's thread.
 const ROUND_WORDS_MAX: usize = 1 << 18;
@@ -67,6 +67,8 @@ struct Holding {
     keep_until: Time,
     /// Whether it is in `Holdings::idle`.
     listed_idle: bool,
+    /// The last count in which it was claimed, and how often.
+    claims: (u64, u32),
 }
 
 #[derive(Debug)]
@@ -159,6 +161,7 @@ impl Holdings {
                 changed_in: (BatchNumber(0), 0),
                 keep_until: Time::ZERO,
                 listed_idle: false,
+                claims: (0, 0),
             };
             let index = self.vacant.pop().unwrap_or(HoldingIndex(self.all.len() as u32));
             let is_free = self.all.get(index.0 as usize).is_none_or(|old| old.state == State::Vacant);
@@ -239,6 +242,36 @@ impl Holdings {
         }
     }
 
+    /// Adds a claim to a lock in the `count` with this number, and returns how many it had.
+    #[inline]
+    pub fn claim(&mut self, index: HoldingIndex, count: u64) -> u32 {
+        let claims = &mut self.all[index.0 as usize].claims;
+        let earlier = if claims.0 == count { claims.1 } else { 0 };
+        *claims = (count, earlier + 1);
+        earlier
+    }
+
+    /// Takes a waiter away from a lock that is held. If that was the last, `batch` frees it without lingering.
+    #[inline]
+    pub fn leave_for_good(&mut self, index: HoldingIndex, batch: BatchNumber, changes: &mut Changes) {
+        let holding = &mut self.all[index.0 as usize];
+        if holding.waiters == 1 && !holding.listed_idle {
+            holding.waiters = 0;
+            self.free(index, batch, changes);
+        } else {
+            self.leave(index);
+        }
+    }
+
+    #[inline]
+    fn free(&mut self, index: HoldingIndex, batch: BatchNumber, changes: &mut Changes) {
+        assert!(self.is_held(index), "the combiner frees only a lock that it holds");
+        let (record, _) = self.change(index, batch, changes);
+        changes.free_lock(record);
+        self.all[index.0 as usize].state = State::Leaving;
+        self.leaving.push_back((batch, index));
+    }
+
     /// Has `batch` free the locks that nobody needs any more.
     pub fn let_go(&mut self, shared: &mut Shared, batch: BatchNumber, changes: &mut Changes) {
         let mut freed = 0;
@@ -250,11 +283,7 @@ impl Holdings {
             let holding = &mut self.all[index.0 as usize];
             holding.listed_idle = false;
             if holding.waiters == 0 && holding.keep_until <= shared.now {
-                assert_eq!(holding.state, State::Held, "the combiner frees only a lock that it holds");
-                let record = changes.record(holding.place);
-                changes.free_lock(record);
-                holding.state = State::Leaving;
-                self.leaving.push_back((batch, index));
+                self.free(index, batch, changes);
                 freed += 1;
             }
             self.list_if_idle(index);

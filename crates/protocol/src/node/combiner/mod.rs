@@ -4,14 +4,18 @@
 //! while it holds others, so there is no deadlock and nothing starves; and it keeps a hot record's lock
 //! from batch to batch, so that any number of writers' updates share one hold.
 //!
-//! This file posts its batches. `backlog` decides the updates, `holdings` is its locks, and `pace` spaces its requests.
+//! This file posts its batches. `backlog` decides the updates, one by one in `making`, and `admission` lets the large ones in
+//! by and by. `turns` keeps records for transactions, `holdings` is its locks, and `pace` spaces its requests.
 
+mod admission;
 mod backlog;
 mod holdings;
+mod making;
 mod pace;
+mod turns;
 
 use crate::Time;
-use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
+use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId, WriterId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
 use crate::node::arbiter::Arbiter;
@@ -19,10 +23,12 @@ use crate::node::context::{Role, Shared, purpose};
 use crate::timing::{PATIENCE, RETRY_INTERVAL};
 use crate::wire::inbox::{Changes, Enclosures, Posts, Session};
 use crate::wire::occupancy::Occupancy;
+use crate::wire::petition::Petition;
 use crate::wire::tags::{self, Label};
-use backlog::{Backlog, Decided, Making};
+use backlog::{Backlog, Decided};
 use farline_verbs::Outbox;
 use holdings::Holdings;
+use making::Making;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -126,6 +132,21 @@ impl Combiner {
         self.has_decided_on_bounded()
     }
 
+    /// Whether a petition must wait, because it would change a counter in another writer's turn.
+    pub fn keeps_for_a_turn(&mut self, writer: Session, petition: &Petition) -> bool {
+        self.backlog.turns.keep_waiting(writer, petition)
+    }
+
+    /// To be called before a cut's petitions are heard.
+    pub fn begin_cut(&mut self) {
+        self.backlog.turns.has_kept_petition = false;
+    }
+
+    /// The writers that await a turn, each with about how long it has yet to.
+    pub fn expected_waits(&self, now: Time) -> impl Iterator<Item = (WriterId, Duration)> {
+        self.backlog.turns.expected_waits(now)
+    }
+
     /// Lets it make one batch of such updates. Among few machines that is usually ready for the next cut, and so holds no petition up.
     pub fn offer_turn(&mut self, now: Time) {
         if std::mem::take(&mut self.has_held_up) {
@@ -210,6 +231,7 @@ impl Combiner {
 
     /// Makes a batch, if one is due. [`drive`](Self::drive) then posts it.
     pub fn decide(&mut self, shared: &mut Shared, role: &Role, metadata: &Metadata, arbiter: &mut Arbiter) {
+        self.backlog.turns.expire(shared, &mut self.holdings);
         // While one batch is being posted, updates gather for the next, unless that is full already.
         if (self.is_behind || self.posting.back().is_none_or(Posting::is_ready))
             && self.last_batch.0 - self.closed_batch.0 < BATCHES_IN_FLIGHT as u64

@@ -248,6 +248,9 @@ impl Sequencer {
         }
         // Before any acknowledgement, so that a read that follows an acknowledgement sees the update.
         self.control.store(control::CLOSED, cut.number.0);
+        for (writer_id, wait) in self.combiner.expected_waits(shared.now) {
+            self.control.store(control::expected_wait(writer_id), 1 + wait.as_micros() as u64);
+        }
         self.acknowledgements.issue(&cut, &self.metadata, &mut self.sessions);
         self.combiner.cut_closed(self.metadata.sessions[&COMBINER_ID].1.last_batch);
         self.sessions.cut_closed(shared.now, began);

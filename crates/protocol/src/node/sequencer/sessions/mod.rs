@@ -21,6 +21,7 @@ use crate::model::update::Outcome;
 use crate::node::applier::Applier;
 use crate::node::context::{Role, Shared};
 use crate::timing::{CUT_TIME_MAX, PATIENCE, UNSEEN_MAX};
+use crate::wire::forwarding::NOTED;
 use crate::wire::inbox::Session;
 use crate::wire::layout::control;
 use crate::wire::scope::Scope;
@@ -147,11 +148,13 @@ impl Sessions {
     pub fn take_batches(&mut self, shared: &mut Shared, draft: &mut Draft) {
         let (closed_batch, last_batch) = draft.combiner.progress();
         self.settling.begin_cut(closed_batch, last_batch);
+        draft.combiner.begin_cut();
         if let Some((batch, decided, has_edits)) = draft.combiner.take_ready_batches() {
             draft.has_edits |= has_edits;
             draft.advance(Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
             for (Session { writer_id, incarnation }, outcomes) in decided {
-                let ended = outcomes.iter().filter_map(|it| it.answer.outcome());
+                let ended =
+                    outcomes.iter().filter(|it| it.answer != NOTED).filter_map(|it| it.answer.outcome());
                 let (combined, committed) =
                     (ended.clone().count(), ended.filter(|&it| it == Outcome::Committed).count());
                 shared.totals.updates_combined += combined as u64;

@@ -63,7 +63,7 @@ impl Docket {
                             || kept_bytes + petition.ruling_bytes() <= RULING_BYTES_MAX)
                 };
                 let words = || posted.petition(inboxes);
-                match self.hear(draft, batch, words, may_be_heard, &mut take_room) {
+                match self.hear(draft, (writer, batch), words, may_be_heard, &mut take_room) {
                     Ok(Heard { ruling, guarded, refused }) => {
                         totals.updates_committed += guarded - refused;
                         totals.updates_refused += refused;
@@ -116,11 +116,14 @@ impl Docket {
     fn hear(
         &mut self,
         draft: &mut Draft,
-        batch: BatchNumber,
+        (writer, batch): (Session, BatchNumber),
         words: impl FnOnce() -> Vec<u64>,
         may_be_heard: impl Fn(&Petition) -> bool,
         mut take_room: impl FnMut(usize) -> bool,
     ) -> Result<Heard, Obstacle> {
+        let combiner = &mut *draft.combiner;
+        let mut may_be_heard =
+            |petition: &Petition| !combiner.keeps_for_a_turn(writer, petition) && may_be_heard(petition);
         let waits = match self.0.get_mut(&batch) {
             Some(case) => !may_be_heard(&case.petition) || draft.arbiter.still_lacks(case),
             None => draft.arbiter.is_behind(),

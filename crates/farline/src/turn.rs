@@ -1,0 +1,103 @@
+//! When a transaction that keeps losing queues for a *turn*, in which no other writer changes what it reads.
+
+use crate::{Client, Error, Handover, Outcome, Result, Update};
+use farline_protocol::Time;
+use farline_protocol::model::update::{Action, Step};
+use farline_protocol::timing::TURN_MAX;
+use farline_protocol::wire::forwarding::Errand;
+use std::collections::HashMap;
+use std::time::Duration;
+
+/// One loss may be bad luck, and a turn costs more than a try.
+const LOSSES_BEFORE_TURN: u32 = 2;
+/// One that loses even in its turn leaves the records to the others for so many times as long.
+const OTHERS_SHARE: u32 = 3;
+/// A turn that cannot be given back in this time ends by itself soon after.
+const LEAVING_PATIENCE: Duration = Duration::from_millis(250);
+
+/// How one transaction has fared so far.
+#[derive(Debug, Default)]
+pub(crate) struct Contest {
+    pub losses: u32,
+    /// The records at which it has yet to ask for a turn.
+    wanted: Option<Update>,
+    /// Since when it has had a turn, or has been asking for one.
+    turn: Option<Time>,
+    next_turn: Time,
+    /// Whether it has outlasted one.
+    is_too_slow: bool,
+}
+
+impl Contest {
+    /// Waits for the transaction's turn, if it is time for one.
+    pub fn await_turn(&mut self, client: &mut Client, handover: Handover) -> Result<()> {
+        if let Some(wanted) = self.wanted.take() {
+            self.turn = Some(client.connection.now());
+            _ = client.run_errand(Errand::AwaitTurn, Some(handover), &wanted)?;
+            self.turn = Some(client.connection.now());
+        }
+        Ok(())
+    }
+
+    /// Whether the next run does not begin with that.
+    pub fn is_left_to_chance(&self) -> bool {
+        self.wanted.is_none()
+    }
+
+    pub fn commit(&mut self, client: &mut Client, handover: Handover, update: &Update) -> Result<Outcome> {
+        let errand = if self.turn.is_some() { Errand::UpdateInTurn } else { Errand::Update };
+        let outcome = client.run_errand(errand, Some(handover), update)?;
+        let (turn, now) = (self.turn.take(), client.connection.now());
+        if outcome != Outcome::Committed {
+            self.losses += 1;
+            self.is_too_slow |= turn.is_some_and(|began| now - began >= TURN_MAX);
+            self.next_turn = turn.map_or(self.next_turn, |began| now + OTHERS_SHARE * (now - began));
+            self.wanted =
+                (self.losses >= LOSSES_BEFORE_TURN && now >= self.next_turn).then(|| records_of(update));
+        }
+        Ok(outcome)
+    }
+
+    /// Whichever step meets the deadline, it is the losses that have taken the time.
+    pub fn explain(&self, error: Error) -> Error {
+        let (Error::TimedOut(last), losses @ 1..) = (&error, self.losses) else { return error };
+        let mut reason =
+            format!("other updates kept changing what the transaction read, so it lost {losses} of its runs");
+        if self.is_too_slow {
+            reason +=
+                &format!(", and it needs longer than the {TURN_MAX:?} for which they can be kept waiting");
+        }
+        Error::TimedOut(if last.is_empty() { reason } else { format!("{reason}; at the end, {last}") })
+    }
+
+    /// Gives back a turn, or a place in the queue, that no commit has used.
+    pub fn leave(&self, client: &mut Client) {
+        if self.turn.is_some() {
+            let deadline = client.connection.deadline_of(LEAVING_PATIENCE, Duration::ZERO);
+            _ = client.until(deadline).run_errand(Errand::LeaveTurn, None, &Update::new());
+        }
+    }
+}
+
+/// One step for each record that `update` locks or tests. Where a bounded counter is tested, it is that step.
+fn records_of(update: &Update) -> Update {
+    let (mut wanted, mut positions) = (Update::new(), HashMap::new());
+    let is_bound = |step: &Step| matches!(step.action, Action::Bound(..));
+    for step in update.steps.iter().filter(|step| step.needs_lock() || is_bound(step)) {
+        let position = *positions.entry(step.place).or_insert(wanted.steps.len());
+        if position == wanted.steps.len() {
+            wanted.steps.push(*step);
+        } else if is_bound(step) {
+            wanted.steps[position] = *step;
+        }
+    }
+    wanted
+}
+
+impl Client {
+    fn run_errand(&mut self, errand: Errand, handover: Option<Handover>, update: &Update) -> Result<Outcome> {
+        let token = self.awaited_token();
+        self.start_errand(errand, token, handover, update)?;
+        self.await_update(token)
+    }
+}

@@ -1,0 +1,150 @@
+//! The *turns* of transactions that keep losing. In a writer's turn at some records, no other writer changes what a condition
+//! could test there. So the transaction reads, decides and commits before anything has changed.
+//!
+//! The locks stay the combiner's, and the commit has its conditions as ever. So a turn may end at any moment, and no
+//! outcome depends on it.
+
+use super::backlog::Blocked;
+use super::holdings::{HoldingIndex, Holdings};
+use crate::model::ids::{TableId, WriterId};
+use crate::model::table::Place;
+use crate::model::update::Action;
+use crate::node::context::Shared;
+use crate::timing::TURN_MAX;
+use crate::wire::inbox::Session;
+use crate::wire::petition::Petition;
+use crate::{HashMap, Time};
+use farline_verbs::LINE_BYTES;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A record's table and its first line, as a petition names it.
+type Record = (TableId, u64);
+
+fn record(place: Place) -> Record {
+    (place.table, place.offset / LINE_BYTES)
+}
+
+#[derive(Debug)]
+struct Turn {
+    began: Time,
+    records: Vec<Record>,
+    locks: Vec<HoldingIndex>,
+    /// Whether it keeps a bounded counter.
+    is_bounded: bool,
+}
+
+#[derive(Debug, Default)]
+pub struct Turns {
+    under_way: BTreeMap<Session, Turn>,
+    kept: HashMap<Record, Session>,
+    /// Whether one has ended, so that others may go on.
+    pub has_ended: bool,
+    /// Whether a petition has had to wait in the last draft of a cut. It is heard before the next turn at any counter.
+    pub has_kept_petition: bool,
+    /// The writers that await one, each with how many come before it.
+    queue: Vec<(WriterId, u32)>,
+    counts: u64,
+    last_began: Time,
+    usual_length: Duration,
+}
+
+impl Turns {
+    pub fn writers(&self) -> impl Iterator<Item = Session> {
+        self.under_way.keys().copied()
+    }
+
+    pub fn has(&self, writer: Session) -> bool {
+        self.under_way.contains_key(&writer)
+    }
+
+    /// Whether a record is in the turn of another than `writer`.
+    #[inline]
+    pub fn keep_from(&self, writer: Session, place: Place) -> bool {
+        !self.kept.is_empty() && self.kept.get(&record(place)).is_some_and(|&other| other != writer)
+    }
+
+    pub fn keep_waiting(&mut self, writer: Session, petition: &Petition) -> bool {
+        let is_kept = |record| {
+            self.kept.get(&record).is_some_and(|other| *other != writer && self.under_way[other].is_bounded)
+        };
+        let must_wait = self.under_way.values().any(|turn| turn.is_bounded)
+            && petition.runs.iter().any(|run| {
+                let changes = run.steps.iter().filter(|step| !matches!(step.action, Action::Bound(..)));
+                let mut counters = changes.map(|step| &run.counters[step.counter as usize]);
+                counters.any(|it| it.lines.numbers().any(|line| is_kept((it.table, line))))
+            });
+        self.has_kept_petition |= must_wait;
+        must_wait
+    }
+
+    /// Takes those out of `blocked` whose turns may begin: all their locks are held, and nothing that came earlier waits for
+    /// any. So turns go in order of arrival, and starve no update. Two that are returned share no record.
+    pub fn take_due(
+        &mut self,
+        blocked: &mut Vec<Blocked>,
+        holdings: &mut Holdings,
+        has_arbiter: bool,
+        now: Time,
+    ) -> Vec<Blocked> {
+        self.last_began = if self.queue.is_empty() { now } else { self.last_began };
+        self.queue.clear();
+        let Some(last) = blocked.iter().rposition(Blocked::awaits_turn) else { return Vec::new() };
+        self.counts += 1;
+        let mut claim =
+            |locks: &[HoldingIndex]| locks.iter().map(|&index| holdings.claim(index, self.counts)).max();
+        self.under_way.values().for_each(|turn| _ = claim(&turn.locks));
+        let may_keep_counters = has_arbiter && !self.has_kept_petition;
+        let is_due = |update: &mut Blocked| {
+            // An update takes no time, but it must have gone first.
+            let (ahead, awaits_turn) = (claim(&update.wanted).unwrap_or(0), update.awaits_turn());
+            let is_due = awaits_turn
+                && ahead == 0
+                && update.has_all_locks()
+                && (may_keep_counters || !update.is_bounded);
+            self.queue.extend(awaits_turn.then_some((update.writer.writer_id, ahead)));
+            is_due
+        };
+        blocked.extract_if(..=last, is_due).collect()
+    }
+
+    /// The turn takes the locks over.
+    pub fn begin(&mut self, asked: &mut Blocked, now: Time) {
+        let records = Vec::from_iter(asked.steps.iter().map(|step| record(step.place)));
+        self.kept.extend(records.iter().map(|&record| (record, asked.writer)));
+        let turn = Turn {
+            began: now,
+            records,
+            locks: std::mem::take(&mut asked.wanted),
+            is_bounded: asked.is_bounded,
+        };
+        assert!(self.under_way.insert(asked.writer, turn).is_none(), "a writer has one turn at a time");
+        self.last_began = now;
+    }
+
+    /// Ends the writer's turn, if it has one. It is timed if it has been used `until` some moment.
+    pub fn end(&mut self, writer: Session, holdings: &mut Holdings, until: Option<Time>) {
+        let Some(turn) = self.under_way.remove(&writer) else { return };
+        turn.records.iter().for_each(|record| _ = self.kept.remove(record));
+        turn.locks.into_iter().for_each(|index| holdings.leave(index));
+        until.inspect(|&until| self.usual_length = (3 * self.usual_length + (until - turn.began)) / 4);
+        self.has_ended = true;
+    }
+
+    /// Ends those whose time is up, since their writers may be slow, stopped or dead.
+    pub fn expire(&mut self, shared: &mut Shared, holdings: &mut Holdings) {
+        while let Some((&writer, _)) =
+            self.under_way.iter().find(|(_, turn)| shared.is_due(turn.began + TURN_MAX))
+        {
+            self.end(writer, holdings, None);
+        }
+    }
+
+    /// The turn that is under way is taken to be nearly over, so that the next writer is not late.
+    pub fn expected_waits(&self, now: Time) -> impl Iterator<Item = (WriterId, Duration)> {
+        let length = self.usual_length.max(now.saturating_sub(self.last_began) / 4);
+        self.queue
+            .iter()
+            .map(move |&(writer_id, ahead)| (writer_id, length * ahead.saturating_sub(1) + length / 4))
+    }
+}

@@ -1,0 +1,142 @@
+//! A writer's turn at some records keeps others from changing them, and never for long.
+
+use super::*;
+use farline_protocol::Time;
+use farline_protocol::client::{ClientEngine, Done, Token};
+use farline_protocol::model::schema::{Schema, Type};
+use farline_protocol::model::table::TableSpec;
+use farline_protocol::model::update::{Action, Change, Collation, Comparison, Outcome, Span, Step};
+use farline_protocol::wire::forwarding::Errand;
+use farline_protocol::wire::message::Command;
+
+pub const ADD: Action = Action::Plain(Change::AddInteger);
+const COUNT: Action = Action::Bounded(Change::AddInteger);
+const IS_ZERO: Action = Action::Test(Comparison::Equal, Collation::Unsigned);
+const COUNTS_ZERO: Action = Action::Bound(Comparison::Equal, Collation::Unsigned);
+/// How a plain field is tested and changed, and how a bounded counter is.
+const KINDS: [[Action; 2]; 2] = [[IS_ZERO, ADD], [COUNTS_ZERO, COUNT]];
+
+/// Both clients know of the table.
+pub fn start(record_count: u64) -> (Rig, Shape) {
+    let mut rig = Rig::new(3);
+    let schema = Schema::new().plain("plain", Type::U64).bounded("bounded", Type::U64);
+    rig.command(Command::Create(TableSpec { name: "records".into(), schema, record_count, nonce: 0 }));
+    let table = rig.describe().tables[0].shape;
+    rig.neighbour();
+    (rig, table)
+}
+
+pub fn steps(table: Shape, ids: impl IntoIterator<Item = u64>, actions: &[Action]) -> Vec<Step> {
+    let step = |id, action: Action| {
+        let span = Span::new(if action.is_bounded() { 8 } else { 0 }, 8);
+        Step {
+            place: table.place(id),
+            operand: u64::from(![IS_ZERO, COUNTS_ZERO].contains(&action)),
+            span,
+            action,
+        }
+    };
+    ids.into_iter().flat_map(|id| actions.iter().map(move |&action| step(id, action))).collect()
+}
+
+pub type Who = fn(&mut Rig) -> &mut ClientEngine;
+pub const ONE: Who = |rig| &mut rig.client;
+pub const OTHER: Who = Rig::neighbour;
+
+pub fn send(rig: &mut Rig, who: Who, errand: Errand, steps: &[Step]) {
+    let now = rig.now();
+    who(rig).run_errand(errand, Token { serial: 0, tag: 0 }, now..Time::MAX, steps, None, &[]);
+}
+
+#[track_caller]
+pub fn outcome_within(rig: &mut Rig, who: Who, limit_ms: u64) -> Outcome {
+    rig.run_until(limit_ms, |rig| who(rig).has_done());
+    match who(rig).next_done() {
+        Some(Done::Update(_, Ok(outcome))) => outcome,
+        other => panic!("it ended as {other:?}"),
+    }
+}
+
+#[track_caller]
+fn take_turn(rig: &mut Rig, who: Who, steps: &[Step]) {
+    send(rig, who, Errand::AwaitTurn, steps);
+    _ = outcome_within(rig, who, 100);
+}
+
+/// The rig's client has its turn at record 0, and the neighbour's change of that has been waiting for 300 ms.
+fn in_a_turn([test, change]: [Action; 2]) -> (Rig, Shape) {
+    let (mut rig, table) = start(2);
+    take_turn(&mut rig, ONE, &steps(table, [0], &[test]));
+    send(&mut rig, OTHER, Errand::Update, &steps(table, [1], &[change]));
+    assert_eq!(outcome_within(&mut rig, OTHER, 50), Outcome::Committed);
+    send(&mut rig, OTHER, Errand::Update, &steps(table, [0], &[change]));
+    rig.run(300);
+    assert!(!rig.neighbour().has_done());
+    (rig, table)
+}
+
+#[test]
+fn the_holder_commits_first_and_the_one_that_waited_follows_at_once() {
+    for kind in KINDS {
+        let (mut rig, table) = in_a_turn(kind);
+        send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &kind));
+        assert_eq!([ONE, OTHER].map(|who| outcome_within(&mut rig, who, 100)), [Outcome::Committed; 2]);
+    }
+}
+
+#[test]
+fn a_turn_that_is_given_back_holds_nobody_up() {
+    for kind in KINDS {
+        let (mut rig, _) = in_a_turn(kind);
+        send(&mut rig, ONE, Errand::LeaveTurn, &[]);
+        assert_eq!(outcome_within(&mut rig, OTHER, 100), Outcome::Committed);
+    }
+}
+
+#[test]
+fn a_holder_that_falls_silent_loses_its_turn_within_a_second_and_its_late_commit_is_refused() {
+    for kind in KINDS {
+        let (mut rig, table) = in_a_turn(kind);
+        rig.hold(|message| message.from == rig::CLIENT);
+        send(&mut rig, ONE, Errand::UpdateInTurn, &steps(table, [0], &kind));
+        assert_eq!(outcome_within(&mut rig, OTHER, 700), Outcome::Committed);
+        rig.release();
+        assert_eq!(outcome_within(&mut rig, ONE, 1000), Outcome::Refused { condition: 0 });
+    }
+}
+
+#[test]
+fn so_does_one_that_stays_busy_with_other_records() {
+    let (mut rig, table) = in_a_turn(KINDS[0]);
+    let began_ms = rig.now_ms;
+    while !rig.neighbour().has_done() {
+        assert!(rig.now_ms < began_ms + 700);
+        send(&mut rig, ONE, Errand::Update, &steps(table, [1], &[ADD]));
+        assert_eq!(outcome_within(&mut rig, ONE, 50), Outcome::Committed);
+    }
+}
+
+#[test]
+fn two_holders_that_change_each_others_records_do_not_wait_for_each_other() {
+    let (mut rig, table) = start(2);
+    for (who, id) in [(ONE, 0), (OTHER, 1)] {
+        take_turn(&mut rig, who, &steps(table, [id], &[IS_ZERO]));
+    }
+    for who in [ONE, OTHER] {
+        send(&mut rig, who, Errand::UpdateInTurn, &steps(table, [0, 1], &[ADD]));
+    }
+    assert_eq!([ONE, OTHER].map(|who| outcome_within(&mut rig, who, 100)), [Outcome::Committed; 2]);
+}
+
+#[test]
+fn a_writer_that_has_left_the_queue_gets_no_turn() {
+    let (mut rig, table) = start(1);
+    let record = steps(table, [0], &[IS_ZERO]);
+    take_turn(&mut rig, ONE, &record);
+    for (who, errand) in [(OTHER, Errand::AwaitTurn), (OTHER, Errand::LeaveTurn), (ONE, Errand::LeaveTurn)] {
+        send(&mut rig, who, errand, &record);
+        rig.run(50);
+    }
+    _ = outcome_within(&mut rig, ONE, 1);
+    take_turn(&mut rig, ONE, &record);
+}
