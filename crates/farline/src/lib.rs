@@ -75,6 +75,7 @@ mod submitted;
 mod table;
 mod time_left;
 mod transaction;
+mod turn;
 mod undecided;
 mod update;
 mod updates;
