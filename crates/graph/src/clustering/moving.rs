@@ -13,9 +13,8 @@ use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
 
-/// A sweep that adds less than this to the modularity is the level's last, and a level
-/// that does is the top one.
-pub const GAIN_MIN: f64 = 3e-4;
+/// A sweep of the whole graph that adds less than this to the modularity is not worth another.
+const GAIN_MIN: f64 = 3e-4;
 /// In a large graph, so is a sweep that adds less than this for each time that it has followed the graph's links.
 const SWEEP_YIELD_MIN: f64 = 3e-3;
 /// A smaller graph takes seconds at most, and has few near ties.
@@ -42,11 +41,22 @@ pub struct Pace {
     /// Whether the result must follow from the seed alone.
     pub is_repeatable: bool,
     pub graph_edges: u64,
+    pub level_edges: u64,
 }
 
 impl Pace {
     pub fn is_large_graph(self) -> bool {
         self.graph_edges >= LARGE_GRAPH_EDGES
+    }
+
+    /// What work on this level costs, as a share of the same work on the graph.
+    pub fn level_cost(self) -> f64 {
+        self.level_edges as f64 / self.graph_edges as f64
+    }
+
+    /// A gain that is not worth another sweep of this level.
+    pub fn trifle(self) -> f64 {
+        GAIN_MIN * self.level_cost()
     }
 
     fn turns(self, share: &Share) -> usize {
@@ -182,7 +192,7 @@ impl Mover {
         drop(awake);
         let Sweeps { gain, links, .. } = self.end_sweep(crew, share)?;
         let cost = if pace.is_large_graph() { links as f64 / (2 * pace.graph_edges) as f64 } else { 0.0 };
-        Ok(gain < (GAIN_MIN * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
+        Ok(gain < (pace.trifle() * visited_share).max(SWEEP_YIELD_MIN * cost) || self.all.count >= SWEEPS_MAX)
     }
 
     fn is_first_of_large_graph(&self) -> bool {
@@ -225,6 +235,9 @@ impl Mover {
             let near_tie = if self.start == Start::LargeGraph { NEAR_TIE } else { 0.0 };
             let Some(choice) = choose(share.scale, degree, &self.tally, near_tie, |it| block.total(it))
             else {
+                return VisitState::Waiting;
+            };
+            let Some(choice) = choice.or_alone(share.scale, visit.vertex, |it| block.total(it)) else {
                 return VisitState::Waiting;
             };
             (to, gain, inside) = (choice.community, choice.gain, choice.weight);

@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::dealing::Packing;
 use super::ladder::Ladder;
 use super::level::{Audited, Fetch, Level, Role};
-use super::moving::{GAIN_MIN, Mover, Pace, Start};
+use super::moving::{Mover, Pace, Start};
 use super::owners::{Owners, Shape};
 use super::share::Scale;
 use super::splitting::Split;
@@ -21,6 +21,7 @@ use crate::crew::Crew;
 const ROUNDING: f64 = 1e-10;
 /// Edges between unrelated communities stay on every level, and each level costs by its edges. So in a large graph, one that
 /// has gained less than this share of the modularity, times its share of the graph's edges, is Louvain's last.
+/// In a smaller graph, the last is one on which nothing has merged.
 const LEVEL_YIELD_MIN: f64 = 0.03;
 /// The move of a lighter vertex changes another's score by less than this share of its degree.
 const HEAVY_PULL_MIN: f64 = 1e-4;
@@ -110,6 +111,7 @@ impl Step<'_, '_> {
             caution: self.state.caution,
             is_repeatable: self.is_repeatable,
             graph_edges: self.state.graph.edges,
+            level_edges: self.state.levels[self.depth()].edges,
         }
     }
 
@@ -202,7 +204,9 @@ impl Step<'_, '_> {
         (self.tell)(self.crew, self.state, News::Milestone(text))?;
         if !is_inherited {
             // What lost workers had gained is not known.
-            return Ok(Stage::Contract { gain: all.gain + if self.is_resumed { GAIN_MIN } else { 0.0 } });
+            return Ok(Stage::Contract {
+                gain: all.gain + if self.is_resumed { pace.trifle() } else { 0.0 },
+            });
         }
         // On level 0 the next stage does that.
         if depth > 0 {
@@ -217,21 +221,20 @@ impl Step<'_, '_> {
         // Workers that move at once each reckon on the others standing still. Two vertices may only swap labels, and
         // many may join a community that had room for one.
         let may_have_collided = gain > 0.0 && pace.may_collide(self.memory.ladder.top());
-        let is_worthwhile = gain >= GAIN_MIN;
-        let cost = outline.edges as f64 / self.state.graph.edges as f64;
+        let is_worthwhile = gain >= pace.trifle();
         let due = if self.depth() == 0 || !pace.is_large_graph() {
             0.0
         } else {
-            LEVEL_YIELD_MIN * cost * self.state.summary.modularity
+            LEVEL_YIELD_MIN * pace.level_cost() * self.state.summary.modularity
         };
-        if self.method == Method::Louvain && gain < due.max(GAIN_MIN) {
+        if self.method == Method::Louvain && gain < due {
             let modularity = self.measure(&level)?;
             if may_have_collided && modularity < outline.modularity - ROUNDING {
                 return Ok(self.undo(is_worthwhile));
             }
             self.state.summary.modularity = modularity;
             // Lost workers may have gained more.
-            if modularity - outline.modularity < due.max(GAIN_MIN) {
+            if modularity - outline.modularity < due {
                 return Ok(self.turn_back());
             }
         }
@@ -253,7 +256,7 @@ impl Step<'_, '_> {
         let [inside, edges] = self.crew.reduce(own, |one, other| [one[0] + other[0], one[1] + other[1]])?;
         let modularity = share.scale.reward(inside as f64) - communities.penalty;
         // Leiden's levels begin nearly settled, and to take turns on each that loses a trifle would be slow.
-        let slack = if is_worthwhile { ROUNDING } else { GAIN_MIN };
+        let slack = if is_worthwhile { ROUNDING } else { pace.trifle() };
         if may_have_collided && modularity < outline.modularity - slack {
             return Ok(self.undo(true));
         }
