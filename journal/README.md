@@ -73,6 +73,11 @@ An entry tells of the code as it was then. [docs/design.md](../docs/design.md) t
 - [known-issues-again.md](known-issues-again.md): each known issue measured again, and the waits under hiccups on one machine.
 - [simulated-weather.md](simulated-weather.md): shared machines' lateness in the simulator, and how near it comes to the real waits.
 - [review-fixes.md](review-fixes.md): ten bugs that an outside review found, their tests, and what the fixes cost.
+- [handles-rounds-and-inputs.md](handles-rounds-and-inputs.md): handles, rounds and inputs: a group is told, and does not guess.
+- [histories.md](histories.md): histories, old disks, and salvages that know nothing.
+- [keyed-tables.md](keyed-tables.md): keyed tables.
+- [titles-choose-columns.md](titles-choose-columns.md): titles and options choose a graph's columns.
+- [unnamed-restores.md](unnamed-restores.md): which checkpoint a restore with no name takes.
 - [chaos.md](chaos.md): faults on real processes, and the bugs that they found.
 - [restructuring.md](restructuring.md): new crates and the field's words, what the renaming broke, and how we know that behaviour stayed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes from 25be620 to b1e808a7 cost together.
@@ -516,7 +521,7 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 343: a stop succeeded while other nodes served under the cluster's name](bugs/bug-343-stop-beside-rivals.md)
 - [Bug 344: a cluster that had grown refused the checkpoint of its own stop](bugs/bug-344-grown-cluster-refuses-its-stop.md)
 - [Bug 345: after etcd went back to a stop with no tables, `farline start` offered no restore](bugs/bug-345-start-is-silent-after-an-empty-stop.md)
-- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
+- [Bug 346: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
 - [Bug 347: sealed members never opened a map that the store held in doubt](bugs/bug-347-map-in-doubt-never-opens.md)
 - [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
 - [Bug 349: `kept` returned parcels that had been forgotten](bugs/bug-349-forgotten-parcels-come-back.md)
@@ -534,21 +539,17 @@ One entry for each bug: how it showed, its cause, its fix and test, who found it
 - [Bug 361: after etcd is lost, a scratch table keeps `status` from offering the restore](bugs/bug-361-scratch-table-hides-the-restore.md)
 - [Bug 362: a distant reader waits for over 5 s after the sequencer's node restarts](bugs/bug-362-distant-reader-after-a-restart.md)
 - [Bug 363: a simulated cluster stayed stuck after four restores of etcd and a salvage](bugs/bug-363-stuck-after-restores-of-etcd.md)
-- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
-- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
-- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
-- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
-- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
-- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
-- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
-- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
-- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
-- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
-- [Bug 335, open: a sick machine that leads etcd stops everything](bugs/bug-335-sick-leader-of-etcd.md)
-- [Bug 346, open: nodes that another cluster has displaced in etcd take no scheduled checkpoints](bugs/bug-346-displaced-nodes-take-no-checkpoints.md)
-- [Bug 348, open: a far rack with the sequencer changes the map again and again](bugs/bug-348-far-rack-with-the-sequencer.md)
-- [Bug 357, open: two racks of two set each other aside for ever](bugs/bug-357-two-racks-take-turns.md)
-- [Bug 358, open: after a crash, one large update of wide records holds up all others](bugs/bug-358-wide-update-after-a-crash.md)
+- [Bug 364: a refused row of `update_each` was true](bugs/bug-364-refused-row-is-true.md)
+- [Bug 365: `Group.run` of an `async def` ran nothing, and closed the group](bugs/bug-365-work-that-never-runs.md)
+- [Bug 366: copies of an `Update` shared their steps](bugs/bug-366-copies-share-their-steps.md)
+- [Bug 367: `all_reduce` added arrays of different shapes](bugs/bug-367-all-reduce-mixes-shapes.md)
+- [Bug 374: a child that was forked during a first `communities` hung](bugs/bug-374-child-hangs-in-communities.md)
+- [Bug 375: a start passed over its stop's whole checkpoint](bugs/bug-375-start-passes-over-a-whole-checkpoint.md)
+- [Bug 376: the label `machine` was escaped twice](bugs/bug-376-label-is-escaped-twice.md)
+- [Bugs 377, 378 and 380: a terminal's signals and a job's options reached the nodes of a Slurm job](bugs/bug-377-signals-end-a-slurm-jobs-nodes.md)
+- [Bug 379: an older etcd never got a vote, and `farline start` said nothing](bugs/bug-379-older-etcd-never-votes.md)
+- [Bug 385: a member took differing collective calls for an ordinary change](bugs/bug-385-differing-calls-pass-for-a-change.md)
+- [Bug 390: a group's call in Python met the same pause for ever](bugs/bug-390-group-call-meets-one-pause-for-ever.md)
 - [A salvage said to mend the network, though that was well](bugs/bug-new-salvage-meets-a-new-witness.md)
 - [Two overlapping checkpoints left a marked one that lacked shards](bugs/bug-new-overlap-guts-a-checkpoint.md)
 - [Python's padding of records counted as a pause](bugs/bug-new-padding-counts-as-a-pause.md)

@@ -113,7 +113,7 @@ const FINGERPRINTS: &[&str] = &[
     "2b0a786e72e9872c",
     "38f5023eb041b960",
     "474c2d75dfcc66ee",
-    "0bea1cbf5e2ca12b",
+    "6303a9a6cee35b06",
 ];
 
 #[test]
@@ -224,6 +224,8 @@ fn layouts() -> Vec<String> {
         control::ready(writer_id),
         control::acknowledgement(writer_id),
         control::stages(writer_id),
+        control::expected_wait(writer_id),
+        forwarding::NOTED.0.into(),
         control::evicted(Incarnation(20_000)),
         crate::model::limits::BATCHES_IN_FLIGHT as u64,
     ];
