@@ -2,6 +2,7 @@
 
 import pickle
 import re
+import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from conftest import VERTEX
 
 import farline
+from farline._command import PROGRAM
 
 PAGE = Path(__file__).parents[3] / "docs/keyed-tables.md"
 
@@ -117,3 +119,31 @@ def test_it_is_renamed_and_dropped_as_a_whole(client, name):
     assert not [it for it in client.tables() if name in it.name]
     with pytest.raises(farline.NoSuchTableError):
         table.find(5)
+
+
+def test_in_a_group_it_is_changed_through_the_view_and_fenced_with_it(client, name):
+    plain = client.create_keyed_table(f"{name}-table", VERTEX, key="u8")
+    with farline.Group(client, name, inputs=(), silence_seconds=600) as group:
+        old = group.join().client.open_keyed_table(plain.name)
+        old.insert(1)
+        group.join()
+        with pytest.raises(farline.GroupChangedError):
+            old.insert(2)
+        with pytest.raises(farline.GroupChangedError):
+            old.delete(1)
+    assert plain.export()[0].tolist() == [1]
+
+
+@pytest.mark.parametrize("ending", ["csv", "parquet"])
+def test_the_command_loads_names_as_pandas_saves_them(cluster, client, name, tmp_path, ending):
+    table, path = client.create_keyed_table(name, [("age", "u1")], key="S4"), tmp_path / f"people.{ending}"
+
+    def load(names):
+        frame = pd.DataFrame({"who": names, "age": [30, 40]}).set_index("who")
+        getattr(frame, f"to_{ending}")(path)
+        command = [PROGRAM, "load", name, path, "--key-column", "who", "--cluster", cluster._native.name]
+        return subprocess.run(command, capture_output=True, text=True).stderr
+
+    assert "has 5 bytes" in load(["ann", "berta"]) and "nothing was loaded" in load(["ann", None])
+    assert table.count() == 0 and load(["zoë", "a,b"]) == ""
+    assert client.read(table, table.find(["a,b", "zoë"]))["age"].tolist() == [40, 30]

@@ -41,6 +41,10 @@ pub fn pack(kind: Type, text: &[u8], packed: &mut Vec<u8>) -> Result<()> {
     Ok(number.with_context(|| format!("key {text:?} is not a plain integer"))?.pack(kind, packed)?)
 }
 
+fn has_names(table: &KeyedTable) -> bool {
+    matches!(table.key_type(), Type::Bytes(_))
+}
+
 /// The rows of a file: a key, and then some fields.
 struct Rows {
     schema: Schema,
@@ -76,8 +80,10 @@ pub fn export(
 ) -> Result<u64> {
     let (layout, export) = (Rows::new(table, None, fields.schema()), table.begin_export(client)?);
     let (count, row_bytes) = (export.key_count(), layout.schema.record_bytes());
-    let (mut writer, bar) =
-        (format.writer(file, &layout.schema, count)?, progress::records("exporting", count));
+    let (mut writer, bar) = (
+        format.keyed_writer(file, &layout.schema, count, has_names(table))?,
+        progress::records("exporting", count),
+    );
     let sink = |ids: &[u64], keys: &[u8], records: &[u8]| {
         let mut piece = vec![0; ids.len() * row_bytes];
         let sources = keys.chunks(layout.key_bytes).zip(records.chunks(fields.row_bytes()));
@@ -116,6 +122,7 @@ pub fn load(
         chosen: layout.schema.clone(),
         is_a_choice: names.are_given(),
         ids: Ids::From(0),
+        has_names: has_names(table),
     };
     let (mut keys, mut rows) = (Vec::new(), Vec::new());
     let take = |piece: Vec<u8>| {

@@ -12,7 +12,7 @@ pub struct Target {
 impl Target {
     pub fn new(fields: Fields, is_a_choice: bool, ids: Ids) -> Target {
         let (table, chosen) = (fields.table().schema().clone(), fields.schema().clone());
-        Target { fields, wanted: Wanted { table, chosen, is_a_choice, ids } }
+        Target { fields, wanted: Wanted { table, chosen, is_a_choice, ids, has_names: false } }
     }
 
     /// The id and the fields of each row of a `piece`, which follows so many `earlier` rows.

@@ -13,6 +13,8 @@ pub struct Column {
     pub kind: Type,
     /// Where it lies in a record.
     pub range: Range<usize>,
+    /// Whether it has the keys of a keyed table, and those are names. A file may have them as text.
+    pub is_name: bool,
 }
 
 impl Column {
@@ -26,6 +28,7 @@ impl Column {
             name: name.clone(),
             kind: *kind,
             range: start + offset..start + offset + kind.bytes(),
+            is_name: false,
         };
         schema.fields().map(column).collect()
     }

@@ -5,12 +5,13 @@ use std::io::{BufReader, Write};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use csv::QuoteStyle;
 use farline::Schema;
 use farline_files::{Line, Lines, MarkEvidence, Splitter};
 
 use super::csv_dialect::Dialect;
 use super::placing::Placing;
-use super::{Column, Doubts, PIECE_BYTES, Sink, Wanted};
+use super::{Column, Doubts, PIECE_BYTES, Sink, Wanted, names};
 use crate::value;
 
 const BYTE_ORDER_MARK: &str = "\u{feff}";
@@ -110,13 +111,16 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(mut file: File, schema: &Schema) -> Result<Writer> {
-        let columns = Column::all(schema);
+    pub fn new(mut file: File, schema: &Schema, has_names: bool) -> Result<Writer> {
+        let mut columns = Column::all(schema);
+        columns[0].is_name = has_names;
         // A reader drops one such mark from the start of a file, which must not be the name's.
         if columns.first().is_some_and(|column| column.name.starts_with(BYTE_ORDER_MARK)) {
             file.write_all(BYTE_ORDER_MARK.as_bytes())?;
         }
-        write_rows(&mut file, |writer| writer.write_record(columns.iter().map(|column| &column.name)))?;
+        write_rows(&mut file, QuoteStyle::Necessary, |writer| {
+            Ok(writer.write_record(columns.iter().map(|column| &column.name))?)
+        })?;
         Ok(Writer { file, columns, record_bytes: schema.record_bytes() })
     }
 }
@@ -124,9 +128,10 @@ impl Writer {
 /// The library is kept from the file, since it would hide which error that gives.
 fn write_rows(
     file: &mut File,
-    write: impl FnOnce(&mut csv::Writer<Vec<u8>>) -> csv::Result<()>,
+    quotes: QuoteStyle,
+    write: impl FnOnce(&mut csv::Writer<Vec<u8>>) -> Result<()>,
 ) -> Result<()> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
+    let mut writer = csv::WriterBuilder::new().quote_style(quotes).from_writer(Vec::new());
     write(&mut writer)?;
     Ok(file.write_all(&writer.into_inner()?)?)
 }
@@ -134,11 +139,16 @@ fn write_rows(
 impl super::Writer for Writer {
     fn write(&mut self, records: &[u8]) -> Result<()> {
         let mut text = String::new();
-        write_rows(&mut self.file, |writer| {
+        // Only quotes keep the blanks around a name, and tell it from a missing value.
+        let quotes = if self.columns[0].is_name { QuoteStyle::NonNumeric } else { QuoteStyle::Necessary };
+        write_rows(&mut self.file, quotes, |writer| {
             for record in records.chunks(self.record_bytes) {
-                for Column { kind, range, .. } in &self.columns {
+                for Column { kind, range, is_name, .. } in &self.columns {
                     text.clear();
-                    value::write(*kind, &record[range.clone()], &mut text);
+                    match is_name {
+                        true => text += names::to_text(&record[range.clone()])?,
+                        false => value::write(*kind, &record[range.clone()], &mut text),
+                    }
                     writer.write_field(&text)?;
                 }
                 writer.write_record(None::<&str>)?;

@@ -9,7 +9,7 @@ use farline_files::{
 
 use super::index::Cell;
 use super::roles::{Claim, Roles, Title};
-use super::{Column, Ids, Wanted, is_signed, narrow};
+use super::{Column, Ids, Wanted, is_signed, names, narrow};
 use crate::value;
 
 /// A spreadsheet may have a title above its table.
@@ -227,11 +227,15 @@ impl Dialect {
                 ""
             }
         );
-        for ((position, Column { name, kind, range }), mark) in
+        for ((position, Column { name, kind, range, is_name }), mark) in
             self.roles.fields.iter().zip(&self.field_marks)
         {
-            parse_value(*kind, *mark, row.get(*position).trim_ascii(), &mut record[range.clone()])
-                .with_context(|| format!("column {name:?}"))?;
+            let cell = &mut record[range.clone()];
+            match is_name {
+                true => names::from_text(row.get(*position), row.is_quoted(*position), cell),
+                false => parse_value(*kind, *mark, row.get(*position).trim_ascii(), cell),
+            }
+            .with_context(|| format!("column {name:?}"))?;
         }
         Ok(())
     }
@@ -258,7 +262,10 @@ fn parse_value(kind: Type, mark: DecimalMark, word: &[u8], cell: &mut [u8]) -> R
 fn decimal_marks(rows: &[Row], roles: &Roles, separator: Separator) -> (Vec<DecimalMark>, DecimalMark) {
     let separator = apparent(separator, roles);
     let column = |position| rows.iter().map(move |row| row.get(position).trim_ascii());
-    let own = roles.fields.iter().map(|&(position, _)| DecimalMark::among(column(position), separator));
+    let own = roles
+        .fields
+        .iter()
+        .map(|(position, field)| DecimalMark::among(column(*position).filter(|_| !field.is_name), separator));
     let own = Vec::from_iter(own);
     match [DecimalMark::Comma, DecimalMark::Point].into_iter().find(|mark| own.contains(mark)) {
         Some(shown) => (vec![shown; own.len()], shown),

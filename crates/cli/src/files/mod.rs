@@ -4,6 +4,7 @@ mod columns;
 mod csv;
 mod csv_dialect;
 mod index;
+mod names;
 mod npy;
 mod numbering;
 mod parquet;
@@ -112,10 +113,24 @@ impl Format {
         Ok(Doubts { gap: gap.or_else(|| placing.gap().filter(|_| path.is_dir())), ..doubts })
     }
 
+    /// As [`writer`](Self::writer), for rows that begin with a key. CSV has a name as text.
+    pub fn keyed_writer(
+        self,
+        file: File,
+        schema: &Schema,
+        rows: u64,
+        has_names: bool,
+    ) -> Result<Box<dyn Writer>> {
+        match self {
+            Format::Csv => Ok(Box::new(csv::Writer::new(file, schema, has_names)?)),
+            _ => self.writer(file, schema, rows),
+        }
+    }
+
     pub fn writer(self, file: File, schema: &Schema, rows: u64) -> Result<Box<dyn Writer>> {
         Ok(match self {
             Format::Npy => Box::new(npy::Writer::new(file, schema, rows)?),
-            Format::Csv => Box::new(csv::Writer::new(file, schema)?),
+            Format::Csv => Box::new(csv::Writer::new(file, schema, false)?),
             Format::Parquet => Box::new(parquet::Writer::new(file, schema)?),
         })
     }

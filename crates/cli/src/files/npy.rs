@@ -115,7 +115,7 @@ impl Layout {
         for (offset, range) in &self.copied {
             record[range.clone()].copy_from_slice(&row[*offset..][..range.len()]);
         }
-        for (offset, found, Column { name, kind, range }) in &self.converted {
+        for (offset, found, Column { name, kind, range, .. }) in &self.converted {
             narrow(integer(*offset, *found), *kind, &mut record[range.clone()])
                 .with_context(|| format!("column {name:?}"))?;
         }
@@ -188,7 +188,7 @@ impl Writer {
     pub fn new(mut file: File, schema: &Schema, rows: u64) -> Result<Writer> {
         let padding = |bytes| (bytes > 0).then(|| field("", TypeChar::RawData, bytes));
         let (mut fields, mut end) = (Vec::new(), 0);
-        for Column { name, kind, range } in Column::all(schema) {
+        for Column { name, kind, range, .. } in Column::all(schema) {
             fields.extend(padding(range.start - end));
             fields.push(field(&name, letter(kind), range.len()));
             end = range.end;

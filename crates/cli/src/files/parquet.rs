@@ -20,7 +20,7 @@ use parquet::schema::types::{ColumnDescriptor, Type as Node};
 
 use super::index::Cell;
 use super::roles::{Claim, Origin, Roles, Title};
-use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, narrow, parquet_cells, widen};
+use super::{Column, PIECE_BYTES, Placing, Sink, Wanted, names, narrow, parquet_cells, widen};
 
 const ROW_GROUP_BYTES: usize = 32 << 20;
 
@@ -101,6 +101,7 @@ fn describe(footer: &FileMetaData, wanted: &Wanted) -> Result<(Roles, Option<Ind
     let mut roles = Roles::of(wanted, &titles)?;
     for (position, column) in &roles.fields {
         match found.get(*position) {
+            Some(found) if column.is_name && names::is_text(found) => column.kind,
             Some(found) if is_whole_decimal(found) => column.expect(Some(Type::I64), "")?,
             Some(found) => {
                 let meaning =
@@ -146,7 +147,9 @@ fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -
         for first in (0..rows).step_by(step) {
             let count = step.min(rows - first);
             piece.resize(count * row_bytes, 0);
-            for (source, (position, Column { name, kind, range })) in field_sources.iter_mut().zip(&fields) {
+            for (source, (position, Column { name, kind, range, .. })) in
+                field_sources.iter_mut().zip(&fields)
+            {
                 let mut cells = piece.chunks_mut(row_bytes).map(|record| &mut record[range.clone()]);
                 let kinds =
                     (found.get(*position).and_then(|found| kind_of(found)).unwrap_or(Type::I64), *kind);
@@ -162,6 +165,7 @@ fn read_groups(file: File, wanted: &Wanted, placing: &mut Placing, sink: Sink) -
                             _ => bail!("row {} has a null, or too many digits", first + at),
                         })
                     }
+                    Some(ColumnReader::ByteArrayColumnReader(source)) => names::fill(source, first, cells),
                     Some(ColumnReader::Int32ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::Int64ColumnReader(source)) => fill(source, kinds, first, cells),
                     Some(ColumnReader::FloatColumnReader(source)) => fill(source, kinds, first, cells),

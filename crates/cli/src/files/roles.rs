@@ -19,6 +19,8 @@ pub struct Wanted {
     /// Whether the file may have other columns too.
     pub is_a_choice: bool,
     pub ids: Ids,
+    /// Whether the first of those that are loaded is a [name](Column::is_name).
+    pub has_names: bool,
 }
 
 /// Which records the rows are.
@@ -128,7 +130,8 @@ impl Roles {
             Ids::Exported => Some(find_exported(&wanted.table, titles)?),
         };
         let asks_for_index = matches!(&wanted.ids, Ids::Column(name) if name.trim().is_empty());
-        let columns = Column::all_from(&wanted.chosen, wanted.start());
+        let mut columns = Column::all_from(&wanted.chosen, wanted.start());
+        columns[0].is_name = wanted.has_names;
         let (mut positions, mut markers) = (vec![None; columns.len()], Vec::new());
         for (position, title) in titles.iter().enumerate() {
             let gives_ids = ids == Some(position);

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use farline::{Schema, Type};
 use farline_keyed::KeyedTable;
 use farline_transport::Disorder;
 
@@ -79,4 +80,35 @@ fn a_run_leaves_its_communities_in_a_keyed_table() {
         assert!(printed.ends_with(&format!(": age={age} label={community}\n")), "{name}: {printed}");
     }
     assert_eq!(table.count(client).unwrap(), 7);
+}
+
+#[test]
+fn names_are_text_in_csv_and_come_back_as_they_were() {
+    let (sandbox, cluster) = (Sandbox::new(), common::cluster(Disorder::Mild));
+    let farline = |arguments: &str| sandbox.farline(&format!("{arguments} --cluster {}", cluster.name()));
+    let client = &mut common::connect(&cluster);
+    let schema = Schema::new().plain("score", Type::F32);
+    let [first, second] =
+        ["first", "second"].map(|name| KeyedTable::create(client, name, Type::Bytes(8), &schema).unwrap());
+
+    for (row, reason) in [("bernadette,1", "has 10 bytes"), (",1", "is missing"), ("NA,1", "is missing")] {
+        fs::write(sandbox.path("bad.csv"), format!("key,score\nann,1\n{row}\n")).unwrap();
+        fail(&mut farline("load first bad.csv"), reason);
+    }
+    fs::write(sandbox.path("names.csv"), "key;score\n zoë ;0,5\n1.5;2\n007;3\n").unwrap();
+    succeed(&mut farline("load first names.csv"));
+    let odd = ["", "NA", " a ", "a,\"b\"", "a\nb", "a\tb", "# c", "key", "1,5", "NaN", "\u{feff}a"];
+    first.insert(client, &odd, None).unwrap();
+    assert!(
+        succeed(&mut farline("export first -")).starts_with("key,score\n\"zoë\",0.5\n1.5,2.0\n007,3.0\n")
+    );
+    succeed(&mut farline("export first all.csv"));
+    succeed(&mut farline("load second all.csv"));
+    let ids = Vec::from_iter(0..14);
+    assert_eq!(second.keys(client, &ids).unwrap(), first.keys(client, &ids).unwrap());
+
+    first.insert(client, &[vec![0xFF]], None).unwrap();
+    fail(&mut farline("export first all.csv"), "is not text");
+    succeed(&mut farline("export first all.parquet"));
+    assert!(succeed(&mut farline("load second all.parquet")).contains("of which 1 have new keys"));
 }

@@ -1,0 +1,56 @@
+//! The names that are a keyed table's keys, as CSV and Parquet have them: text of any length.
+
+use anyhow::{Context, Result, ensure};
+use farline::Type;
+use farline_keyed::Key;
+use parquet::basic::{ConvertedType, Type as Physical};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::ByteArrayType;
+use parquet::schema::types::ColumnDescriptor;
+
+fn put(name: &[u8], cell: &mut [u8]) -> Result<()> {
+    let mut packed = Vec::new();
+    name.pack(Type::Bytes(cell.len() as u16), &mut packed)?;
+    cell.copy_from_slice(&packed);
+    Ok(())
+}
+
+/// Without quotes, the blanks around a field of CSV are padding.
+pub fn from_text(field: &[u8], is_quoted: bool, cell: &mut [u8]) -> Result<()> {
+    let name = if is_quoted { field } else { field.trim_ascii() };
+    ensure!(
+        is_quoted || !matches!(name, b"" | b"NA"),
+        "the key is missing; if that is a name, put it in quotes"
+    );
+    put(str::from_utf8(name).context("it is not UTF-8")?.as_bytes(), cell)
+}
+
+pub fn to_text(cell: &[u8]) -> Result<&str> {
+    let text = str::from_utf8(cell).ok().map(|text| text.trim_end_matches('\0'));
+    // A reader takes the line endings of all systems for the same.
+    text.filter(|text| !text.contains(['\0', '\r'])).with_context(|| {
+        format!(
+            "key {:?} is not text that CSV can hold; export to Parquet or NumPy",
+            String::from_utf8_lossy(cell)
+        )
+    })
+}
+
+pub fn is_text(column: &ColumnDescriptor) -> bool {
+    column.physical_type() == Physical::BYTE_ARRAY
+        && column.max_rep_level() == 0
+        && matches!(column.converted_type(), ConvertedType::UTF8 | ConvertedType::NONE)
+}
+
+pub fn fill<'a>(
+    source: &mut ColumnReaderImpl<ByteArrayType>,
+    first_row: usize,
+    cells: impl ExactSizeIterator<Item = &'a mut [u8]>,
+) -> Result<()> {
+    let mut names = Vec::new();
+    let (rows, ..) = source.read_records(cells.len(), Some(&mut Vec::new()), None, &mut names)?;
+    ensure!(rows == cells.len(), "it ends too soon");
+    ensure!(names.len() == rows, "it has nulls");
+    let mut rows = (first_row..).zip(cells.zip(&names));
+    rows.try_for_each(|(row, (cell, name))| put(name.data(), cell).with_context(|| format!("row {row}")))
+}
