@@ -12,6 +12,7 @@ use crate::model::session_outcome::{RequestOutcome, SessionOutcome};
 use crate::model::slot::Ring;
 use crate::model::stop::Stop;
 use crate::model::table::{Shape, TableEntry, TableSpec};
+use crate::model::tally::Tally;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -165,6 +166,8 @@ pub struct Cut {
     pub number: CutNumber,
     /// The writers that have new batches in it.
     pub advances: Vec<Advance>,
+    /// R4: how many of those batches each member must find in its inboxes.
+    pub posts: Tally,
     /// B6: on those of the batches that test or fetch bounded counters, in the same order. They are no events, since the
     /// configuration store may leave those out.
     pub rulings: Vec<Ruling>,
@@ -179,6 +182,7 @@ impl Cut {
             |event: &Event| if let Event::Decided(_, _, outcomes) = event { outcomes.len() } else { 0 };
         let rulings = self.rulings.iter().map(Ruling::bytes).sum::<usize>() / 6;
         self.advances.len()
+            + self.posts.bytes() / 6
             + rulings
             + self.events.iter().map(|event| 1 + outcomes(event) + event.pinned_slots().len()).sum::<usize>()
     }

@@ -21,4 +21,5 @@ pub mod slot;
 pub mod stages;
 pub mod stop;
 pub mod table;
+pub mod tally;
 pub mod update;

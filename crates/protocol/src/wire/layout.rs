@@ -92,8 +92,9 @@ pub fn outcome_offset(writer_id: WriterId, number: u64) -> u64 {
 
 /// Offsets in [`CONTROL`].
 pub mod control {
-    use super::{BatchNumber, Incarnation, LINE_BYTES, WRITERS_MAX, WriterId};
+    use super::{BatchNumber, Incarnation, LINE_BYTES, PLACES, WRITERS_MAX, WriterId};
     use crate::Time;
+    use crate::model::limits::MEMBERS_MAX;
     use crate::model::slot::Ring;
 
     /// The last cut that this node has applied.
@@ -115,8 +116,9 @@ pub mod control {
     const EVICTED: u64 = STAGES + WRITERS_MAX as u64 * LINE_BYTES;
     const EVICTED_WORDS: u64 = 1 << 14;
     const SCOPES: u64 = EVICTED + 8 * EVICTED_WORDS;
+    const RECIPIENTS: u64 = SCOPES + WRITERS_MAX as u64 * LINE_BYTES;
     /// The size of the control region.
-    pub const BYTES: u64 = SCOPES + WRITERS_MAX as u64 * LINE_BYTES;
+    pub const BYTES: u64 = RECIPIENTS + (WRITERS_MAX * PLACES * 8 * (1 + MEMBERS_MAX.div_ceil(64))) as u64;
 
     /// What the word at [`READABLE_UNTIL`] says: a moment by the sequencer's clock, or that there is no writer.
     pub fn readable_until(word: u64) -> Option<Time> {
@@ -151,6 +153,11 @@ pub mod control {
     /// On the sequencer, from a writer: the tables to which it keeps in this session, if it has promised that.
     pub fn scope(writer_id: WriterId) -> u64 {
         SCOPES + LINE_BYTES * u64::from(writer_id.0)
+    }
+
+    /// On the sequencer, from a writer: to whom a ready batch was posted. Under one map, that always takes as many `words`.
+    pub fn recipients(writer_id: WriterId, batch: BatchNumber, words: usize) -> u64 {
+        RECIPIENTS + (8 * words * (writer_id.index() * PLACES + batch.index() % PLACES)) as u64
     }
 
     /// For a writer: its last batch in a cut that this node knows to have closed, and on the sequencer

@@ -10,17 +10,21 @@ use farline_protocol::model::schema::{Schema, Type};
 use farline_protocol::model::table::TableSpec;
 use farline_protocol::model::update::{self, Change, Comparison, Outcome, Span, Step};
 use farline_protocol::node::{Effect, Node, RpcId, Settings};
-use farline_protocol::wire::layout::{CONTROL, INBOXES};
+use farline_protocol::wire::layout::{CONTROL, INBOXES, PLACE_BYTES};
 use farline_protocol::wire::message::{self, Command, Request, Response};
 use farline_verbs::outbox::{self, Action, Header};
-use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Tag};
+use farline_verbs::{Fault, Key, Memory, Outbox, Peer, Region, Tag};
 use std::net::SocketAddr;
 use std::ops::Range;
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
 
 pub const STEPS: u32 = 750;
 /// The steps for which one member is paused, so that it trails.
 const PAUSE: Range<u32> = 350..470;
 const STEP: Time = Time::from_millis(4);
+/// Most lengths in a post's heading have these bits.
+const FIELD: u64 = (1 << 24) - 1;
 const FOUNDERS: usize = 4;
 /// One more node joins later. The clients are numbered after the nodes.
 const NODES: usize = FOUNDERS + 1;
@@ -256,14 +260,28 @@ fn responses_to(asker: usize) -> Channel {
     if asker < NODES { Channel::ResponseToNode } else { Channel::ResponseToClient }
 }
 
+/// Gives a post the checksum of what it has become, or its garbage would reach no parser.
+fn sign(inboxes: &Region, cell: u64, content: u64) {
+    let [writer, batch, first, second, ..] = inboxes.read_line(cell);
+    let words = u64::from(first as u32).div_ceil(8) + (second & FIELD) + (second >> 24 & FIELD);
+    let (start, unsigned) = (content + 8 * (second >> 48), first & u64::from(u32::MAX));
+    if 8 * words <= PLACE_BYTES {
+        let content = Vec::from_iter(inboxes.settled(start, words as usize));
+        let sum = XxHash3_64::oneshot([writer, batch, unsigned, second].as_bytes())
+            ^ XxHash3_64::oneshot(content.as_bytes());
+        inboxes.store(cell + 16, unsigned | sum << 32);
+    }
+}
+
 /// Does an agent's work, in order.
 fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result<Vec<u64>, Fault> {
     let (registry, mut response) = (memory.registry(), Vec::new());
     // A post ends with its heading.
     let forwarding_words = match outbox::parse(body).flatten().filter(|verb| verb.region == INBOXES).last() {
-        Some(outbox::Verb { action: Action::Write { items, .. }, .. }) => items[4] as usize,
+        Some(outbox::Verb { action: Action::Write { items, .. }, .. }) => (items[4] & FIELD) as usize,
         _ => 0,
     };
+    let mut posted = Vec::new();
     for verb in outbox::parse(body) {
         let verb = verb?;
         let region =
@@ -298,6 +316,8 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
                                 data.split_at_mut(words.saturating_sub(forwarding_words));
                             vandal.damage(Channel::Entries, 0, entries);
                             vandal.damage(Channel::ForwardedUpdates, 0, forwarding);
+                            vandal.damage(Channel::Post, 0, &mut data);
+                            posted.push(item[0]);
                         }
                         CONTROL => vandal.damage(Channel::Control, words as u64, &mut data),
                         _ => {}
@@ -306,6 +326,9 @@ fn serve(memory: &Memory, key: Key, body: &[u64], vandal: &mut Vandal) -> Result
                 }
             }
         }
+    }
+    if let Some((&cell, rest)) = posted.split_last().filter(|_| !vandal.aims_at(Channel::Post)) {
+        sign(registry.region(INBOXES).unwrap(), cell, rest.first().copied().unwrap_or(cell + 32));
     }
     Ok(response)
 }

@@ -59,6 +59,7 @@ survives! {
     in_responses_to_a_client: ResponseToClient,
     in_inbox_entries: Entries,
     in_forwarded_updates: ForwardedUpdates,
+    in_posts_on_their_way: Post,
     in_cuts: Cut,
     in_the_control_region: Control,
     in_the_configuration_store: ConfigStore,

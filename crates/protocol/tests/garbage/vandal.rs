@@ -24,6 +24,8 @@ pub enum Channel {
     ResponseToClient,
     Entries,
     ForwardedUpdates,
+    /// Any part of a post, under the checksum that it had.
+    Post,
     Control,
     ConfigStore,
 }
@@ -46,6 +48,10 @@ impl Vandal {
 
     pub fn step(&mut self) {
         self.steps_to_wait = self.steps_to_wait.saturating_sub(1);
+    }
+
+    pub fn aims_at(&self, channel: Channel) -> bool {
+        self.target == Some(channel)
     }
 
     pub fn has_seen(&self, channel: Channel) -> bool {

@@ -237,7 +237,7 @@ fn a_node_gives_an_acknowledgement_only_when_the_next_cut_comes_and_never_to_the
         number = number.next();
         let advance = batch.map(|batch| Advance { writer_id, batch: BatchNumber(batch), outcomes_taken: 0 });
         newcomer.offer_cut(
-            Cut { number, advances: Vec::from_iter(advance), rulings: Vec::new(), events },
+            Cut { number, advances: Vec::from_iter(advance), events, ..Cut::default() },
             new.epoch,
             CLUSTER,
         );

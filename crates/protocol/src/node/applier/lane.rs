@@ -83,7 +83,7 @@ impl Lane {
             if work.role.duty(record.shard).logs && record.has_edits() {
                 let (Store { shape, pinned, .. }, bytes) =
                     (&work.stores[usize::from(record.store)], &mut self.logged[record.shard.index()]);
-                let push_runs = |runs: &mut _| self.plan.push_runs(record, runs);
+                let push_runs = |runs: &mut _| self.plan.push_runs(work.gathered.bytes(), record, runs);
                 log::push_entry(bytes, work.cut, (shape.table, record.offset), *pinned, push_runs);
                 if bytes.len() >= CHUNK_BYTES {
                     self.full.push((record.shard, std::mem::take(bytes)));
@@ -118,7 +118,7 @@ fn apply(work: &CutWork, plan: &Plan, record: &Planned, history: &mut History, s
     let _held_until_written =
         work.handover.and_then(|handover| handover.offer(shape.table, record.offset, slot));
     history.save((store, record.offset), slot, duty.is_read, *pinned, work.cut);
-    plan.edit(record, slot);
+    plan.edit(work.gathered.bytes(), record, slot);
     slot::set_stamp(slot, work.cut.0);
     // The line with the lock word goes last, so that the next holder finds the whole record.
     region.write_around(record.offset, slot.as_chunks().0, LOCK_WORD, next_lock);

@@ -1,10 +1,11 @@
 //! The applier: it writes the cuts into the serving replicas, and sets aside what the log needs of them.
 //!
 //! It applies each cut in the order (writer, batch, position), the same on every node, so replicas
-//! stay identical. `plan` gathers the cut's entries by record, so that each slot is written once (R3),
-//! `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the log
-//! into the followers. `latest` holds the latest cut.
+//! stay identical. The cut's entries are `gathered` from the inboxes, and `plan` sorts them by record, so that each slot is
+//! written once (R3). `lane` writes them, and `history` keeps the versions that it replaces. The same lanes `replay` the
+//! log into the followers. `latest` holds the latest cut.
 
+mod gathered;
 mod history;
 mod lane;
 mod latest;
@@ -12,20 +13,22 @@ mod plan;
 mod replay;
 
 use crate::map::Base;
-use crate::model::ids::{BatchNumber, CutNumber, ShardId};
+use crate::model::ids::{CutNumber, ShardId};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
 use crate::model::rescued::SlotId;
 use crate::model::slot::Ring;
 use crate::node::context::{Role, Settings, Shared, ThreadPool};
 use crate::node::store::{Store, Tables};
-use crate::wire::inbox::{Posted, Session};
+use crate::timing::RETRY_INTERVAL;
+use crate::wire::inbox::Posted;
 use crate::wire::layout::{self, CONTROL, INBOXES, control};
 use crate::wire::log::{Chunk, Entry};
 use farline_verbs::{LINE_BYTES, LINE_WORDS, Memory, Region};
+use gathered::Gathered;
 use history::History;
 use lane::Lane;
 use latest::Latest;
-use plan::{Batch, CutWork, Plan, lane_of};
+use plan::{CutWork, Plan, lane_of};
 use std::io;
 use std::sync::Arc;
 
@@ -40,6 +43,8 @@ const SHARED_REPLAY_FROM_BYTES: usize = 64 << 10;
 enum Preparation {
     JustStored,
     Unplanned,
+    /// R4: a post is missing, torn or overwritten, so nothing of the cut may be applied.
+    LacksPosts,
     Planned,
 }
 
@@ -57,25 +62,15 @@ pub struct Applier {
     step_records: usize,
     pub latest: Latest,
     preparation: Preparation,
-    /// Those of its batches that concern this node.
-    batches: Vec<Batch>,
+    gathered: Gathered,
     /// R10: a cut that is applied after the seal grants no key.
     pub grants_keys: bool,
-}
-
-/// The next cut's batches, in order.
-fn batches(metadata: &Metadata, advances: &[Advance]) -> impl Iterator<Item = (Session, BatchNumber)> {
-    advances.iter().flat_map(move |advance| {
-        let (incarnation, session_outcome) = &metadata.sessions[&advance.writer_id];
-        let writer = Session { writer_id: advance.writer_id, incarnation: *incarnation };
-        (session_outcome.last_batch.0 + 1..=advance.batch.0).map(move |number| (writer, BatchNumber(number)))
-    })
 }
 
 impl Applier {
     /// An applier that has applied nothing.
     pub fn new(memory: &Memory, settings: &Settings, cluster: u64) -> io::Result<Applier> {
-        let control = Arc::new(Region::new(control::BYTES)?);
+        let control = Arc::new(Region::sparse(control::BYTES)?);
         let inboxes = Arc::new(Region::sparse(layout::inboxes_bytes(settings.large_inboxes))?);
         memory.register_with_doorbell(CONTROL, Arc::clone(&control));
         memory.register(INBOXES, Arc::clone(&inboxes));
@@ -96,7 +91,7 @@ impl Applier {
             memory: memory.clone(),
             latest: Latest::default(),
             preparation: Preparation::Unplanned,
-            batches: Vec::new(),
+            gathered: Gathered::default(),
             grants_keys: false,
         })
     }
@@ -148,22 +143,25 @@ impl Applier {
             // What this node has to say about the cut goes out first.
             Preparation::JustStored => (self.preparation, shared.wake) = (Preparation::Unplanned, shared.now),
             Preparation::Unplanned => self.step_lanes(role, &cut, 0),
-            Preparation::Planned => {}
+            Preparation::LacksPosts | Preparation::Planned => {}
         }
         self.latest.unapplied = Some(cut);
     }
 
-    fn find_batches(&mut self, cut: &Cut) {
-        self.batches.clear();
-        let mut rulings = cut.rulings.iter().peekable();
-        for (writer, batch) in batches(&self.metadata, &cut.advances) {
-            let ruling = rulings.next_if(|it| (it.writer_id, it.batch) == (writer.writer_id, batch));
-            if let Some(posted) = Posted::find(&self.inboxes, writer, batch) {
-                let refusals = ruling.map(|it| it.refusals.clone()).unwrap_or_default();
-                self.batches.push(Batch { writer: writer.incarnation, posted, refusals });
-            }
+    fn gather(&mut self, role: &Role, cut: &Cut) {
+        if self.gathered.take(&self.inboxes, &self.metadata, cut, role.me) {
+            self.lanes.iter_mut().for_each(|lane| lane.done = None);
+            self.preparation = Preparation::Planned;
+        } else if std::mem::replace(&mut self.preparation, Preparation::LacksPosts) != Preparation::LacksPosts
+        {
+            let (whole, posted) = (self.gathered.batches.len(), cut.posts.of(role.me));
+            tracing::error!(cut = %cut.number, whole, posted, "not applying a cut, since a post is missing or damaged");
         }
-        self.lanes.iter_mut().for_each(|lane| lane.done = None);
+    }
+
+    /// Whether the last step has found that the cut cannot be begun.
+    pub fn lacks_posts(&self) -> bool {
+        self.preparation == Preparation::LacksPosts
     }
 
     pub fn is_applying(&self) -> bool {
@@ -178,9 +176,11 @@ impl Applier {
         assert_eq!(cut.number, self.metadata.cut.next(), "cuts are applied in order, and none is skipped");
         self.step_lanes(role, &cut, self.step_records);
         self.lanes.iter_mut().for_each(|lane| lane.history.prefault_ahead(shared));
-        if !self.lanes.iter().all(Lane::is_finished) {
+        if self.lacks_posts() || !self.lanes.iter().all(Lane::is_finished) {
             self.latest.unapplied = Some(cut);
-            shared.wake = shared.now;
+            // A post rings no bell when it lands.
+            shared.wake =
+                if self.lacks_posts() { shared.wake.min(shared.now + RETRY_INTERVAL) } else { shared.now };
             return Ok(false);
         }
         for Lane { plan, .. } in &self.lanes {
@@ -189,7 +189,7 @@ impl Applier {
         }
         // No writer uses one of these places again before this cut has closed.
         let writers = self.metadata.sessions.len();
-        self.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
+        self.gathered.batches.iter().for_each(|batch| batch.posted.discard_excess(&self.inboxes, writers));
         self.metadata.take_batches(&cut);
         for event in &cut.events {
             self.change_keys(role, event);
@@ -278,14 +278,15 @@ impl Applier {
 
     /// Has each lane plan the cut, unless it has done so, and apply so many of its records.
     fn step_lanes(&mut self, role: &Role, cut: &Cut, step_records: usize) {
-        if std::mem::replace(&mut self.preparation, Preparation::Planned) != Preparation::Planned {
-            self.find_batches(cut);
+        if self.preparation != Preparation::Planned {
+            self.gather(role, cut);
         }
-        let (batches, inboxes, stores) = (&self.batches, &self.inboxes, &self.tables.stores);
-        let handover = self.tables.handover();
-        let work = &CutWork { role, cut: cut.number, batches, inboxes, stores, handover, step_records };
-        let is_large =
-            batches.iter().map(|batch| batch.posted.entry_bytes).sum::<usize>() >= SHARED_FROM_BYTES;
+        if self.lacks_posts() {
+            return;
+        }
+        let (gathered, stores, handover) = (&self.gathered, &self.tables.stores, self.tables.handover());
+        let work = &CutWork { role, cut: cut.number, gathered, stores, handover, step_records };
+        let is_large = gathered.bytes().len() >= SHARED_FROM_BYTES;
         let lanes = self.lanes.iter_mut().filter(|lane| !lane.is_finished());
         match self.thread_pool.as_ref().filter(|_| is_large) {
             Some(thread_pool) => {
@@ -332,9 +333,14 @@ impl Applier {
         }
     }
 
-    /// Forgets an epoch whose last cut has been applied. A stored cut beyond that one is lost.
+    /// Forgets an epoch whose last cut has been applied, unless that lacks a post. A stored cut beyond that one is lost.
     pub fn end_epoch(&mut self) {
-        assert!(!self.is_applying(), "a cut that is being applied is finished before its epoch ends");
+        let is_applying = self.is_applying();
+        if let Some(cut) = self.latest.unapplied.take_if(|_| is_applying) {
+            assert!(self.lacks_posts(), "a cut that has been begun is finished before its epoch ends");
+            tracing::error!(cut = %cut.number, "this node's replicas fall behind, since a post is missing or damaged");
+            self.metadata.take(&cut);
+        }
         self.inboxes.discard(0..self.inboxes.bytes());
         if let Some(lost) = std::mem::take(&mut self.latest).unapplied {
             tracing::info!(cut = %lost.number, "dropping a stored cut that did not become the last of its epoch");

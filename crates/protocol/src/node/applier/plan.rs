@@ -1,5 +1,6 @@
-//! Gathers one lane's part of a cut from the inboxes, record by record.
+//! Sorts one lane's part of a cut's entries by record.
 
+use super::gathered::{Batch, Gathered, KEPT_WORDS};
 use crate::index::Index;
 use crate::model::bounded::Refusals;
 use crate::model::ids::{CutNumber, Incarnation, ShardId, TableId};
@@ -8,15 +9,11 @@ use crate::node::context::Role;
 use crate::node::scan::Handover;
 use crate::node::store::{Store, find_store};
 use crate::wire::edits::{self, Edit, Pattern};
-use crate::wire::inbox::{self, Entry, Group, Posted};
-use farline_verbs::Region;
+use crate::wire::inbox::{self, Entry, Group};
 use farline_verbs::rules::Rule;
 use std::ops::Range;
-use zerocopy::IntoBytes;
 
 const END: u32 = u32::MAX;
-/// A plan with room for more entries than this gives it back, once cuts have become much smaller.
-const KEPT_WORDS: usize = 1 << 20;
 
 /// Which of so many lanes a slot belongs to.
 #[inline]
@@ -24,21 +21,11 @@ pub fn lane_of(offset: u64, lanes: u64) -> u64 {
     ((offset.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32) * lanes) >> 32
 }
 
-/// A batch that concerns this node.
-#[derive(Debug)]
-pub struct Batch {
-    pub writer: Incarnation,
-    pub posted: Posted,
-    pub refusals: Refusals,
-}
-
 /// What all lanes need to know of the cut that is being applied.
 pub struct CutWork<'a> {
     pub role: &'a Role,
     pub cut: CutNumber,
-    /// The batches that concern this node, in order.
-    pub batches: &'a [Batch],
-    pub inboxes: &'a Region,
+    pub gathered: &'a Gathered,
     pub stores: &'a [Store],
     pub handover: Option<&'a Handover>,
     pub step_records: usize,
@@ -66,7 +53,7 @@ impl Planned {
 /// One batch's edits of one record.
 #[derive(Debug)]
 struct Run {
-    /// Where its operands begin among the plan's bytes.
+    /// Where its operands begin among the gathered bytes.
     operands: usize,
     pattern: u32,
     next: u32,
@@ -76,7 +63,7 @@ struct Run {
 #[derive(Debug)]
 struct Checked {
     store: u16,
-    /// Where it first came among the plan's bytes, and where it is among the plan's edits.
+    /// Where it first came among the gathered bytes, and where it is among the plan's edits.
     bytes: Range<usize>,
     edits: Range<usize>,
 }
@@ -85,8 +72,8 @@ struct Checked {
 pub struct Plan {
     /// Which lane it is for, and of how many.
     lane: (u64, u64),
-    /// A copy of the entries.
-    words: Vec<u64>,
+    /// The most bytes of entries that it has had to make room for.
+    most_bytes: usize,
     /// Room for those of one group that belong to this lane.
     mine: Vec<Entry>,
     index: Index,
@@ -136,18 +123,17 @@ impl Plan {
         runs.map(|run| (&self.patterns[run.pattern as usize], run.operands))
     }
 
-    /// Carries out the record's edits on a copy of its slot.
+    /// Carries out the record's edits on a copy of its slot. `bytes` are those that were gathered.
     #[inline(always)]
-    pub fn edit(&self, record: &Planned, slot: &mut [u64]) {
+    pub fn edit(&self, bytes: &[u8], record: &Planned, slot: &mut [u64]) {
         for (pattern, operands) in self.runs(record) {
             let edits = self.edits[pattern.edits.clone()].iter().copied();
-            edits::apply(edits, self.words.as_bytes(), operands, slot);
+            edits::apply(edits, bytes, operands, slot);
         }
     }
 
     /// Appends the record's edits, as the log holds them.
-    pub fn push_runs(&self, record: &Planned, runs: &mut Vec<u8>) {
-        let bytes = self.words.as_bytes();
+    pub fn push_runs(&self, bytes: &[u8], record: &Planned, runs: &mut Vec<u8>) {
         for (pattern, operands) in self.runs(record) {
             Pattern::at(bytes, &pattern.bytes).push_run(runs, &bytes[operands..]);
         }
@@ -167,17 +153,15 @@ impl Plan {
 
     pub fn make(&mut self, work: &CutWork) {
         self.clear();
-        if self.words.capacity() > KEPT_WORDS.max(8 * self.words.len()) {
+        let bytes = work.gathered.bytes();
+        if self.most_bytes > 8 * KEPT_WORDS.max(bytes.len()) {
             *self = Plan { lane: self.lane, earlier_runs: self.earlier_runs, ..Plan::default() };
         }
         self.tables.extend(work.stores.iter().map(|store| store.shape.table));
-        let (mut words, mut mine) = (std::mem::take(&mut self.words), std::mem::take(&mut self.mine));
-        words.clear();
-        let (lane, lanes) = self.lane;
-        for &Batch { writer, posted, ref refusals } in work.batches {
-            let range = posted.copy_entries(work.inboxes, &mut words);
-            let bytes = words.as_bytes();
-            for group in inbox::groups(bytes, range) {
+        self.most_bytes = self.most_bytes.max(bytes.len());
+        let (mut mine, (lane, lanes)) = (std::mem::take(&mut self.mine), self.lane);
+        for &Batch { writer, ref entries, ref refusals, .. } in &work.gathered.batches {
+            for group in inbox::groups(bytes, entries.clone()) {
                 let (entries, mut count) = (group.entries(bytes), 0);
                 mine.resize(mine.len().max(entries.len()), Entry::default());
                 for entry in entries {
@@ -190,7 +174,7 @@ impl Plan {
                 }
             }
         }
-        (self.words, self.mine) = (words, mine);
+        self.mine = mine;
         // Only a broken client does this, and it must not bring a node down. Nor can the batch be left out, since
         // the nodes that have its other parts know nothing of this one.
         if let Some(writer) = self.stray_writer.take() {

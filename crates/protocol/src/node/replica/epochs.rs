@@ -23,12 +23,14 @@ use std::sync::Arc;
 impl Membership {
     fn finish_cuts(&mut self, shared: &mut Shared) -> io::Result<()> {
         while self.applier.is_applying() {
-            self.step(shared)?;
+            if !self.step(shared)? && self.applier.lacks_posts() {
+                break;
+            }
         }
         Ok(())
     }
 
-    /// Applies and logs the last cut of its epoch from its inboxes (C5), and returns the last cut that it has had.
+    /// Applies and logs the last cut of its epoch from its inboxes (C5), and returns the last cut that its replicas have had.
     fn end_epoch(&mut self, shared: &mut Shared, ending: Option<&Ending>) -> io::Result<CutNumber> {
         let mut without_events = None;
         if let Some(Ending { last: Some(cut), is_abridged, .. }) = ending.filter(|_| self.role.is_active) {
@@ -45,9 +47,10 @@ impl Membership {
             self.applier.commit(cut.number);
             self.finish_cuts(shared)?;
         }
+        // R4: without a post, its replicas stay where they are. They then need the log, or to be copied again.
+        let applied = self.applier.metadata.cut;
         self.applier.end_epoch();
         self.images.release_all();
-        let applied = self.applier.metadata.cut;
         // It would be wrong to pass that off as the metadata after the last cut.
         if let Some(before) = without_events {
             self.applier.metadata = before;

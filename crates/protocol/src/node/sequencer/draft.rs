@@ -1,8 +1,9 @@
 //! A cut while it is being put together, with the metadata and the combiner that change as it grows.
 
 use crate::model::bounded::Ruling;
-use crate::model::ids::CutNumber;
+use crate::model::ids::{CutNumber, MemberIndex};
 use crate::model::metadata::{Advance, Cut, Event, Metadata};
+use crate::model::tally::Tallying;
 use crate::node::arbiter::Arbiter;
 use crate::node::combiner::Combiner;
 use crate::node::context::Role;
@@ -10,6 +11,11 @@ use crate::node::context::Role;
 #[derive(Debug)]
 pub struct Draft<'a> {
     pub cut: Cut,
+    /// The recipients of its batches.
+    pub posts: Tallying,
+    /// How many members the map has, and which of them this node is.
+    pub members: usize,
+    pub me: MemberIndex,
     /// With all that is in the cut so far, but for its number.
     pub metadata: &'a mut Metadata,
     pub combiner: &'a mut Combiner,
@@ -31,7 +37,21 @@ impl<'a> Draft<'a> {
         // With fewer than three witnesses the last cut is only repeated, which shows that this epoch still stands.
         let number = if role.map.makes_cuts() { metadata.cut.next() } else { metadata.cut };
         let cut = Cut { number, ..Cut::default() };
-        Draft { cut, metadata, combiner, arbiter, is_first, has_edits: false }
+        Draft {
+            cut,
+            posts: Tallying::default(),
+            members: role.map.members.len(),
+            me: role.me,
+            metadata,
+            combiner,
+            arbiter,
+            is_first,
+            has_edits: false,
+        }
+    }
+
+    pub fn finish(self) -> Cut {
+        Cut { posts: self.posts.finish(), ..self.cut }
     }
 
     pub fn advance(&mut self, advance: Advance) {

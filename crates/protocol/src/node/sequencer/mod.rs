@@ -218,7 +218,7 @@ impl Sequencer {
         draft.note_if_unchanged(role, last_change);
         let owed = self.commands.carry_out_waiting(shared, role, &mut draft, &mut self.sessions);
         self.sessions.end_draft(shared.now, &mut draft);
-        let cut = draft.cut;
+        let cut = draft.finish();
         // The log of earlier epochs can go only when a cut has settled in this one.
         let has_work = is_first || !(cut.advances.is_empty() && cut.events.is_empty() && owed.is_empty());
         let idle_until = self.sessions.last_closed_at() + IDLE_CUT_INTERVAL;

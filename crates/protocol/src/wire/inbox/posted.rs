@@ -1,15 +1,16 @@
 //! Finds a batch in a node's inbox.
 
 use super::entries::{Entry, Group, groups};
+use super::heading::{HEADING_BYTES, HEADING_WORDS, Heading};
 use crate::model::bounded::{BOUNDED_STEPS_MAX, RULING_BYTES_MAX, Ruling};
 use crate::model::ids::{BatchNumber, Incarnation, WriterId};
 use crate::model::update::STEPS_MAX;
 use crate::wire::layout::{self, CELL_BYTES, INBOXES, LARGE_PLACE_BYTES, LARGE_PLACES, PLACE_BYTES, PLACES};
+use farline_verbs::rules::Rule;
 use farline_verbs::{LINE_BYTES, Region, WorkRequest};
+use std::ops::Range;
 use zerocopy::IntoBytes;
 
-const HEADING_WORDS: usize = 4;
-pub(super) const HEADING_BYTES: usize = 8 * HEADING_WORDS;
 /// An entry with no edits, in a group of its own.
 const ENTRY_BYTES_MAX: usize = 14;
 /// Between batches, the inboxes keep about this much in their places, and as much in the large ones. Touching a page
@@ -43,48 +44,47 @@ pub struct Session {
 #[derive(Clone, Copy, Debug)]
 pub struct Posted {
     entries_offset: u64,
-    pub entry_bytes: usize,
-    forwarding_words: usize,
-    petition_words: usize,
-    ruling_words: usize,
+    heading: Heading,
     is_large: bool,
 }
 
 impl Posted {
-    /// The batch, unless it does not concern this node. By R4, a batch that is in a cut is whole.
+    /// The batch's post, if its heading is here. That does not show that the rest is.
     pub fn find(inboxes: &Region, writer: Session, batch: BatchNumber) -> Option<Posted> {
         let cell = layout::cell_offset(writer.writer_id, batch);
         let [incarnation, number, first, second, ..] = inboxes.read_line(cell);
-        let [(entry_bytes, ruling_words), (forwarding_words, petition_words)] =
-            [first, second].map(|halves| (halves & u64::from(u32::MAX), halves >> 32));
-        let words =
-            HEADING_WORDS as u64 + ruling_words + entry_bytes.div_ceil(8) + forwarding_words + petition_words;
+        let heading = Heading::from_words([incarnation, number, first, second]);
+        let ruling_words = heading.ruling_words as u64;
+        let words = (HEADING_WORDS + heading.content_words()) as u64 + ruling_words;
         let is_large = words > PLACE_BYTES / 8;
         let place = if is_large { layout::large_batch_offset } else { layout::batch_offset };
         let offset = if fits_in_cell(words, ruling_words) { cell } else { place(writer.writer_id, batch) };
-        let is_found = [incarnation, number] == [writer.incarnation.0, batch.0];
+        let is_found = (heading.writer, heading.batch) == (writer.incarnation, batch);
         (is_found && words <= LARGE_PLACE_BYTES / 8).then_some(Posted {
             entries_offset: offset + HEADING_BYTES as u64 + 8 * ruling_words,
-            entry_bytes: entry_bytes as usize,
-            forwarding_words: forwarding_words as usize,
-            petition_words: petition_words as usize,
-            ruling_words: ruling_words as usize,
+            heading,
             is_large,
         })
     }
 
-    /// Appends the entries to `words`, and returns where they are among its bytes.
-    pub fn copy_entries(self, inboxes: &Region, words: &mut Vec<u64>) -> std::ops::Range<usize> {
-        let start = words.len();
-        words.extend(inboxes.settled(self.entries_offset, self.entry_bytes.div_ceil(8)));
-        8 * start..8 * start + self.entry_bytes
+    /// Appends the entries to `words`, and returns where they are among its bytes, unless the post is torn or overwritten.
+    pub fn copy_if_whole(self, inboxes: &Region, words: &mut Vec<u64>) -> Option<Range<usize>> {
+        let (start, heading) = (words.len(), self.heading);
+        words.extend(inboxes.settled(self.entries_offset, heading.content_words()));
+        let is_whole = heading.signed(words[start..].as_bytes()) == heading || !Rule::R4.holds();
+        words.truncate(start + if is_whole { heading.entry_bytes.div_ceil(8) } else { 0 });
+        is_whole.then_some(8 * start..8 * start + heading.entry_bytes)
+    }
+
+    pub fn is_whole(self, inboxes: &Region) -> bool {
+        self.copy_if_whole(inboxes, &mut Vec::new()).is_some()
     }
 
     /// Shows `visit` each entry that has edits, with its group and the bytes that both are among.
     pub fn for_each_change(self, inboxes: &Region, mut visit: impl FnMut(&[u8], &Group, Entry)) {
-        let mut words = Vec::new();
-        let range = self.copy_entries(inboxes, &mut words);
-        let bytes = words.as_bytes();
+        let words =
+            Vec::from_iter(inboxes.settled(self.entries_offset, self.heading.entry_bytes.div_ceil(8)));
+        let (bytes, range) = (words.as_bytes(), 0..self.heading.entry_bytes);
         for group in groups(bytes, range).filter(Group::has_edits) {
             group.entries(bytes).for_each(|entry| visit(bytes, &group, entry));
         }
@@ -95,33 +95,34 @@ impl Posted {
         let (places, place_bytes) =
             if self.is_large { (LARGE_PLACES, LARGE_PLACE_BYTES) } else { (PLACES, PLACE_BYTES) };
         let kept_bytes = (KEPT_BYTES / (places * writers.max(1)) as u64).max(KEPT_OF_A_PLACE_BYTES_MIN);
-        if (self.entry_bytes + 8 * (self.forwarding_words + self.petition_words)) as u64 > kept_bytes {
-            let start = self.entries_offset - (HEADING_BYTES + 8 * self.ruling_words) as u64;
+        if 8 * self.heading.content_words() as u64 > kept_bytes {
+            let start = self.entries_offset - (HEADING_BYTES + 8 * self.heading.ruling_words) as u64;
             inboxes.discard(start + kept_bytes.next_multiple_of(LINE_BYTES)..start + place_bytes);
         }
     }
 
     pub fn forwarding(self, inboxes: &Region) -> Vec<u64> {
-        inboxes.settled(self.entries_end(), self.forwarding_words).collect()
+        inboxes.settled(self.entries_end(), self.heading.forwarding_words).collect()
     }
 
     pub fn has_petition(self) -> bool {
-        self.petition_words > 0
+        self.heading.petition_words > 0
     }
 
     pub fn petition(self, inboxes: &Region) -> Vec<u64> {
-        inboxes.settled(self.entries_end() + 8 * self.forwarding_words as u64, self.petition_words).collect()
+        let Heading { forwarding_words, petition_words, .. } = self.heading;
+        inboxes.settled(self.entries_end() + 8 * forwarding_words as u64, petition_words).collect()
     }
 
     fn entries_end(self) -> u64 {
-        self.entries_offset + self.entry_bytes.next_multiple_of(8) as u64
+        self.entries_offset + self.heading.entry_bytes.next_multiple_of(8) as u64
     }
 
     /// Leaves a ruling in its batch's place, if the writer has made room for it on this node.
     pub fn leave_ruling(inboxes: &Region, incarnation: Incarnation, ruling: &Ruling) {
         let Ruling { writer_id, batch, .. } = *ruling;
         let posted = Posted::find(inboxes, Session { writer_id, incarnation }, batch);
-        let Some(room) = posted.and_then(|posted| posted.ruling_words.checked_sub(1)) else { return };
+        let Some(room) = posted.and_then(|posted| posted.heading.ruling_words.checked_sub(1)) else { return };
         let mut words = vec![0_u64; room.min(RULING_BYTES_MAX / 8)];
         if let Ok(length) = postcard::to_slice(ruling, words.as_mut_bytes()).map(|it| it.len().div_ceil(8)) {
             let offset = layout::batch_offset(writer_id, batch) + HEADING_BYTES as u64;

@@ -3,7 +3,9 @@
 use super::changes::Changes;
 use super::entries::GroupHeading;
 use super::grouping::Grouping;
-use super::posted::{HEADING_BYTES, fits_in_cell};
+use super::heading::{HEADING_BYTES, Heading};
+use super::posted::fits_in_cell;
+use super::recipients::Recipients;
 use crate::map::{Map, Placement};
 use crate::model::ids::{BatchNumber, Incarnation, MemberIndex, WriterId};
 use crate::wire::layout::{self, CONTROL, INBOXES, LARGE_PLACE_BYTES, PLACE_BYTES};
@@ -29,6 +31,7 @@ pub struct Enclosures<'a> {
 #[derive(Debug, Default)]
 pub struct Posts {
     by_member: Vec<Vec<u8>>,
+    pub recipients: Recipients,
     /// By member: whether it is a spare of any shard.
     are_spares: Vec<bool>,
     grouping: Grouping,
@@ -67,19 +70,25 @@ impl Posts {
                 if member == sequencer { enclosures } else { Enclosures::default() };
             let ruling_words =
                 if member == sequencer || Some(member) == also_told { ruling_words } else { 0 };
-            let entry_bytes = bytes.len() - HEADING_BYTES - 8 * ruling_words;
-            let halves = |low: usize, high: usize| (low | high << 32) as u64;
-            let heading = [
-                writer.0,
-                batch.0,
-                halves(entry_bytes, ruling_words),
-                halves(forwarding.len(), petition.len()),
-            ];
-            bytes[..HEADING_BYTES].copy_from_slice(heading.as_bytes());
+            let content_start = HEADING_BYTES + 8 * ruling_words;
+            let heading = Heading {
+                writer,
+                batch,
+                ruling_words,
+                entry_bytes: bytes.len() - content_start,
+                forwarding_words: forwarding.len(),
+                petition_words: petition.len(),
+                checksum: 0,
+            };
             bytes.resize(bytes.len().next_multiple_of(8), 0);
             bytes.extend_from_slice(forwarding.as_bytes());
             bytes.extend_from_slice(petition.as_bytes());
+            if bytes.len() > HEADING_BYTES {
+                let heading = heading.signed(&bytes[content_start..]);
+                bytes[..HEADING_BYTES].copy_from_slice(heading.to_words().as_bytes());
+            }
         }
+        self.recipients = Recipients::new(map.members.len(), writer, batch, self.members());
     }
 
     fn encode_groups(&mut self, map: &Map, changes: &Changes) {
@@ -150,8 +159,9 @@ impl Posts {
     ) {
         let mut bytes = self.bytes(member);
         assert!(bytes.len() as u64 <= LARGE_PLACE_BYTES, "a batch would overrun its place in the inbox");
-        let ruling_words = u64::from_le_bytes(bytes.as_chunks().0[2]) >> 32;
-        if !fits_in_cell(bytes.len() as u64 / 8, ruling_words) {
+        let heading =
+            Heading::from_words(std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at])));
+        if !fits_in_cell(bytes.len() as u64 / 8, heading.ruling_words as u64) {
             let (mut rest, skipped) = (&bytes[HEADING_BYTES..], HEADING_BYTES as u64);
             if bytes.len() as u64 > PLACE_BYTES {
                 request.write_bytes(INBOXES, layout::large_batch_offset(writer_id, batch) + skipped, rest);

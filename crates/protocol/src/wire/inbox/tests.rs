@@ -1,6 +1,6 @@
 //! Batches go through an inbox and the log, and must do to records what their steps would.
 
-use super::posted::HEADING_BYTES;
+use super::heading::HEADING_BYTES;
 use super::*;
 use crate::map::{Map, Placement};
 use crate::model::bounded::Guard;
@@ -54,7 +54,8 @@ fn find(post: &[u64]) -> (Vec<u64>, std::ops::Range<usize>) {
             &post[HEADING_BYTES / 8..],
         );
     }
-    let range = Posted::find(&inboxes, writer, BatchNumber(1)).unwrap().copy_entries(&inboxes, &mut words);
+    let range =
+        Posted::find(&inboxes, writer, BatchNumber(1)).unwrap().copy_if_whole(&inboxes, &mut words).unwrap();
     (words, range)
 }
 

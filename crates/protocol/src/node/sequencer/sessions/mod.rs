@@ -147,7 +147,7 @@ impl Sessions {
     pub fn take_batches(&mut self, shared: &mut Shared, draft: &mut Draft) {
         let (closed_batch, last_batch) = draft.combiner.progress();
         self.settling.begin_cut(closed_batch, last_batch);
-        if let Some((batch, decided, has_edits)) = draft.combiner.take_ready_batches() {
+        if let Some((batch, decided, has_edits)) = draft.combiner.take_ready_batches(&mut draft.posts) {
             draft.has_edits |= has_edits;
             draft.advance(Advance { writer_id: COMBINER_ID, batch, outcomes_taken: 0 });
             for (Session { writer_id, incarnation }, outcomes) in decided {

@@ -7,7 +7,7 @@ use crate::model::ids::BatchNumber;
 use crate::model::metadata::Metadata;
 use crate::node::arbiter::{Arbiter, Case, Heard, Obstacle};
 use crate::node::sequencer::draft::Draft;
-use crate::wire::inbox::{Posted, Session};
+use crate::wire::inbox::{Posted, Recipients, Session};
 use crate::wire::petition::Petition;
 use farline_verbs::Region;
 use farline_verbs::rules::Rule;
@@ -33,16 +33,20 @@ pub fn has_shared_room(metadata: &Metadata) -> bool {
     kept.map(|bytes| bytes.saturating_sub(RULING_BYTES_MAX)).sum::<usize>() < SHARED_RULING_BYTES
 }
 
-/// The petitions of one writer's next batches, which are ready and have had to wait.
+/// One writer's next batches, which are ready and have had to wait.
 #[derive(Debug, Default)]
-pub struct Docket(BTreeMap<BatchNumber, Case>);
+pub struct Docket {
+    petitions: BTreeMap<BatchNumber, Case>,
+    /// The last whose post here, if it has one, has been found whole.
+    checked: BatchNumber,
+}
 
 impl Docket {
     /// `turns` has the room that is left for rulings in the cut, and `has_shared_room` is that of the metadata.
     pub fn take(
         &mut self,
         draft: &mut Draft,
-        inboxes: &Region,
+        (control, inboxes): (&Region, &Region),
         (turns, has_shared_room): (&mut Turns, bool),
         totals: &mut Totals,
         (writer, ready): (Session, RangeInclusive<u64>),
@@ -51,6 +55,21 @@ impl Docket {
         let mut take_room = |bytes: usize| turns.take(writer.writer_id, bytes);
         for batch in ready.map(BatchNumber) {
             let posted = Posted::find(inboxes, writer, batch);
+            let recipients = Recipients::find(control, draft.members, writer, batch);
+            if taken.obstacle.is_none() && Rule::R4.holds() {
+                // The next ready line brings them again.
+                let Some(recipients) = &recipients else {
+                    return Taken { obstacle: Some(Obstacle::Waits), ..taken };
+                };
+                if recipients.has(draft.me)
+                    && batch > self.checked
+                    && !posted.is_some_and(|posted| posted.is_whole(inboxes))
+                {
+                    tracing::error!(writer = %writer.incarnation, "leaving a batch out, since its post is missing or damaged");
+                    return Taken { obstacle: Some(Obstacle::Malformed), ..taken };
+                }
+                self.checked = batch;
+            }
             if let Some(posted) = posted.filter(|posted| posted.has_petition()) {
                 // B5: the combiner's changes would be applied after these, though they were counted before.
                 let has_turn =
@@ -79,6 +98,7 @@ impl Docket {
             }
             if taken.obstacle.is_none() {
                 taken.last = batch;
+                recipients.inspect(|recipients| draft.posts.add(recipients.bits()));
                 posted.inspect(|posted| draft.combiner.take_forwarding(writer, posted.forwarding(inboxes)));
             }
         }
@@ -95,7 +115,7 @@ impl Docket {
     ) -> usize {
         let mut steps = 0;
         for batch in ready.map(BatchNumber) {
-            if let Entry::Vacant(entry) = self.0.entry(batch)
+            if let Entry::Vacant(entry) = self.petitions.entry(batch)
                 && let Some(posted) = Posted::find(inboxes, writer, batch).filter(|it| it.has_petition())
                 && let Some(petition) = Petition::from_words(&posted.petition(inboxes))
             {
@@ -108,7 +128,7 @@ impl Docket {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.petitions.is_empty()
     }
 
     /// One that has to wait has its values read meanwhile. It is not gone through again until they have come, so
@@ -121,14 +141,14 @@ impl Docket {
         may_be_heard: impl Fn(&Petition) -> bool,
         mut take_room: impl FnMut(usize) -> bool,
     ) -> Result<Heard, Obstacle> {
-        let waits = match self.0.get_mut(&batch) {
+        let waits = match self.petitions.get_mut(&batch) {
             Some(case) => !may_be_heard(&case.petition) || draft.arbiter.still_lacks(case),
             None => draft.arbiter.is_behind(),
         };
         if waits || !take_room(0) {
             return Err(Obstacle::Waits);
         }
-        let case = self.0.remove(&batch).or_else(|| Petition::from_words(&words()).map(Case::new));
+        let case = self.petitions.remove(&batch).or_else(|| Petition::from_words(&words()).map(Case::new));
         let mut case = case.ok_or(Obstacle::Malformed)?;
         take_room(case.petition.steps() / STEPS_PER_BYTE);
         let result = if may_be_heard(&case.petition) {
@@ -137,7 +157,7 @@ impl Docket {
             draft.arbiter.prepare(draft.metadata, &mut case).and(Err(Obstacle::Waits))
         };
         if result.is_err() {
-            self.0.insert(batch, case);
+            self.petitions.insert(batch, case);
         }
         result
     }

@@ -106,7 +106,7 @@ impl Sessions {
             let batches = (writer, last_batch.0 + 1..=ready.min(imaged.0));
             let Taken { last: batch, obstacle, has_guarded } = watched.docket.take(
                 draft,
-                &self.inboxes,
+                (&self.control, &self.inboxes),
                 (&mut self.room.rulings, has_shared_room),
                 totals,
                 batches,
