@@ -4,6 +4,7 @@
 //! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A poll there
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
+use super::batch::Batch;
 use super::policy::{
     LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, STAGES_INTERVAL,
     USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
@@ -28,6 +29,7 @@ use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
 use farline_verbs::{Key, Outbox, Peer};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The part of a tag, for the four kinds of request.
@@ -37,7 +39,8 @@ const POLL_LOCAL: usize = 2;
 const TELL_BY_DETOUR: usize = 3;
 
 /// What the writer has in hand.
-pub struct Work<F> {
+pub struct Work<'a, F> {
+    pub batches: &'a VecDeque<Batch>,
     pub is_under_way: bool,
     /// Whether it waits for outcomes.
     pub is_forwarded: bool,
@@ -182,7 +185,9 @@ impl Acknowledgements {
         view: &View,
         outbox: &mut Outbox,
         session: Session,
-        Work { is_under_way, is_forwarded, awaits_settling, first_stop }: Work<impl FnOnce() -> Option<Time>>,
+        Work { batches, is_under_way, is_forwarded, awaits_settling, first_stop }: Work<
+            impl FnOnce() -> Option<Time>,
+        >,
     ) -> Option<CommitStep> {
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.pulse.date_reading(now);
@@ -199,7 +204,7 @@ impl Acknowledgements {
             self.outcomes_taken > self.told_outcomes_taken
         };
         if newly_ready || is_due || self.untold_ruling_bytes > TAKEN_RULING_BYTES_MAX {
-            self.tell(shared, view, outbox, key, session, first_stop());
+            self.tell(shared, view, outbox, key, (session, batches), first_stop());
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_poll.max(now));
@@ -227,7 +232,7 @@ impl Acknowledgements {
         view: &View,
         outbox: &mut Outbox,
         key: Key,
-        session: Session,
+        (session, batches): (Session, &VecDeque<Batch>),
         first_stop: Option<Time>,
     ) {
         let (heartbeat, way) = self.pulse.beat(shared.now, self.ready_bytes, first_stop);
@@ -254,6 +259,9 @@ impl Acknowledgements {
             heartbeat.to_words(),
         );
         let mut request = outbox.request(sequencer, key, tag);
+        for batch in batches.iter().filter(|batch| batch.is_ready && batch.number > self.closed) {
+            batch.posts.recipients.tell(session.writer_id, batch.number, &mut request);
+        }
         if let Some(scope) = self.scope {
             request.write(CONTROL, control::scope(session.writer_id), &scope.to_line(session.incarnation));
         }

@@ -87,6 +87,7 @@ impl Writer {
         let handovers =
             ready.flat_map(Batch::handovers).chain(forwarded.values().map(|pending| pending.handed_over));
         let work = Work {
+            batches: &self.batches,
             is_under_way: !self.is_idle(),
             is_forwarded: !forwarded.is_empty(),
             awaits_settling: self.awaits_settling(),

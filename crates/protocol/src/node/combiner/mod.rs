@@ -14,6 +14,7 @@ use crate::Time;
 use crate::model::ids::{BatchNumber, Epoch, Incarnation, MemberIndex, TableId};
 use crate::model::limits::{BATCHES_IN_FLIGHT, COMBINER_ID};
 use crate::model::metadata::Metadata;
+use crate::model::tally::Tallying;
 use crate::node::arbiter::Arbiter;
 use crate::node::context::{Role, Shared, purpose};
 use crate::timing::{PATIENCE, RETRY_INTERVAL};
@@ -170,10 +171,12 @@ impl Combiner {
 
     /// The last batch that is in memory on every replica with all before it (R4), their outcomes, and whether they
     /// change a record.
-    pub fn take_ready_batches(&mut self) -> Option<(BatchNumber, Decided, bool)> {
+    pub fn take_ready_batches(&mut self, posts: &mut Tallying) -> Option<(BatchNumber, Decided, bool)> {
         let mut taken = self.posting.pop_front_if(|batch| batch.number <= self.imaged)?;
+        posts.add(taken.posts.recipients.bits());
         while let Some(next) = self.posting.pop_front_if(|batch| batch.number <= self.imaged) {
             assert_eq!(next.number, taken.number.next(), "the combiner's batches become ready in order");
+            posts.add(next.posts.recipients.bits());
             taken.number = next.number;
             taken.has_edits |= next.has_edits;
             next.decided
