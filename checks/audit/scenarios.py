@@ -965,6 +965,9 @@ LINES = ["suspecting a member", "proposing an epoch", "sealed", "a map has opene
 @scenario("random-three-nodes", 3, 12, nodes=3, envelope=False, standard=False, tables=True)
 @scenario("random-four-nodes", 4, 6, nodes=4, envelope=False, tables=True)
 @scenario("random-seven-nodes", 7, 12, nodes=7, envelope=False, standard=False, tables=True)
+@scenario("random-eight-nodes", 2, 6, nodes=8, standard=False, tables=True)
+@scenario("random-twelve-nodes", 2, 6, nodes=12, standard=False, tables=True)
+@scenario("random-sixteen-nodes", 2, 6, nodes=16, standard=False, tables=True)
 @scenario("random-with-etcd", 2, 12, etcds=5, standard=False, tables=True)
 def at_random(lab, most_faulty, rounds):
     """Rounds of faults, many timed by a line in the logs. At most two nodes die in a round, and all is mended at its end.

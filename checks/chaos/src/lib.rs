@@ -18,6 +18,7 @@ mod watcher;
 mod worker;
 
 pub use burst::Burst;
+pub use machines::NODES_MIN;
 pub use report::Report;
 pub use timeline::Timeline;
 pub use worker::run as run_worker;
@@ -45,6 +46,8 @@ const NOTICES_MAX: usize = 64;
 pub struct Settings {
     /// A local cluster that is running already. Otherwise a temporary one is started.
     pub directory: Option<PathBuf>,
+    /// How many nodes the temporary one has.
+    pub nodes: usize,
     /// For how long new faults begin.
     pub duration: Duration,
     /// The source of the faults and of the operations.
@@ -63,7 +66,7 @@ pub fn run(settings: &Settings, launcher: &Launcher) -> Result<Report> {
     let mut random = fastrand::Rng::with_seed(settings.seed);
     let mut machines = match &settings.directory {
         Some(directory) => Machines::adopt(&launcher.program, directory)?,
-        None => Machines::start(&launcher.program)?,
+        None => Machines::start(&launcher.program, settings.nodes)?,
     };
     let bursts = Burst::possible(&settings.bursts, machines.network.is_some())?;
     let mut client = machines.client()?;

@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 /// Enough to lose two and still take updates.
-const NODES_MIN: usize = COPIES + 2;
+pub const NODES_MIN: usize = COPIES + 2;
 
 /// Its node bears this computer's name, so the worker beside it goes through that node's relay.
 pub const SHARING_MACHINE: usize = 0;
@@ -42,11 +42,11 @@ pub struct Machines {
 }
 
 impl Machines {
-    pub fn start(program: &Path) -> Result<Machines> {
-        let plan = Plan { nodes: NODES_MIN, disorder: Disorder::Harsh, ..Plan::default() };
+    pub fn start(program: &Path, nodes: usize) -> Result<Machines> {
+        let plan = Plan { nodes, disorder: Disorder::Harsh, ..Plan::default() };
         let mut machines = Machines::new(LocalCluster::without_nodes(program, plan)?, Some(Network::new()))?;
-        machines.machines.resize_with(NODES_MIN + 1, Machine::default);
-        (0..NODES_MIN).try_for_each(|machine| machines.start_node(machine, false))?;
+        machines.machines.resize_with(nodes + 1, Machine::default);
+        (0..nodes).try_for_each(|machine| machines.start_node(machine, false))?;
         machines.cluster.wait_until_serving()?;
         Ok(machines)
     }

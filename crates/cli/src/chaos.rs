@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::value_parser;
-use farline_chaos::{Burst, Settings};
+use farline_chaos::{Burst, NODES_MIN, Settings};
 use farline_config::ClusterName;
 use farline_workers::output::Destination;
 use farline_workers::{Launcher, eprintln, interruption, println};
@@ -19,6 +19,9 @@ use crate::cluster::ClusterArguments;
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
+    /// How many nodes to start, if no cluster is named [default: 5]
+    #[arg(long, value_parser = value_parser!(u8).range(NODES_MIN as i64..=16))]
+    nodes: Option<u8>,
     /// For how long new faults begin; the last one is then seen through
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
@@ -50,11 +53,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
              directory; name one that `farline up` made, or no cluster at all"
         ),
     };
+    ensure!(
+        directory.is_none() || arguments.nodes.is_none(),
+        "--nodes is for a cluster that chaos starts, so name none"
+    );
     let picture = arguments.timeline.as_deref().map(Destination::check).transpose()?;
     // A node of the user's own cluster must not be left stopped.
     let interrupted = if directory.is_some() { interruption::by_first_signal()? } else { Arc::default() };
     let settings = Settings {
         directory,
+        nodes: arguments.nodes.map_or(NODES_MIN, usize::from),
         duration: Duration::from_secs(arguments.seconds),
         seed: arguments.seed.unwrap_or_else(new_seed),
         operations_per_s: arguments.rate,

@@ -72,6 +72,7 @@ fn a_cluster_that_is_named_is_left_whole_and_serving() {
 #[test]
 fn what_cannot_be_done_on_a_named_cluster_is_refused() {
     fail(&mut Sandbox::new().farline("chaos --cluster etcd://localhost:1/lab"), "only on this machine");
+    fail(&mut Sandbox::new().farline("chaos --cluster somewhere --nodes 8"), "a cluster that chaos starts");
     fail(farline(&cluster_with(Plan { nodes: 3, ..Plan::default() })).arg("chaos"), "needs 5 or more");
     fail(farline(&cluster(Disorder::Mild)).args(["chaos", "--faults", "cut"]), "only if no cluster is named");
 }
