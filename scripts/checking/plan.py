@@ -79,7 +79,7 @@ def all_steps(only: str) -> list[Step]:
 
 def long_steps() -> list[Step]:
     """One follows another, since the models take all the cores, and so does the audit."""
-    folders = ["model", "model/trailing", "model/lagging", "model/guarded"]
+    folders = ["model", "model/trailing", "model/lagging", "model/guarded", "model/going-round", "model/redo"]
     models = Step("models", "; ".join(f"{folder}/check.sh" for folder in folders))
     fleet = "cargo test --locked --workspace --all-features --test fleet -- --ignored _of_256"
     first = [BUILD_RELEASE, BUILD_PYTHON, models, Step("fleet", fleet)]
