@@ -4,7 +4,7 @@ use super::FailureDetector;
 use super::observed::{Observed, Verdict};
 use super::pace::{Pace, Sighting};
 use crate::Time;
-use crate::map::{Base, COPIES, Cause, Standing, machines};
+use crate::map::{Base, COPIES, Cause, Map, Standing, machines};
 use crate::model::ids::{CutNumber, MemberIndex};
 use crate::node::context::Shared;
 use crate::node::delays::Gauge;
@@ -13,6 +13,16 @@ use crate::timing::{
     SILENCE_LIMIT, SLOW_CUT, WAITS_PER_MOVE,
 };
 use std::time::Duration;
+
+/// Whether a member must copy a replica again that the map has serving. No cut can close until another map says otherwise.
+fn cannot_serve(map: &Map, index: usize, observed: &Observed) -> bool {
+    let status = observed.status.as_ref().filter(|it| it.map == Some((map.cluster, map.epoch)));
+    status.iter().flat_map(|it| &it.inventory.copies).filter(|copy| copy.base != Base::Complete).any(|copy| {
+        map.shards
+            .get(copy.shard.index())
+            .is_some_and(|it| it.serving().iter().any(|member| member.index() == index))
+    })
+}
 
 impl FailureDetector {
     /// Brings the verdicts up to date.
@@ -63,6 +73,7 @@ impl FailureDetector {
                 evidence.or((blames_the_starved && observed.is_starved()).then_some("its own clock"));
             let evidence = evidence.or((observed.probed.refusing() >= DELAY_LIMIT).then_some("refusals"));
             let evidence = evidence.or(observed.is_shut.then_some("new links"));
+            let evidence = evidence.or(cannot_serve(map, index, observed).then_some("a replica with no log"));
             let is_refusing = observed.is_refusing;
             observed.response_time = gauge.response_time(now);
             if evidence.is_some() || silence >= silence_limit {

@@ -152,7 +152,8 @@ impl Recovery {
         }
         let Applier { metadata, tables, .. } = &*applier;
         for (&shard, follower) in &mut self.followers {
-            if follower.search.has_failed(role) && !role.duty(shard).serves && !is_sealed {
+            // One that serves is not copied in this epoch. Its report has its member set aside for that.
+            if follower.search.has_failed(role) && !is_sealed {
                 tracing::info!(%shard, applied = %follower.applied, "copying a shard again, since nobody has the log that it needs");
                 follower.copy_afresh(shard, metadata, tables);
             }

@@ -19,6 +19,7 @@ stories! {
     R4: a_member_whose_post_is_overwritten_applies_nothing_and_is_rebuilt,
     R4: a_post_that_lands_after_its_cut_has_come_is_applied,
     R4: a_member_that_learns_of_the_cut_from_the_next_map_does_not_pass_over_its_post,
+    R4: a_member_that_the_next_map_keeps_active_without_its_post_is_set_aside_after_all,
     R4: a_batch_whose_post_the_sequencer_lacks_is_made_again,
     R4: a_batch_whose_recipients_are_overwritten_waits_for_the_next_ready_line,
 }
@@ -122,6 +123,24 @@ fn a_member_that_learns_of_the_cut_from_the_next_map_does_not_pass_over_its_post
     rig.break_links(3);
     rig.thaw(3);
     require_rebuilding(rig, table);
+}
+
+/// The epoch ends for another reason, before anybody has found it late.
+fn a_member_that_the_next_map_keeps_active_without_its_post_is_set_aside_after_all() {
+    let (mut rig, table) = posted(5);
+    lose(&inboxes(&rig, 3));
+    rig.release();
+    rig.send_stray(5, Request::Drain);
+    rig.run_until(FAILOVER_MS, |rig| rig.maps.len() > 1);
+    assert!(rig.serving().contains(&3));
+    let began_ms = rig.now_ms;
+    rig.await_commit();
+    rig.assert_reads(table, 2);
+    assert!(rig.now_ms < began_ms + FAILOVER_MS && rig.ever_trailed().contains(&3));
+    rig.run_until(20_000, |rig| {
+        rig.is_active(3) && rig.map().short_shards() == 0 && !rig.map().is_rebuilding()
+    });
+    assert!(rig.serving().into_iter().all(|node| rig.count_on(node, table) == Some(2)));
 }
 
 fn a_batch_whose_post_the_sequencer_lacks_is_made_again() {
