@@ -4,6 +4,7 @@
 use super::Violation;
 use super::host::Host;
 use super::network::paths::machine_of;
+use super::plan::SIZEABLE_MIN;
 use super::stage::ProcessId;
 use super::world::World;
 use farline_history::{Cell, Operation, OperationId, Request};
@@ -169,7 +170,8 @@ impl World {
 
     /// For each epoch that has ended since the moment `from`, the holders of a shard that were alive at that moment
     /// and have not learnt of the end. They have the epoch's last cut in their inboxes, which the audit cannot read.
-    /// A spare counts only if it has a record to apply that to.
+    /// A spare counts only if it has a record to apply that to. One whose posts a fault has made vanish since then has failed
+    /// as one that dies has, and counts like that.
     fn holders_out_of_sight(&self, place: Place, from: Time) -> impl Iterator<Item = Vec<ProcessId>> {
         let ended = self.maps.windows(2).filter(move |pair| pair[1].0 >= from).map(|pair| &pair[0].1);
         ended.map(move |map| {
@@ -181,7 +183,10 @@ impl World {
                 map.index_of(host.member.id).is_some_and(|it| members.contains(&it))
             };
             (self.hosts.values().chain(died_since))
-                .filter(|host| holds(host) && host.node.epoch() <= Some(map.epoch))
+                .filter(|host| holds(host))
+                .filter(|host| {
+                    host.node.epoch() <= Some(map.epoch) || self.network.has_lost_posts(host.id, from)
+                })
                 .map(|host| host.id)
                 .collect()
         })
@@ -196,6 +201,7 @@ impl World {
         self.maps.push((self.stage.now, Arc::clone(new)));
         self.note_whether_whole(new);
         let Some(old) = before.map() else { return Ok(()) };
+        self.count_crossings(old, new);
         for loss in new.losses.iter().filter(|loss| !old.losses.contains(loss)) {
             self.remember_images(loss.from.shard);
         }
@@ -246,6 +252,20 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    fn count_crossings(&mut self, old: &Map, new: &Map) {
+        let mut count = |[falls, rises]: [&'static str; 2], machines: fn(&Map) -> usize| {
+            let [was, is] = [old, new].map(|map| machines(map) >= SIZEABLE_MIN);
+            self.stage.diary.add(if is { rises } else { falls }, (was != is).into());
+        };
+        count(
+            ["map: the active machines fall below eight", "map: the active machines come to eight"],
+            |map| map.machines_of(map.active()),
+        );
+        count(["map: all the machines fall below eight", "map: all the machines come to eight"], |map| {
+            map.machines_of(map.indexes())
+        });
     }
 
     /// In a settled cluster with no update under way, every record is the same on three machines.

@@ -6,7 +6,7 @@ use super::stage::{Input, ProcessId, Stage};
 use super::{Violation, config_store};
 use farline_protocol::Time;
 use farline_protocol::map::{Configuration, Member};
-use farline_protocol::model::ids::NodeId;
+use farline_protocol::model::ids::{Epoch, NodeId};
 use farline_protocol::node::{Effect, Node, Settings, StoreCheck};
 use farline_protocol::wire::message::{self, Report, Response};
 use farline_verbs::outbox::Header;
@@ -24,6 +24,8 @@ pub struct Host {
     prefaulting_until: Time,
     /// How many records its machine has been charged for.
     records_applied: u64,
+    /// The epoch of the last map that it has sent to the configuration store.
+    pub drawn: Epoch,
     /// Whether it has been drained.
     pub has_left: bool,
     /// When its lookout next looks at the configuration store.
@@ -61,6 +63,7 @@ impl Host {
             outbox: Outbox::default(),
             prefaulting_until: Time::ZERO,
             records_applied: 0,
+            drawn: Epoch(0),
             has_left: false,
             next_look: Time::ZERO,
             wants_store_check: false,
@@ -70,6 +73,7 @@ impl Host {
 
     fn ask_store(&mut self, stage: &mut Stage, value: Option<Box<Configuration>>) {
         self.wants_store_check = self.node.wants_store_check();
+        self.drawn = value.as_ref().and_then(|it| it.map()).map_or(self.drawn, |map| map.epoch);
         config_store::ask(stage, self.id, value);
     }
 

@@ -35,6 +35,11 @@ pub const FORGETFUL_SEEDS: Range<u64> = 9_000_000_000..9_100_000_000;
 /// The seeds whose clusters have 5 to 12 members that keep stalling, and in which half the faults are crashes during
 /// such stalls. So does every odd seed above this range, and in half of all those above it reads reserve locks.
 pub const HICCUPING_SEEDS: Range<u64> = 10_000_000_000..11_000_000_000;
+/// The seeds whose clusters have 8 to 16 machines, and may shrink below that. Most faults spoil posts, drain nodes, or
+/// strike at one step of a change of map.
+pub const SIZEABLE_SEEDS: Range<u64> = 20_000_000_000..21_000_000_000;
+/// From so many machines on, a cluster could go round a slow one (journal/going-round.md).
+pub const SIZEABLE_MIN: usize = 8;
 
 pub fn has_hiccups(seed: u64) -> bool {
     HICCUPING_SEEDS.contains(&seed) || (seed >= HICCUPING_SEEDS.end && seed % 2 == 1)
@@ -145,6 +150,10 @@ impl Plan {
         } else if CRASHING_SEEDS.contains(&seed) {
             // Somebody must be left after three or four crashes.
             (plan.nodes, plan.spree) = ((0..dice.u8(5..=8)).map(Machine::numbered).collect(), plan.spree * 3);
+        } else if SIZEABLE_SEEDS.contains(&seed) {
+            let machines = if dice.bool() { dice.u8(8..=9) } else { dice.u8(8..=16) };
+            plan.nodes = (0..machines).map(Machine::numbered).collect();
+            (plan.nodes_max, plan.spree) = (machines + 4, plan.spree * 2);
         } else if has_hiccups(seed) {
             // Updates must be under way throughout a stall.
             plan.nodes = (0..dice.pick(&[5, 5, 6, 7, 8, 9, 10, 12])).map(Machine).collect();

@@ -14,6 +14,7 @@ struct Arguments {
     /// overloaded, from 7000000000 crashes meet its return, from 8000000000 they go on until a salvage is needed,
     /// and from 9000000000 the configuration store goes back.
     /// From 10000000000 the nodes keep stalling, and others crash meanwhile.
+    /// From 20000000000 there are 8 to 16 machines, whose posts are spoilt, and which crash as the map changes.
     #[arg(required_unless_present = "script")]
     seed: Option<u64>,
     // This, `--print` and `--show` are for studying one run that has failed, and are off because a sweep needs only

@@ -1,5 +1,7 @@
 //! Writes the script of a seed. It never sees a run, and so only estimates who is down at each step.
 
+mod sizeable;
+
 use super::hiccups::STALLS;
 use super::menu::{self, Kind};
 use super::races::AMBUSH_MAX;
@@ -210,6 +212,10 @@ impl Author<'_> {
             Kind::CrashWheneverWhole => return self.crash_whenever_whole(),
             Kind::CrashHoldersOfUpdate => return self.crash_holders_of_update(),
             Kind::StallAndCrash => return self.stall_and_crash(),
+            Kind::SpoilPosts => return self.spoil_posts(),
+            Kind::LoseConfirmedPosts => return self.lose_confirmed_posts(),
+            Kind::CrashDuringChange => self.crash_during_change()?,
+            Kind::CrossEight => return self.cross_eight(),
         })
     }
 
@@ -282,6 +288,10 @@ impl Author<'_> {
 
     fn add_node(&mut self) -> Option<Fault> {
         let machine = Machine::numbered(self.dice.u8(..self.plan.nodes_max));
+        self.add_node_on(machine)
+    }
+
+    fn add_node_on(&mut self, machine: Machine) -> Option<Fault> {
         (self.nodes.len() < self.plan.nodes_max.into()).then(|| {
             self.nodes.push(Some(machine));
             Fault::AddNode(machine)

@@ -1,10 +1,10 @@
 //! Links lag and are reset, and machines are cut off from each other.
 
-use super::script::{Caller, LinkPart, Others, Span, Traffic, Victim};
+use super::script::{Caller, LinkPart, Mishap, Others, Span, Traffic, Victim};
 use super::{Remedy, Struck};
 use crate::Violation;
-use crate::network::LinkId;
 use crate::network::paths::{Barrier, REGISTER, WORKERS, machine_of};
+use crate::network::{LinkId, Spoiling};
 use crate::stage::Machine;
 use crate::world::World;
 use std::time::Duration;
@@ -69,6 +69,17 @@ impl World {
             self.disturb("fault: link reset");
             self.network.reset(&mut self.stage, link);
         }))
+    }
+
+    pub(super) fn spoil_posts(&mut self, victim: Victim, mishap: Mishap, one_in: u32, lasts: Span) -> Struck {
+        let node = self.find(victim)?;
+        self.network.spoilings.push(Spoiling { node, mishap, one_in, until: self.stage.now + lasts.0 });
+        if mishap == Mishap::Vanished {
+            self.hurt("fault: node loses posts", self.stage[node].machine);
+        } else {
+            self.watch.links_failed = true;
+        }
+        self.disturb_for("fault: posts are spoilt", lasts.0, Remedy::EndLag)
     }
 
     pub(super) fn lose_peers(&mut self, victim: Victim, peers: &[Machine], lasts: Span) -> Struck {

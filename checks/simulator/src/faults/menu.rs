@@ -4,7 +4,7 @@
 use crate::dice::Dice;
 use crate::plan::{
     CRASHING_SEEDS, DROPPING_SEEDS, FORGETFUL_SEEDS, LARGE_SEEDS, LIMPING_SEEDS, OVERLOADED_SEEDS,
-    RACING_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS, has_hiccups,
+    RACING_SEEDS, SIZEABLE_SEEDS, SLUGGISH_SEEDS, STALLING_SEEDS, TRAILING_SEEDS, has_hiccups,
 };
 
 /// A kind of fault.
@@ -60,6 +60,13 @@ pub enum Kind {
     CrashHoldersOfUpdate,
     /// Up to three nodes stall, cuts go on if they can, and up to two nodes crash before the stalls are over.
     StallAndCrash,
+    /// Some nodes' posts are late, torn or dropped.
+    SpoilPosts,
+    /// One node confirms posts that it does not have.
+    LoseConfirmedPosts,
+    CrashDuringChange,
+    /// Machines are drained or added until their number has passed eight.
+    CrossEight,
 }
 
 /// The menus that a plan draws from. A kind that is listed twice comes twice as often. Any change to a
@@ -91,6 +98,19 @@ impl Kind {
     const ON_LARGE_CLUSTERS: &[Kind] = {
         use Kind::*;
         &[LoseOnePeer, LoseManyPeers, LosePeersAndCrashTwo, LosePeersAndCrashTwo]
+    };
+    const ON_SIZEABLE_CLUSTERS: &[Kind] = {
+        use Kind::*;
+        &[
+            SpoilPosts,
+            SpoilPosts,
+            LoseConfirmedPosts,
+            CrashDuringChange,
+            CrashDuringChange,
+            CrashDuringChange,
+            DrainNode,
+            CrossEight,
+        ]
     };
     const ON_RARE_RACES: &[Kind] = {
         use Kind::*;
@@ -125,6 +145,12 @@ pub fn draw(seed: u64, dice: &mut Dice) -> Vec<Kind> {
         menu.extend([Kind::CrashWheneverWhole, Kind::CrashHoldersOfUpdate].repeat(2 * count));
     } else if FORGETFUL_SEEDS.contains(&seed) {
         menu.extend(vec![Kind::RestoreRegister; 2 * count]);
+    } else if SIZEABLE_SEEDS.contains(&seed) {
+        menu.extend((0..3 * count).map(|_| dice.pick(Kind::ON_SIZEABLE_CLUSTERS)));
+        // That waits for a calm, and hiccups last as long as the script.
+        menu.iter_mut()
+            .filter(|it| **it == Kind::LoseConfirmedPosts && has_hiccups(seed))
+            .for_each(|it| *it = Kind::SpoilPosts);
     } else if has_hiccups(seed) {
         menu.extend(vec![Kind::StallAndCrash; count]);
     }

@@ -1,9 +1,10 @@
 //! The faults of a run.
 //!
 //! A `script` says which strike, and `author` writes one for a seed from a `menu`. This file carries its steps
-//! out, with `workers`, `nodes`, `links`, `hiccups` and `races`. `drops` knows the roles, and `healing` ends the faults.
+//! out, with `workers`, `nodes`, `links`, `hiccups`, `races` and `changes`. `drops` knows the roles, and `healing` ends the faults.
 
 mod author;
+mod changes;
 mod drops;
 mod healing;
 mod hiccups;
@@ -93,6 +94,12 @@ impl World {
             Fault::StrandPost { lasts } => self.strand_post(lasts)?,
             Fault::Crash { node, extent, lasts } => self.crash(node, extent, lasts),
             Fault::CrashInMidCut { lasts } => self.crash_in_mid_cut(lasts)?,
+            Fault::CrashDuringChange { step, ref nodes, extent, lasts } => {
+                self.crash_during_change(step, nodes, extent, lasts)?
+            }
+            Fault::SpoilPosts { node, mishap, one_in, lasts } => {
+                self.spoil_posts(node, mishap, one_in, lasts)
+            }
             Fault::Sicken { node, illness, lasts } => self.sicken(node, illness, lasts),
             Fault::Hiccups { gap, lasts } => self.begin_hiccups(index, gap, lasts),
             Fault::Stall { node, lasts } => self.stall(node, lasts),
@@ -151,6 +158,7 @@ impl World {
             Victim::LastHolder => self.last_holder(),
             Victim::HolderOfUpdate => self.holders_of_update().first().copied(),
             Victim::SpareOfUpdate => self.holders_of_update().pop(),
+            Victim::Coordinator => self.process_of_node(self.config_store.holds.coordinator),
         }
         .filter(|id| self.hosts.contains_key(id))
     }

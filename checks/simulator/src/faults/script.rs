@@ -94,6 +94,8 @@ pub enum Victim {
     HolderOfUpdate,
     /// The last such holder, which is a spare if there is one.
     SpareOfUpdate,
+    /// Whoever has claimed the latest epoch.
+    Coordinator,
 }
 
 /// Who has opened a link. A worker has the number of its place in the plan, and so does its replacement.
@@ -123,6 +125,20 @@ pub enum Fault {
     },
     /// The sequencer dies as it sends a cut, so that only some members get it.
     CrashInMidCut {
+        lasts: Span,
+    },
+    /// They crash when the next change of map has come to this step.
+    CrashDuringChange {
+        step: ChangeStep,
+        nodes: Vec<Victim>,
+        extent: Extent,
+        lasts: Span,
+    },
+    /// This befalls one in so many of the posts that reach the node.
+    SpoilPosts {
+        node: Victim,
+        mishap: Mishap,
+        one_in: u32,
         lasts: Span,
     },
     Sicken {
@@ -196,6 +212,38 @@ pub enum Fault {
         by: Span,
         lasts: Span,
     },
+}
+
+/// The steps of a change of map, in their order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ChangeStep {
+    Claimed,
+    Sealing,
+    HalfSealed,
+    Settling,
+    Drawn,
+    Recorded,
+    HalfOpened,
+    Serving,
+}
+
+impl ChangeStep {
+    pub const ALL: [ChangeStep; 8] = {
+        use ChangeStep::*;
+        [Claimed, Sealing, HalfSealed, Settling, Drawn, Recorded, HalfOpened, Serving]
+    };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Mishap {
+    /// By up to so long. Only its own queue waits behind it.
+    Late(Span),
+    /// Some of its lines land, and its link is reset.
+    Torn,
+    /// None do.
+    Dropped,
+    /// It is confirmed, and has not landed. No fabric may do that, so the node counts as having failed.
+    Vanished,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,8 @@
 //! The simulated fabric. It carries out outboxes as endpoints, relays and agents would.
 //!
 //! This file moves frames. An `endpoint` puts each `queue` on a `link`, straight to the agent or by the `route`
-//! through a `relay` and its `gateways`. `service` touches memory, `paths` knows the partitions, `damage` is what the other
-//! faults do, `stalls` and `knocks` are how they are noticed, and `bridges` go round them. `metering` charges each
+//! through a `relay` and its `gateways`. `service` touches memory, `paths` knows the partitions, `damage` and `spoiling` are what
+//! the other faults do, `stalls` and `knocks` are how they are noticed, and `bridges` go round them. `metering` charges each
 //! frame to its machines, and shows it to the `meter`.
 
 mod bridges;
@@ -18,10 +18,12 @@ mod queue;
 mod relay;
 mod route;
 mod service;
+mod spoiling;
 mod stalls;
 
 pub use damage::Farewell;
 pub use link::LinkId;
+pub use spoiling::Spoiling;
 
 use super::diary::Detail;
 use super::stage::{Event, Health, Input, Machine, ProcessId, Stage};
@@ -69,6 +71,8 @@ pub struct Network {
     pub flapping: usize,
     /// How many faults reset the workers' links in bursts.
     pub fraying: usize,
+    /// The faults that strike posts, and those that did.
+    pub spoilings: Vec<Spoiling>,
     /// The resets that are left of each burst.
     bursts: HashMap<(ProcessId, SocketAddr), u32>,
     /// The address that each endpoint means by a number, and whether that queue shuns the relay.
@@ -195,6 +199,7 @@ impl Network {
                     self.forward(stage, callee, id, request)
                 }
                 Outward::Request(request) => {
+                    let Some(request) = self.spoil(stage, callee, id, request) else { continue };
                     accepted.extend((!accepted.contains(&request.queue)).then_some(request.queue));
                     self.accept(stage, callee, request);
                 }

@@ -1,0 +1,51 @@
+//! Clusters of 8 to 16 machines, under the faults that bear on going round a slow one.
+
+mod sources;
+
+use farline_simulator::{Detail, SIZEABLE_SEEDS, Script, Summary, run, sweep};
+
+const FIXED_SEEDS: usize = 200;
+const NEW_SEEDS: usize = 40;
+
+/// The fixed seeds must make each of these happen several times, or their passing would say little.
+const MUST_HAPPEN: [&str; 20] = [
+    "fabric: a post lands late",
+    "fabric: a post is torn",
+    "fabric: a post is dropped",
+    "fabric: a post is confirmed, and is not there",
+    "logged: not applying a cut, since a post is missing or damaged",
+    "logged: this node's replicas fall behind, since a post is missing or damaged",
+    "logged: leaving a batch out, since its post is missing or damaged",
+    "node: drained and gone",
+    "fault: crash when an epoch has been claimed",
+    "fault: crash as the first seal arrives",
+    "fault: crash when half the members are sealed",
+    "fault: crash as a member is being settled",
+    "fault: crash while a map is on its way to the register",
+    "fault: crash when a map has just been recorded",
+    "fault: crash when half the members have opened a map",
+    "fault: crash as a map's first cut is made",
+    "map: the active machines fall below eight",
+    "map: the active machines come to eight",
+    "map: all the machines fall below eight",
+    "map: all the machines come to eight",
+];
+
+fn require_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Summary {
+    let cores = std::thread::available_parallelism().map_or(2, usize::from);
+    let summary = sweep(seeds, cores, 5, |seed| run(&Script::draw(seed), Detail::Quiet));
+    assert!(summary.violations.is_empty(), "{summary}\nReplay with: farline-simulate SEED --show operations");
+    summary
+}
+
+#[test]
+fn fixed_seeds_of_8_to_16_machines_keep_every_promise_and_meet_every_fault() {
+    let summary = require_all_pass(SIZEABLE_SEEDS.take(FIXED_SEEDS));
+    let rare = Vec::from_iter(MUST_HAPPEN.iter().filter(|&&what| summary.counts.get(what) < Some(&2)));
+    assert!(rare.is_empty(), "{summary}\nThese hardly happened: {rare:#?}");
+}
+
+#[test]
+fn new_seeds_of_8_to_16_machines_keep_every_promise() {
+    require_all_pass(sources::new_seeds(SIZEABLE_SEEDS).take(NEW_SEEDS));
+}
