@@ -22,4 +22,5 @@ pub mod slot;
 pub mod stages;
 pub mod stop;
 pub mod table;
+pub mod tally;
 pub mod update;

@@ -4,6 +4,7 @@
 //! A node on the writer's own machine has the acknowledgement too, once the next cut has reached it. A poll there
 //! needs no network and waits for no sweep of the relay, so under load it is the first to bring the news.
 
+use super::batch::Batch;
 use super::policy::{
     LOCAL_FIRSTS_TO_RELY_ON, LOCAL_POLLS_PER_WAIT, PAUSE_MAX, PAUSE_MIN, POLLS_PER_WAIT, STAGES_INTERVAL,
     USUAL_WAITS_RELYING, WAITS_PER_CONTEST,
@@ -28,6 +29,7 @@ use crate::wire::scope::Scope;
 use crate::wire::tags;
 use farline_verbs::sizes::GRID_MIN;
 use farline_verbs::{Key, Outbox, Peer};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// The part of a tag, for the five kinds of request.
@@ -38,7 +40,8 @@ const TELL_BY_DETOUR: usize = 3;
 const POLL_FOR_TURN: usize = 4;
 
 /// What the writer has in hand.
-pub struct Work<F> {
+pub struct Work<'a, F> {
+    pub batches: &'a VecDeque<Batch>,
     pub is_under_way: bool,
     /// Whether it waits for outcomes.
     pub is_forwarded: bool,
@@ -214,7 +217,7 @@ impl Acknowledgements {
         session: Session,
         work: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
-        let Work { is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } = work;
+        let Work { batches, is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } = work;
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.pulse.date_reading(now);
         if !only_awaits_turn && std::mem::take(&mut self.is_forecast) {
@@ -233,7 +236,7 @@ impl Acknowledgements {
             self.outcomes_taken > self.told_outcomes_taken
         };
         if newly_ready || is_due || self.untold_ruling_bytes > TAKEN_RULING_BYTES_MAX {
-            self.tell(shared, view, outbox, key, session, first_stop());
+            self.tell(shared, view, outbox, key, (session, batches), first_stop());
         }
         if newly_ready {
             shared.wake = shared.wake.min(self.next_poll.max(now));
@@ -261,7 +264,7 @@ impl Acknowledgements {
         view: &View,
         outbox: &mut Outbox,
         key: Key,
-        session: Session,
+        (session, batches): (Session, &VecDeque<Batch>),
         first_stop: Option<Time>,
     ) {
         let (heartbeat, way) = self.pulse.beat(shared.now, self.ready_bytes, first_stop);
@@ -288,6 +291,9 @@ impl Acknowledgements {
             heartbeat.to_words(),
         );
         let mut request = outbox.request(sequencer, key, tag);
+        for batch in batches.iter().filter(|batch| batch.is_ready && batch.number > self.closed) {
+            batch.posts.recipients.tell(session.writer_id, batch.number, &mut request);
+        }
         if let Some(scope) = self.scope {
             request.write(CONTROL, control::scope(session.writer_id), &scope.to_line(session.incarnation));
         }
