@@ -178,3 +178,13 @@ def test_a_vertex_may_be_a_float_only_if_that_is_exact(cluster, kind, digits):
         with pytest.raises(farline.InvalidError, match="whole numbers"):
             farline.communities(np.array([[0, vertex, 0.5]], kind))
     assert len(farline.communities(np.array([[0, 2047, 0.5]], kind), cluster=cluster).labels) == 2048
+
+
+def test_initial_labels_keep_their_numbers(cluster):
+    edges = [(0, 1), (1, 2), (2, 0), (3, 4), (4, 5), (5, 3), (8, 9), (9, 10), (10, 8)]
+    found = farline.communities(edges, initial=[7, 7, -1, 30, 30, 30, 12, 7], cluster=cluster, workers=1)
+    assert found.labels.tolist() == [7, 7, 7, 30, 30, 30, 12, 32, 31, 31, 31]
+    assert (found.levels[-1] == found.labels).all()
+    for flawed in [[0.5], [[1]], [-2]]:
+        with pytest.raises(farline.InvalidError, match="initial"):
+            farline.communities(edges, initial=flawed, cluster=cluster)

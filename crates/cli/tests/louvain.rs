@@ -7,6 +7,8 @@ mod common;
 mod connectedness;
 #[path = "louvain/describing.rs"]
 mod describing;
+#[path = "louvain/earlier.rs"]
+mod earlier;
 #[path = "louvain/endings.rs"]
 mod endings;
 #[path = "louvain/given_input.rs"]

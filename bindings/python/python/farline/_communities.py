@@ -25,7 +25,7 @@ class Communities:
     """What `communities` has found."""
 
     labels: NDArray[np.int64]
-    """Each vertex's community. They are numbered from 0, the largest first."""
+    """Each vertex's community. They are numbered from 0, the largest first, or else as in `initial`."""
     levels: NDArray[np.int64]
     """A row of such labels for each level of the hierarchy, from the finest. The last is `labels`."""
     modularity: float
@@ -39,6 +39,7 @@ def communities(
     resolution: float = 1.0,
     seed: int | None = None,
     weights: str | ArrayLike | None = None,
+    initial: ArrayLike | None = None,
     workers: int | None = None,
     cluster: str | os.PathLike[str] | None = None,
 ) -> Communities:
@@ -48,12 +49,18 @@ def communities(
     default they are the attribute "weight", a matrix's entries or an array's third column. With one
     worker, a seed always gives the same result. If neither `cluster` nor FARLINE_CLUSTER names a cluster,
     a temporary one is started.
+
+    `initial` has earlier `labels` to start from, whose communities keep their numbers. A vertex beyond its
+    end, or with the label -1, is new.
     """
     if method not in ("leiden", "louvain"):
         raise InvalidError(f'the method must be "leiden" or "louvain", not {method!r}')
     count, edges = _edges(graph, weights)
+    earlier = None if initial is None else _earlier(initial, count)
     if not edges["weight"].any():
         alone = np.arange(count, dtype=np.int64)
+        if earlier is not None:
+            alone = _with_loners(earlier, alone[:0], alone[:0])
         return Communities(alone, alone[np.newaxis], 0.0)
     name = None if cluster is None else os.fspath(cluster)
     options = {"resolution": resolution, "seed": seed, "workers": workers, "cluster": name}
@@ -64,6 +71,11 @@ def communities(
         np.save(source, edges)
         # A path in that folder would make every call a run of its own, which the next could not resume.
         command = [str(PROGRAM), method, str(source), "--out=/dev/stdout", "--levels", "--json"]
+        if earlier is not None:
+            known = np.flatnonzero(earlier >= 0)
+            lines = map("{} {}\n".format, known.tolist(), earlier[known].tolist())
+            Path(folder, "initial").write_bytes("".join(lines).encode())
+            command.append(f"--from={Path(folder, 'initial')}")
         _run(command + [f"--{key}={value}" for key, value in options.items() if value is not None], printed)
         with printed.open("rb") as file:
             # Given a path, NumPy would import its decompressors.
@@ -74,7 +86,33 @@ def communities(
     found = np.tile(np.arange(count, 2 * count), (rows.shape[1] - 1, 1))
     found[:, rows[:, 0]] = rows[:, 1:].T
     levels = np.array([_by_size(level) for level in found])
+    if earlier is not None:
+        levels[-1] = _with_loners(earlier, rows[:, 0], rows[:, -1])
     return Communities(levels[-1], levels, modularity)
+
+
+def _earlier(initial: ArrayLike, count: int) -> NDArray[np.int64]:
+    """A label for each of so many vertices. Those that have gone are passed over."""
+    given = _plain(initial, "initial")
+    if given.ndim != 1 or given.dtype.kind not in "iu" or not ((given >= -1) & (given < 2**62)).all():
+        raise InvalidError("initial must have an integer for each vertex: its label from 0, or -1 for none")
+    labels = np.full(count, -1, np.int64)
+    labels[: len(given)] = given[:count]
+    return labels
+
+
+def _with_loners(
+    earlier: NDArray[np.int64], vertices: NDArray[np.int64], numbers: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Gives these vertices their numbers. Any other is alone, and keeps its number if nobody has that."""
+    labels = np.full(len(earlier), -1, np.int64)
+    labels[vertices] = numbers
+    heirs = np.flatnonzero((labels < 0) & (earlier >= 0) & ~np.isin(earlier, numbers))
+    kept, first = np.unique(earlier[heirs], return_index=True)
+    labels[heirs[first]] = kept
+    new = labels < 0
+    labels[new] = max(earlier.max(initial=-1), labels.max(initial=-1)) + 1 + np.arange(new.sum())
+    return labels
 
 
 def _run(command: list[str], printed: Path) -> None:

@@ -138,3 +138,21 @@ fn communities_of_any_size_that_have_fallen_into_many_pieces_are_split() {
     assert_modularity(&graph, &output, summary["modularity"].as_f64().unwrap());
     assert_connected(&graph, &output);
 }
+
+/// To join any two neighbouring pieces of a chain raises the modularity, if only by a trifle.
+#[test]
+fn small_components_beside_a_large_one_are_not_cut_up() {
+    let (scene, mut random) = (Scene::new(), fastrand::Rng::with_seed(1));
+    let pairs = (0..4000).flat_map(|one| (one / 200 * 200..one).map(move |other| (one, other)));
+    let mut edges = Vec::from_iter(pairs.filter(|_| random.bool()));
+    edges.extend((0..15_000).map(|_| (random.u32(..4000), random.u32(..4000))));
+    edges.extend((4000..4080).filter(|vertex| vertex % 8 < 7).map(|vertex| (vertex, vertex + 1)));
+    scene.write("graph", &String::from_iter(edges.iter().map(|(one, other)| format!("{one} {other}\n"))));
+    super::succeed(scene.start("louvain graph --workers 1 --seed 1 --out out"));
+    let output = scene.read("out");
+    let found = super::communities(&output);
+    assert_eq!(
+        std::collections::HashSet::<&str>::from_iter((4000..4080).map(|it| found[&*it.to_string()])).len(),
+        10
+    );
+}

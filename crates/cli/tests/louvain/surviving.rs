@@ -23,7 +23,7 @@ fn prepare(scene: &Scene) -> (String, f64) {
     (graph, modularity(scene.start("louvain graph --workers 2 --json")))
 }
 
-fn modularity(part: Child) -> f64 {
+pub fn modularity(part: Child) -> f64 {
     serde_json::from_str::<Value>(&succeed(part)).unwrap()["modularity"].as_f64().unwrap()
 }
 

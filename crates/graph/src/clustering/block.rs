@@ -114,7 +114,7 @@ impl Block {
         }
     }
 
-    /// The total of a community that is some vertex's label here, or a visited vertex's number. If it has not been read, the next
+    /// The total of a community that is some vertex's label here. If it has not been read, the next
     /// read will fetch it.
     #[inline]
     pub fn total(&mut self, community: u32) -> Option<i64> {
@@ -175,7 +175,7 @@ impl Block {
         match self.fetch.total {
             _ if !self.has_marks => {}
             true => std::mem::swap(&mut self.places, &mut self.communities),
-            false => self.communities.reset(self.marks.len() + self.visits.len()),
+            false => self.communities.reset(self.marks.len()),
         }
     }
 

@@ -14,24 +14,6 @@ pub struct Choice {
     pub weight: u64,
     /// In modularity.
     pub gain: f64,
-    /// By how much that weight exceeds what chance would give. It is zero for a vertex that is alone.
-    score: f64,
-}
-
-impl Choice {
-    /// A vertex that fits nowhere leaves for the community of its own number, if that is empty. No other vertex
-    /// chooses that one, so two never meet there. It asks for the total if that has not been read.
-    pub fn or_alone(
-        self,
-        scale: Scale,
-        vertex: u32,
-        total_of: impl FnOnce(u32) -> Option<i64>,
-    ) -> Option<Self> {
-        if self.score >= 0.0 || total_of(vertex)? != 0 {
-            return Some(self);
-        }
-        Some(Self { community: vertex, weight: 0, gain: self.gain - scale.reward(self.score), score: 0.0 })
-    }
 }
 
 /// The tallied community that adds most to the modularity; the vertex's own if
@@ -81,7 +63,7 @@ pub fn choose(
             break;
         }
     }
-    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying), score: best.2 })
+    Some(Choice { community: best.0, weight: best.1, gain: scale.reward(best.2 - staying) })
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@
 //! its label, and what holds for a whole group is in that group's record. No step here changes a vertex's group
 //! once it has one, so each can be done again after a loss.
 
+use std::hash::Hash;
+
 use anyhow::Result;
 use foldhash::HashMap;
 
@@ -96,7 +98,7 @@ pub fn inherit(
 }
 
 /// The greatest value that comes with each key.
-pub fn greatest<T: Copy + Ord>(values: impl Iterator<Item = (u32, T)>) -> HashMap<u32, T> {
+pub fn greatest<Key: Eq + Hash, T: Copy + Ord>(values: impl Iterator<Item = (Key, T)>) -> HashMap<Key, T> {
     let mut greatest = HashMap::default();
     for (key, value) in values {
         let best = greatest.entry(key).or_insert(value);

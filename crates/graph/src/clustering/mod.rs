@@ -22,7 +22,7 @@ mod connecting;
 mod contracting;
 pub mod dealing;
 mod forest;
-mod grouping;
+pub mod grouping;
 pub mod hierarchy;
 pub mod ladder;
 pub mod level;

@@ -12,6 +12,7 @@ use super::level::{Fetch, Level};
 use super::numbering::Tally;
 use super::share::Share;
 use crate::crew::Crew;
+use crate::earlier::Toll;
 
 /// A sweep of the whole graph that adds less than this to the modularity is not worth another.
 const GAIN_MIN: f64 = 3e-4;
@@ -42,6 +43,7 @@ pub struct Pace {
     pub is_repeatable: bool,
     pub graph_edges: u64,
     pub level_edges: u64,
+    pub toll: Toll,
 }
 
 impl Pace {
@@ -82,6 +84,8 @@ pub enum Start {
     Alone,
     /// The same, on level 0 of a large graph.
     LargeGraph,
+    /// They are those of an earlier result.
+    Earlier,
     /// They are those of the level above.
     Inherited,
 }
@@ -127,6 +131,7 @@ pub struct Mover {
     /// By partition, and empty for those of others.
     memos: Vec<Vec<Memo>>,
     start: Start,
+    toll: Toll,
     calls: Calls,
     tally: Tally,
     random: Rng,
@@ -142,7 +147,7 @@ impl Mover {
         let mut random = Rng::with_seed(pace.seed.wrapping_add(share.owners.place as u64));
         let (shape, (tally, own, all)) = (share.owners.shape, Default::default());
         let (memos, salt) = (vec![Vec::new(); shape.partitions()], random.u64(..) | 1);
-        Self { memos, start, calls: Calls::new(shape), tally, random, salt, own, all }
+        Self { memos, start, toll: pace.toll, calls: Calls::new(shape), tally, random, salt, own, all }
     }
 
     /// After a change of the group, has every worker go on from where the furthest had come.
@@ -177,7 +182,8 @@ impl Mover {
         let steps = if owners.count == 1 { 1 } else { STEPS_PER_SWEEP };
         let at_once_max = if pace.is_in_turn(share) { block::IN_TURN_MAX } else { usize::MAX };
         let at_once = share.row_count().div_ceil(steps).min(at_once_max);
-        let fetch = if is_inherited || self.all.count > 0 { Fetch::LABELS } else { Fetch::LABELS_AND_TOTALS };
+        let are_alone = matches!(self.start, Start::Alone | Start::LargeGraph) && self.all.count == 0;
+        let fetch = if are_alone { Fetch::LABELS_AND_TOTALS } else { Fetch::LABELS };
         for turn in 0..pace.turns(share) {
             if turn > 0 {
                 crew.barrier()?;
@@ -237,10 +243,9 @@ impl Mover {
             else {
                 return VisitState::Waiting;
             };
-            let Some(choice) = choice.or_alone(share.scale, visit.vertex, |it| block.total(it)) else {
-                return VisitState::Waiting;
-            };
-            (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+            if choice.gain >= share.scale.reward(self.toll.due(degree, inside)) {
+                (to, gain, inside) = (choice.community, choice.gain, choice.weight);
+            }
         }
         self.own.visits += 1;
         self.own.links += visit.links.len() as u64;

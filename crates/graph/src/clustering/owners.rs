@@ -106,12 +106,16 @@ impl Owners {
     }
 
     /// As [`tell`](Self::tell), but it returns an answer to each note. An owner sees all of its notes before it answers.
-    pub fn ask<Note: Clone + Serialize + DeserializeOwned, Answer: FnMut(&(u32, Note)) -> u32>(
+    pub fn ask<
+        Note: Clone + Serialize + DeserializeOwned,
+        Reply: Serialize + DeserializeOwned,
+        Answer: FnMut(&(u32, Note)) -> Reply,
+    >(
         &self,
         crew: &mut Crew,
         notes: impl Iterator<Item = (u32, Note)>,
         consider: impl FnOnce(&mut Crew, &[Vec<(u32, Note)>]) -> Result<Answer>,
-    ) -> Result<Vec<u32>> {
+    ) -> Result<Vec<Reply>> {
         let mut asked = Vec::new();
         let received = self.tell(crew, notes.inspect(|&(key, _)| asked.push(self.owner(key) as u32)))?;
         let mut answer = consider(crew, &received)?;

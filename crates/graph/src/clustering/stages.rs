@@ -13,9 +13,10 @@ use super::share::Scale;
 use super::splitting::Split;
 use super::state::{Outline, Stage, State};
 use super::{connecting, contracting, grouping, refining, splitting};
-use crate::Method;
 use crate::balancing::Loans;
 use crate::crew::Crew;
+use crate::earlier::Toll;
+use crate::{Method, earlier};
 
 /// Two sums for one modularity differ by less than this.
 const ROUNDING: f64 = 1e-10;
@@ -104,6 +105,11 @@ impl Step<'_, '_> {
         Level::open(self.crew, Role::Communities, self.depth(), self.shape())
     }
 
+    /// Whether the present level's first labels are those of an earlier result.
+    fn is_earlier_level(&self) -> bool {
+        self.depth() == 0 && self.state.earlier.is_some()
+    }
+
     fn pace(&self) -> Pace {
         let seed = fastrand::Rng::with_seed(self.seed ^ self.number << 32).u64(..);
         Pace {
@@ -111,6 +117,10 @@ impl Step<'_, '_> {
             caution: self.state.caution,
             is_repeatable: self.is_repeatable,
             graph_edges: self.state.graph.edges,
+            toll: self
+                .state
+                .earlier
+                .map_or(Toll::default(), |it| Toll::of(it, self.state.graph, self.depth())),
             level_edges: self.state.levels[self.depth()].edges,
         }
     }
@@ -125,10 +135,16 @@ impl Step<'_, '_> {
         if depth > 0 && self.method == Method::Leiden {
             let labels = self.communities_below()?;
             level.relabel(self.crew, self.memory.ladder.top(), &labels)?;
+        } else if self.is_earlier_level() {
+            let labels = earlier::first_labels(self.crew, &share.owners)?;
+            level.relabel(self.crew, share, &labels)?;
         } else {
             level.separate(self.crew, share)?;
         }
-        if depth == 0 {
+        if self.is_earlier_level() {
+            self.crew.barrier()?;
+            self.state.levels[0].modularity = self.measure(&level)?;
+        } else if depth == 0 {
             self.state.levels[0].modularity = self.crew.sum(self.memory.ladder.top().modularity_alone())?;
         } else {
             self.crew.barrier()?;
@@ -167,6 +183,7 @@ impl Step<'_, '_> {
         }
         let start = match (is_inherited, depth) {
             (true, _) => Start::Inherited,
+            (false, _) if self.is_earlier_level() => Start::Earlier,
             (false, 0) if pace.is_large_graph() => Start::LargeGraph,
             (false, _) => Start::Alone,
         };
@@ -241,6 +258,10 @@ impl Step<'_, '_> {
         let mut audited = level.audit(self.crew, self.memory.ladder.top(), Fetch::ALL)?;
         let communities = Census::take(self.crew, &audited)?;
         if communities.count == outline.shape.vertices {
+            // Such a level has nothing to hand down to the one below, which has just settled.
+            if gain == 0.0 && self.method == Method::Louvain && self.depth() > 1 {
+                self.state.levels.pop();
+            }
             return Ok(if may_have_collided && is_worthwhile { self.undo(true) } else { self.turn_back() });
         }
 
@@ -335,7 +356,11 @@ impl Step<'_, '_> {
         self.memory.mover = None;
         self.connect()?;
         // Moves on the way down can collide too, and nothing else checks those.
-        if self.state.summary.modularity < self.state.levels[0].modularity - ROUNDING {
+        let alone = match self.state.earlier {
+            Some(_) => self.crew.sum(self.memory.ladder.top().modularity_alone())?,
+            None => self.state.levels[0].modularity,
+        };
+        if self.state.summary.modularity < alone - ROUNDING {
             let (level, share) = (self.level()?, self.memory.ladder.top());
             let entries = level.read(self.crew, Fetch::LABELS, share.owners.vertices())?;
             let away = share.owners.vertices().zip(entries).filter(|(vertex, it)| it.label != *vertex);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::owners::Shape;
 use crate::Summary;
+use crate::earlier::Earlier;
 use crate::edges::Graph;
 
 /// What is to be done next. Those that concern a level concern the last of [`State::levels`].
@@ -66,11 +67,13 @@ pub struct State {
     /// The [rules](crate::input::RULES) by which the files were read, and whether their names were taken literally.
     pub rules: u32,
     pub has_literal_names: bool,
+    /// The result that the run starts from.
+    pub earlier: Option<Earlier>,
 }
 
 impl State {
-    /// The last two fields are zero where they were not written.
+    /// The last three fields are zero where they were not written.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(&[bytes, &[0; 2]].concat())
+        postcard::from_bytes(&[bytes, &[0; 3]].concat())
     }
 }

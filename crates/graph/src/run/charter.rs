@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::progress::Progress;
 use crate::Method;
-use crate::input::Files;
+use crate::input::{Files, Listing};
 
 /// Raise it when anything changes in what a run stores.
 pub const FORMAT: u32 = 2;
@@ -65,7 +65,21 @@ pub struct Charter {
     pub window_bytes: usize,
 }
 
-/// What a part has come with. Zeros follow a record's text, so the last two fields are zero where only the first was written.
+/// What a part reads.
+#[derive(Clone, Copy)]
+pub struct Inputs<'a> {
+    pub graph: &'a Files,
+    /// Those of `--from`.
+    pub earlier: Option<&'a Files>,
+}
+
+impl<'a> Inputs<'a> {
+    pub fn of(graph: &'a Option<Listing>, earlier: &'a Option<Listing>) -> Option<Self> {
+        Some(Self { graph: &graph.as_ref()?.files, earlier: earlier.as_ref().map(|it| &it.files) })
+    }
+}
+
+/// What a part has come with. Zeros follow a record's text, so the last three fields are zero where only the first was written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Share {
     pub files: Files,
@@ -73,6 +87,8 @@ pub struct Share {
     pub pulse: u64,
     /// Whether the part was last started with other files, and refused for that.
     pub is_disputed: bool,
+    /// Those of `--from`.
+    pub earlier: Option<Files>,
 }
 
 /// A run that has not finished.
@@ -189,9 +205,14 @@ impl Run {
         client: &mut Client,
         part: usize,
         [from, to]: [u64; 2],
-        files: Option<&Files>,
+        inputs: Option<Inputs>,
     ) -> Result<bool> {
-        let share = files.map(|it| Share { files: it.clone(), pulse: new_token(), is_disputed: false });
+        let share = inputs.map(|it| Share {
+            files: it.graph.clone(),
+            pulse: new_token(),
+            is_disputed: false,
+            earlier: it.earlier.cloned(),
+        });
         self.replace(client, FIRST_PART + part as u64, Some(from), to, share.as_ref())
     }
 
@@ -221,7 +242,7 @@ impl Run {
     ) -> Result<bool> {
         let mut record =
             postcard::to_extend(&value, token.to_le_bytes().to_vec()).context("cannot encode")?;
-        ensure!(record.len() <= self.table.record_bytes(), "the graph's path is too long");
+        ensure!(record.len() <= self.table.record_bytes(), "the path of the graph or of --from is too long");
         record.resize(self.table.record_bytes(), 0);
         let mut update = Update::new();
         if let Some(expected) = expected {

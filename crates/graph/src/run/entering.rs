@@ -7,8 +7,8 @@ use anyhow::{Result, bail, ensure};
 use farline::{Client, Error};
 use farline_group::{Group, Plan};
 
-use super::charter::{self, Charter, ENDED, FREE, Run, Settings};
-use crate::input::Files;
+use super::charter::{self, Charter, ENDED, FREE, Inputs, Run, Settings, Share};
+use crate::clustering::state::{Stage, State};
 
 /// So a lost worker's share goes to several others.
 const PARTITIONS_PER_WORKER: usize = 8;
@@ -25,7 +25,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Applicant<'a> {
     pub settings: Settings,
     pub part: usize,
-    pub files: Option<&'a Files>,
+    pub inputs: Option<Inputs<'a>>,
+    /// Whether its `--out` is its `--from`, or a file in that folder.
+    pub replaces_earlier: bool,
     /// A guess, for this part alone.
     pub edges: u64,
 }
@@ -57,7 +59,7 @@ impl Applicant<'_> {
     }
 
     fn try_to_enter(&self, client: &mut Client, name: &str) -> Result<Option<Place>> {
-        let Self { settings, part, files, .. } = *self;
+        let Self { settings, part, inputs, .. } = *self;
         let run = Run::provide(client, name, settings.parts)?;
         run.propose(client, &self.charter())?;
         let (nonce, charter) = run.charter(client)?;
@@ -69,33 +71,31 @@ impl Applicant<'_> {
         let Some(charter) = charter else {
             bail!("another release of farline has begun the run {name}; {advice}")
         };
-        let has_other_files = self.dispute_other_files(client, &run, nonce, charter.settings)?;
+        let difference = self.dispute_other_files(client, &run, nonce, charter.settings)?;
         ensure!(
             charter.settings == settings,
             "the run {name} was begun as `{}`, and this is `{settings}`; {advice}",
             charter.settings
         );
         let (holder, known) = run.place(client, part)?;
-        ensure!(
-            !has_other_files
-                && known.zip(files).is_none_or(|(known, files)| known.files.digest == files.digest),
-            "the run {name} was begun with another graph, or another layout of it; {advice}"
-        );
-
         let group_name = run.group_name(nonce);
+        if let Some(difference) = difference.or(self.difference(client, &group_name, known.as_ref())?) {
+            bail!("the run {name} was begun with {difference}; {advice}");
+        }
+
         // The run has checked its own inputs, and the group's name has the run's nonce.
         Group::create(client, &group_name, "", &plan(&charter)?)?;
         if !is_current(client, name, nonce)? {
             Group::remove(client, &group_name)?;
         }
         let group = Group::open(client, &group_name, "", None)?;
-        let pulses = (0..settings.parts).filter(|_| files.is_some());
+        let pulses = (0..settings.parts).filter(|_| inputs.is_some());
         let pulses =
             pulses.map(|part| Ok(run.place(client, part)?.1.map(|it| it.pulse))).collect::<Result<_>>()?;
         let (token, numbers) = (charter::new_token(), numbers(part, settings));
         let place = Place { run, nonce, charter, token, group, numbers, pulses };
         if (holder != FREE && is_manned(client, &place.group, &place.numbers)?)
-            || !place.run.pass_place(client, part, [holder, place.token], files)?
+            || !place.run.pass_place(client, part, [holder, place.token], inputs)?
         {
             return Ok(None);
         }
@@ -103,19 +103,49 @@ impl Applicant<'_> {
         Ok(Some(place))
     }
 
-    /// Whether the run has other files for this part. Unless a living process stands by those, the other parts must not go on with them.
+    /// What the part has come with before, if that was something else.
+    fn difference(
+        &self,
+        client: &mut Client,
+        group_name: &str,
+        known: Option<&Share>,
+    ) -> Result<Option<String>> {
+        let Some((known, Inputs { graph, earlier })) = known.zip(self.inputs) else { return Ok(None) };
+        if known.files.digest != graph.digest {
+            return Ok(Some("another graph, or another layout of it".into()));
+        }
+        Ok(match (&known.earlier, earlier) {
+            (None, None) => None,
+            (None, Some(_)) => Some("no --from".into()),
+            (Some(known), Some(given)) if known.digest == given.digest => None,
+            // The run itself may have replaced it.
+            (Some(known), Some(given))
+                if self.replaces_earlier
+                    && known.path() == given.path()
+                    && is_writing(client, group_name)? =>
+            {
+                None
+            }
+            (Some(known), _) => {
+                Some(format!("another --from, namely what {} held then", known.name().display()))
+            }
+        })
+    }
+
+    /// How the run's files for this part differ. Unless a living process stands by those, the other parts must not go on with them.
     fn dispute_other_files(
         &self,
         client: &mut Client,
         run: &Run,
         nonce: u64,
         settings: Settings,
-    ) -> Result<bool> {
-        let Some(files) = self.files.filter(|_| self.part < settings.parts && settings.parts > 1) else {
-            return Ok(false);
-        };
+    ) -> Result<Option<String>> {
+        if self.part >= settings.parts || settings.parts == 1 {
+            return Ok(None);
+        }
         let (holder, share) = run.place(client, self.part)?;
-        let Some(share) = share.filter(|share| share.files.digest != files.digest) else { return Ok(false) };
+        let difference = self.difference(client, &run.group_name(nonce), share.as_ref())?;
+        let Some(share) = share.filter(|_| difference.is_some()) else { return Ok(None) };
         let is_manned = match Group::open(client, &run.group_name(nonce), "", None) {
             Err(Error::NoSuchTable(_)) => false,
             group => holder != FREE && is_manned(client, &group?, &numbers(self.part, settings))?,
@@ -123,7 +153,7 @@ impl Applicant<'_> {
         if !is_manned {
             run.dispute(client, self.part, holder, share)?;
         }
-        Ok(true)
+        Ok(difference)
     }
 
     fn charter(&self) -> Charter {
@@ -144,6 +174,15 @@ pub fn is_current(client: &mut Client, name: &str, nonce: u64) -> Result<bool> {
         Err(error) if matches!(error.downcast_ref(), Some(Error::NoSuchTable(_))) => Ok(false),
         other => Ok(other?.0 == nonce),
     }
+}
+
+/// Whether the run has come to its output.
+fn is_writing(client: &mut Client, group_name: &str) -> Result<bool> {
+    let (stage, state) = match Group::open(client, group_name, "", None) {
+        Err(Error::NoSuchTable(_)) => return Ok(false),
+        group => group?.committed(client)?,
+    };
+    Ok(stage > 0 && matches!(State::decode(&state)?.stage, Stage::Output | Stage::Done(_)))
 }
 
 fn plan(charter: &Charter) -> Result<Plan> {

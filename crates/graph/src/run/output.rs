@@ -14,6 +14,7 @@ use crate::clustering::hierarchy;
 use crate::clustering::owners::Owners;
 use crate::clustering::state::State;
 use crate::crew::Crew;
+use crate::earlier;
 use crate::input::kept;
 
 pub const CANNOT_WRITE: &str = "cannot write the communities";
@@ -44,9 +45,15 @@ pub fn write(
     crew.barrier()?;
 
     let mut columns = hierarchy::columns(crew, &state.hierarchy, all.iter().any(|it| it.1))?;
-    columns.drain(..if order.has_levels { 0 } else { columns.len() - 1 });
-    append_lines(crew, order, state, &columns, &file.context(CANNOT_WRITE)?)?;
-    let lines = crew.gather(columns[0].len() as u64)?[team].iter().sum();
+    let labels = columns.pop().expect("the last has the communities");
+    columns.retain(|_| order.has_levels);
+    let owners = Owners::new(state.hierarchy[0], &crew.holders, crew.rank);
+    let numbers = match state.earlier {
+        Some(earlier) => earlier::last_numbers(crew, &owners, earlier, &labels)?,
+        None => labels.into_iter().map(u64::from).collect(),
+    };
+    append_lines(crew, order, &owners, (&columns, &numbers), &file.context(CANNOT_WRITE)?)?;
+    let lines = crew.gather(numbers.len() as u64)?[team].iter().sum();
 
     let describe = |draft: &Draft| draft.sync().and_then(|()| Written::of(draft.file(), order, path, lines));
     let own = draft.as_ref().map(describe).transpose().context(CANNOT_WRITE)?;
@@ -64,20 +71,19 @@ pub fn write(
 fn append_lines(
     crew: &mut Crew,
     order: &Order,
-    state: &State,
-    columns: &[Vec<u32>],
+    owners: &Owners,
+    (levels, communities): (&[Vec<u32>], &[u64]),
     mut file: &File,
 ) -> Result<()> {
-    let owners = Owners::new(state.hierarchy[0], &crew.holders, crew.rank);
     let (mut piece, mut number) = (Vec::new(), itoa::Buffer::new());
     let mut add = |vertex, name: &[u8]| {
         let (partition, place) = owners.shape.locate(vertex);
         let row =
             owners.own.partition_point(|&own| own < partition) * owners.shape.range_length as usize + place;
         piece.extend_from_slice(name);
-        for column in columns {
+        for group in levels.iter().map(|level| level[row].into()).chain([communities[row]]) {
             piece.push(b' ');
-            piece.extend_from_slice(number.format(column[row]).as_bytes());
+            piece.extend_from_slice(number.format(group).as_bytes());
         }
         piece.push(b'\n');
         if piece.len() >= PIECE_BYTES {
@@ -87,7 +93,7 @@ fn append_lines(
         Ok(())
     };
     match order.listing {
-        Some(_) => kept::names(crew, &owners, add)?,
+        Some(_) => kept::names(crew, owners, add)?,
         None => owners
             .vertices()
             .try_for_each(|vertex| add(vertex, itoa::Buffer::new().format(vertex).as_bytes()))?,

@@ -34,7 +34,7 @@ pub fn check_out(out: &Path, listing: &Listing) -> Result<()> {
 pub fn check_out_of_pipe(out: &Path, copy: &Path) -> Result<()> {
     // Nor could the pipe have been filled from a file that cannot be read.
     let (Ok(start), piped) = (beginning(out), beginning(copy)?) else { return Ok(()) };
-    let is_label = |word: &[u8]| parse_word::<u32>(word).is_some();
+    let is_label = |word: &[u8]| parse_word::<u64>(word).is_some();
     let mut vertices = HashSet::new();
     let (lines, mut piped) =
         (Vec::from_iter(whole_lines(&start)), whole_lines(&piped).collect::<HashSet<_>>());
@@ -100,6 +100,11 @@ pub fn check_marks(marks: &[(&OsStr, u64)], listing: &Listing) -> Result<()> {
 pub fn may_clash(out: &Path, files: &Files) -> bool {
     let Some(folder) = out.parent().and_then(|folder| folder.canonicalize().ok()) else { return false };
     folder == files.path() || out.file_name().is_some_and(|name| folder.join(name) == files.path())
+}
+
+/// Whether writing `out` would change these files, also if it is a link or is not there yet.
+pub fn leads_into(out: &Path, files: &Files) -> bool {
+    may_clash(&out.canonicalize().unwrap_or_else(|_| Path::new(".").join(out)), files)
 }
 
 /// The folder of which this file would be a part, unless it has a name that is left out.

@@ -217,7 +217,8 @@ impl Acknowledgements {
         session: Session,
         work: Work<impl FnOnce() -> Option<Time>>,
     ) -> Option<CommitStep> {
-        let Work { batches, is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } = work;
+        let Work { batches, is_under_way, is_forwarded, only_awaits_turn, awaits_settling, first_stop } =
+            work;
         let (key, now) = (view.map().writer_key(session.incarnation), shared.now);
         self.pulse.date_reading(now);
         if !only_awaits_turn && std::mem::take(&mut self.is_forecast) {
