@@ -87,9 +87,9 @@ def test_a_masked_item_is_refused_and_so_is_an_array_that_may_be_a_matrix(cluste
         assert len(farline.communities(graph, cluster=cluster, workers=1).labels) == 4
 
 
-def louvain(cluster, path):
+def louvain(cluster, path, *options):
     command = [PROGRAM, "louvain", path, "--cluster", cluster, "--workers=3", "--out=/dev/stdout", "--json"]
-    return subprocess.run(command, capture_output=True, text=True)
+    return subprocess.run([*command, *options], capture_output=True, text=True)
 
 
 def test_parquet_and_numpy_files_give_the_graph_that_was_saved(cluster, tmp_path):
@@ -114,6 +114,10 @@ def test_parquet_and_numpy_files_give_the_graph_that_was_saved(cluster, tmp_path
         np.save(tmp_path / name, array)
     for path in tmp_path.iterdir():
         run = louvain(cluster, path)
+        if path.stem in ("rows", "fortran"):
+            # With no titles, the sources of a ring look like an index.
+            assert run.returncode == 1 and "--columns 1,2,3" in run.stderr, run.stderr
+            run = louvain(cluster, path, "--columns", "1,2,3")
         assert run.returncode == 0, run.stderr
         rows = np.loadtxt(run.stdout.splitlines()[:-1], int)
         vertices, labels = rows[rows[:, 0].argsort()].T
@@ -134,7 +138,7 @@ def test_a_parquet_or_numpy_file_that_could_be_misread_is_refused(cluster, tmp_p
         (pd.DataFrame({"source": [1, None], "target": [2, 3]}), 0, "missing"),
         (pd.DataFrame({"source": [1], "target": [2], "year": [3]}), 0, "may be a weight"),
         (pd.DataFrame({"source": ["a\nb"], "target": ["c"]}), 0, "line break"),
-        (pd.DataFrame({"source": [[1]], "target": [2]}), 0, "neither"),
+        (pd.DataFrame({"source": [[1]], "target": [2]}, index=[None]), 0, "neither"),
         (pd.DataFrame({"source": [1], "target": [2]}), 3, "cut short"),
     ]:
         contents.to_parquet(path) if isinstance(contents, pd.DataFrame) else np.save(path, contents)

@@ -10,20 +10,39 @@ use rustix::process::Signal;
 
 use crate::common::{cluster_with, export, fail, map, signal, stop, succeed, wait_until};
 use crate::rig::{farline, kill, wait_until_whole};
-use crate::salvage::{give_up, order_to_give_up, replenish, wait_until_missed};
+use crate::salvage::{give_up, order_to_give_up, wait_until_missed};
 use crate::tally::{LARGE, Tally, patient_client};
 use crate::throttle::{Throttle, cluster_behind};
 
 /// Gives up `gone`, and returns the file that is left of the tally with the ids in it.
 fn salvage(cluster: &LocalCluster, gone: &[Member]) -> (String, BTreeSet<u64>) {
     let kept = &give_up(cluster, gone, &["--confirm-ended"])["perhaps_old"][0];
-    let file = kept["file"].as_str().unwrap().to_owned();
+    tally_in(kept["file"].as_str().unwrap().to_owned(), kept["records"].as_u64().unwrap() as usize)
+}
+
+/// Has a salvage be refused, since only a node that trails is left. Returns the file of the `table`, and how many records it is said to have.
+fn write_what_is_left(cluster: &LocalCluster, gone: &[Member], table: &str) -> (String, usize) {
+    let output = order_to_give_up(cluster, gone).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && map(cluster.name()).losses.is_empty(), "{said}");
+    let line = said.lines().find_map(|it| it.strip_prefix(table)?.strip_prefix(": ")).expect(&said);
+    let (count, file) = line.split_once(" records are kept, perhaps old, in ").unwrap();
+    (file.into(), count.parse().unwrap())
+}
+
+/// Takes the way on that such a refusal names.
+fn begin_anew(cluster: &mut LocalCluster) {
+    (0..3).for_each(|_| _ = cluster.add_node().unwrap());
+    succeed(farline(cluster).args(["restore", "--force", "--empty", "--confirm-ended"]));
+}
+
+fn tally_in(file: String, count: usize) -> (String, BTreeSet<u64>) {
     assert!(file.ends_with("/tally.perhaps-old.csv"), "{file}");
     let text = fs::read_to_string(&file).unwrap();
     assert_eq!(text.lines().next(), Some("id,label,rest,total"));
     let ids =
         BTreeSet::from_iter(text.lines().skip(1).map(|row| row.split(',').next().unwrap().parse().unwrap()));
-    assert!(kept["records"] == ids.len() && ids.len() == text.lines().count() - 1);
+    assert!(count == ids.len() && ids.len() == text.lines().count() - 1);
     (file, ids)
 }
 
@@ -62,7 +81,8 @@ fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up(
     fail(order_to_give_up(&cluster, &gone).args(nowhere), "nothing was given up");
     assert!(map(cluster.name()).losses.is_empty());
 
-    let (file, ids) = salvage(&cluster, &gone);
+    let (file, count) = write_what_is_left(&cluster, &gone, "tally");
+    let (file, ids) = tally_in(file, count);
     let (shape, shards) = (tally.table.shape(), BTreeSet::from_iter(whole.shards_of(survivor)));
     assert!(ids.iter().copied().eq((0..600_001).filter(|&id| shards.contains(&shape.place(id).shard()))));
     let folder = fs::read_dir(std::path::Path::new(&file).parent().unwrap()).unwrap();
@@ -72,8 +92,11 @@ fn all_that_a_trailing_replica_has_is_written_first_or_else_nothing_is_given_up(
         .unwrap();
     assert_eq!(fs::read_to_string(unwritten).unwrap().lines().count(), 1 + shards.len());
 
-    replenish(&mut cluster, 3);
-    let mended = mend(&cluster, &tally, &file);
+    begin_anew(&mut cluster);
+    let mut client = patient_client(&cluster);
+    let mended = client.create_table("mended", tally.table.schema(), tally.table.record_count()).unwrap();
+    succeed(farline(&cluster).args(["load", "--by-id", "mended", &file]));
+    let mended = export(&mut client, &mended);
     let record = |id: u64| 96 * id as usize..96 * (id as usize + 1);
     assert!(ids.iter().all(|&id| mended[record(id)] == before[record(id)]));
 }
@@ -142,17 +165,17 @@ fn the_file_keeps_every_bit_and_is_refused_if_it_has_changed() {
     client.load(&table, 0, &bytes).unwrap();
     kill(&Vec::from_iter(gone.iter().map(|member| member.pid)));
     signal(pid, Signal::CONT);
-    let kept = &give_up(&cluster, &gone, &["--confirm-ended"])["perhaps_old"][0];
-    let file = kept["file"].as_str().unwrap();
+    wait_until_missed(&cluster, 3);
+    let (file, kept) = &write_what_is_left(&cluster, &gone, "floats");
 
-    replenish(&mut cluster, 3);
+    begin_anew(&mut cluster);
     let mut client = patient_client(&cluster);
     let mended = client.create_table("mended", &schema, RECORDS).unwrap();
     let load = ["load", "--by-id", "mended", file];
     succeed(farline(&cluster).args(load));
     let loaded = export(&mut client, &mended);
     let exact = loaded.chunks(16).zip(bytes.chunks(16)).filter(|(one, other)| one == other).count();
-    assert!(exact > 100 && kept["records"] == exact, "{exact} records are exact, of {kept}");
+    assert!(exact > 100 && *kept == exact, "{exact} records are exact, of {kept}");
 
     let text = fs::read_to_string(file).unwrap();
     let without_last_row = &text[..=text.trim_end().rfind('\n').unwrap()];
