@@ -7,6 +7,7 @@ It was found by reading `meeting.rs` for the kind of bug 367. The test of differ
 
 **Fix.** All members read the same sums, so all know of the difference. They meet once more before any returns the error.
 
-**Test.** `members_that_make_different_calls_are_told_so` has one member come late, and requires the error from all three.
+**Test.** `so_is_one_that_looks_only_after_the_other_has_found_out` holds one member up between two looks. A first test, in which a
+member only came late, passed without the fix too: a waiting member of a small group looks every 20 ms, and the change took longer.
 
 **Cost.** None for calls that agree.
