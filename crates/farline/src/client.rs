@@ -38,6 +38,8 @@ pub struct Client {
     over: VecDeque<Done>,
     /// Kept for its capacity.
     pub(crate) spare_sets: Sets,
+    /// How long its last transaction waited for a turn.
+    pub(crate) last_wait_for_turn: Duration,
 }
 
 /// What a client has seen so far.
@@ -107,6 +109,7 @@ impl Client {
             untaken: 0,
             over: VecDeque::new(),
             spare_sets: Sets::default(),
+            last_wait_for_turn: Duration::ZERO,
         })
     }
 
